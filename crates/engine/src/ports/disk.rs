@@ -1,0 +1,152 @@
+//! The two things a node keeps: one log for all its groups, and a book for each.
+//!
+//! No method here returns an error. An implementation that cannot trust its disk stops the process
+//! with a clear message, because carrying on could give a wrong answer.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{
+    Commit, GroupId, Identity, Outcome, Position, StatementLine, Terms, Transfer, WalletId,
+};
+use meridian_time::Timestamp;
+pub use raft::eraftpb::Entry;
+
+/// A wallet's number within its group: 0, 1, 2... in the order of opening. All replicas agree on
+/// it, so log records name slots and only leaders pay for looking a wallet up.
+pub type Slot = u32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Account {
+    pub wallet: WalletId,
+    pub terms: Terms,
+    pub opened_at: Timestamp,
+    /// The opening balance plus every posting so far, whatever its timestamp.
+    pub balance: i64,
+}
+
+/// Tells apart the attempts that one group coordinates, in the order it opened them.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+)]
+pub struct Serial {
+    pub term: u64,
+    pub sequence: u64,
+}
+
+/// A transfer's final outcome, as its owner's group keeps it for ever.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Decision {
+    pub transfer: Transfer,
+    pub outcome: Outcome,
+    /// The attempt that reached this outcome.
+    pub attempt: Serial,
+}
+
+/// One group's wallets and history. Writes show at once, and are durable from the next checkpoint.
+/// After a crash the book is exactly as it was at some checkpoint, and the log supplies the rest.
+pub trait Book {
+    fn wallets(&self) -> u32;
+    fn find(&self, wallet: WalletId) -> Option<Slot>;
+    fn account(&self, slot: Slot) -> Account;
+    /// Hints that `slot` is about to be used.
+    fn prefetch(&self, _slot: Slot) {}
+    /// Gives the next slots to these wallets, which are distinct and new.
+    fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]);
+
+    /// Postings come nearly, but not exactly, in the order of their positions.
+    fn post(&mut self, slot: Slot, position: Position, change: i64);
+    /// The opening balance plus the postings at or below `at`.
+    fn balance_at(&self, slot: Slot, at: Timestamp) -> i64;
+    /// The first `limit` postings above `after` and at or below `until`, in order.
+    fn statement(
+        &self,
+        slot: Slot,
+        after: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Vec<StatementLine>;
+
+    /// Called once for an identity.
+    fn decide(&mut self, decision: &Decision);
+    /// Asked for every new transfer, so a miss must be cheap.
+    fn decision(&self, identity: Identity) -> Option<Decision>;
+    /// The first `limit` confirmed decisions above `after` and at or below `until`, in order.
+    fn journal(&self, after: Position, until: Timestamp, limit: usize) -> Vec<Commit>;
+
+    /// Starts saving the book as it is now, together with `state`, and returns without waiting.
+    /// The engine starts no other checkpoint of this book until [`Book::saved`] returns `state`.
+    fn checkpoint(&mut self, state: Arc<[u8]>);
+    /// The `state` of the newest durable checkpoint.
+    fn saved(&self) -> Option<Arc<[u8]>>;
+}
+
+/// What a replica must remember besides its entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaState {
+    pub replica: u64,
+    pub term: u64,
+    pub vote: u64,
+    pub commit: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum LogWrite {
+    /// Consecutive entries, which replace any at or above the first one's index.
+    Append(Vec<Entry>),
+    State(ReplicaState),
+    /// Drops the entries below this index.
+    Compact(u64),
+    /// Drops all entries and the state.
+    Clear,
+}
+
+/// Written in order, and all or not at all.
+#[derive(Clone, Debug)]
+pub struct LogBatch {
+    pub number: u64,
+    pub writes: Vec<(GroupId, LogWrite)>,
+    /// Whether the batch must survive power loss before it is reported.
+    pub sync: bool,
+}
+
+/// What the log knows of an entry without its data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryInfo {
+    pub index: u64,
+    pub term: u64,
+    pub bytes: u32,
+}
+
+/// One replica, as found at start: every group that has a [`ReplicaState`] in the log.
+pub struct Stored<B> {
+    pub group: GroupId,
+    pub state: ReplicaState,
+    /// Consecutive, and possibly none.
+    pub entries: Vec<EntryInfo>,
+    /// At its newest checkpoint, or empty if it never had one.
+    pub book: B,
+}
+
+/// The calls that a lane makes on its node's disk directly. All are rare or served from cache.
+pub trait Disk {
+    type Book: Book;
+
+    /// Persisted entries from `low` up to but not including `high`: at least one, and then as
+    /// many as fit in `bytes_max`.
+    fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry>;
+    /// Durably drops whatever book the group has here, and returns an empty one in its place.
+    fn reset(&mut self, group: GroupId) -> Self::Book;
+    /// Durably and atomically makes a fetched book the group's own. Dropping it instead discards it.
+    fn install(&mut self, group: GroupId, book: &mut Self::Book);
+}

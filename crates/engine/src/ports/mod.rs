@@ -1,0 +1,119 @@
+//! Everything that passes between an [`Engine`](crate::Engine) and the world that drives it.
+//!
+//! The driver's duties:
+//! 1. Take the [`Reading`] for a turn *after* receiving that turn's inputs, and never reuse one.
+//! 2. Carry out [`Effect::Persist`] in order, and report each batch once it is as durable as asked.
+//! 3. Answer every [`Effect::Fetch`], with a failure if need be.
+//! 4. Stop the process when the disk fails. Frames, by contrast, may be lost, delayed or repeated.
+
+mod disk;
+mod status;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use meridian_model::{Admission, CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
+use meridian_time::{ClockRefusal, Interval, Monotonic};
+
+pub use disk::*;
+pub use status::*;
+
+/// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
+pub type Ticket = u64;
+
+/// One look at the machine's clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// Drives timeouts only. It may jump or stall without harm to any promise.
+    pub counter: Monotonic,
+    pub interval: Result<Interval, ClockRefusal>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub me: Endpoint,
+    pub topology: Arc<Topology>,
+    pub commit_wait: CommitWait,
+    pub admission: Admission,
+    pub limits: Limits,
+    /// Must differ at every start: the boot id that fences off earlier lives comes from it.
+    pub seed: u64,
+}
+
+/// Sizes for one lane. The simulator shrinks them to reach the rare paths.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Client requests under way. More are refused with a hint of when to retry.
+    pub requests: usize,
+    /// Log bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
+    /// the time to restart.
+    pub unsaved_bytes: u64,
+    /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
+    pub retained_bytes: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { requests: 32_768, unsaved_bytes: 128 << 20, retained_bytes: 1 << 30 }
+    }
+}
+
+pub enum Input<B> {
+    /// Any lane serves any request. It is cheapest on the lane that leads the owner's group.
+    Request {
+        ticket: Ticket,
+        request: Request,
+    },
+    Frame {
+        from: Endpoint,
+        frame: Bytes,
+    },
+    /// Every [`LogBatch`] up to this number is written.
+    Persisted {
+        batch: u64,
+    },
+    /// The end of an [`Effect::Fetch`]: a staged book for [`Disk::install`], or `None` on failure.
+    Fetched {
+        group: GroupId,
+        book: Option<B>,
+    },
+    /// The cluster file changed. One with an older epoch is ignored.
+    Topology(Arc<Topology>),
+    /// The operator's word that a replica held by rule 4 may stop waiting for peers that do not
+    /// answer. If its disk is old, commits that only they held are lost.
+    Release {
+        group: GroupId,
+    },
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    /// `to` may be another lane of this node.
+    Send {
+        to: Endpoint,
+        frame: Vec<u8>,
+    },
+    Persist(LogBatch),
+    /// Copy the newest checkpoint of `group` from that node into a staging place, and open it.
+    Fetch {
+        group: GroupId,
+        from: NodeId,
+    },
+    /// Two other machines contradict this one's clock: drop its samples and synchronise again.
+    Resync,
+    /// Something an operator may want to find in the log.
+    Note(Note),
+}
+
+/// A defence that the simulator can remove, to show that its checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    CommitWait,
+    SecondClock,
+    Lease,
+    Rejoin,
+}

@@ -1,0 +1,54 @@
+//! What an engine tells of itself, for operators, metrics and the simulator's coverage report.
+
+use meridian_model::{GroupId, NodeId};
+use serde::Serialize;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// Restarted, and silent until its peers have said what it may have forgotten (rule 4).
+    Held,
+    /// Waiting for a copy of the book, or behind what its peers reported.
+    CatchingUp,
+    Learner,
+    Follower,
+    /// Leader for Raft, but not yet, or no longer, serving.
+    Elected,
+    Leader,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupStatus {
+    pub group: GroupId,
+    pub role: Role,
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub last_index: u64,
+    pub applied_index: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    /// The peers that a held replica has not heard from.
+    pub waiting_for: Vec<NodeId>,
+    pub wallets: u32,
+    pub open_prepares: usize,
+    /// Records applied since this process started: a measure of the group's load.
+    pub records: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Status {
+    pub groups: Vec<GroupStatus>,
+    pub requests_under_way: usize,
+    /// Running totals by name, the same names in the same order every time. Besides the paths
+    /// taken they include `confirmed`, `declined`, `reads`, `refused`, `frames_sent`, and the sums
+    /// `transfer_nanos` and `commit_wait_nanos` over the confirmed and declined.
+    pub counters: Vec<(&'static str, u64)>,
+}
+
+/// A rare event in a replica's life.
+#[derive(Clone, Copy, Debug)]
+pub struct Note {
+    pub group: GroupId,
+    pub term: u64,
+    pub what: &'static str,
+}

@@ -1,0 +1,14 @@
+//! The ledger's vocabulary, shared by nodes, clients and the simulator. It holds no behaviour
+//! beyond checking its own invariants.
+
+mod few;
+mod request;
+mod settings;
+mod topology;
+mod transfer;
+
+pub use few::Few;
+pub use request::*;
+pub use settings::*;
+pub use topology::*;
+pub use transfer::*;

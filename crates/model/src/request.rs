@@ -1,0 +1,184 @@
+//! What can be asked of a node, and what it answers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_time::{ClockRefusal, Interval, Span, Timestamp};
+
+use crate::{
+    Currency, Few, GroupId, Identity, LEGS_MAX, Outcome, Position, REFERENCE_BYTES_MAX, Terms,
+    Transfer, WalletId,
+};
+
+/// Bounds the work that one request does in a single turn of a lane.
+pub const OPEN_WALLETS_MAX: usize = 4_096;
+pub const READ_WALLETS_MAX: usize = 10_000;
+pub const PAGE_ROWS_MAX: u32 = 4_096;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Request {
+    /// Answered by [`Reply::Now`].
+    Now,
+    /// At most [`OPEN_WALLETS_MAX`] wallets, all of one group. Answered by [`Reply::Opened`].
+    Open { terms: Terms, wallets: Vec<WalletId> },
+    /// Answered by [`Reply::Transfer`] or [`Reply::Conflict`].
+    Transfer(Transfer),
+    /// Answered by [`Reply::Lookup`].
+    Lookup(Identity),
+    /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
+    /// long read gets the one that all its pages share.
+    Balances { wallets: Few<WalletId>, at: ReadAt },
+    /// One page of a long read of one group. Answered by [`Reply::Page`].
+    Scan { group: GroupId, at: Timestamp, scan: Scan, limit: u32 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ReadAt {
+    /// Includes every transfer confirmed before the read began.
+    Strong,
+    /// Served by a nearby replica when it can. A moment in the future is waited for.
+    Timestamp(Timestamp),
+    /// At most this old, so that a nearby replica can serve it.
+    Stale(Span),
+    /// The newest timestamp at which no undecided transfer blocks these wallets.
+    Unblocked,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Scan {
+    /// Every wallet's balance, in the order of opening, skipping the first `from`.
+    Balances { from: u32 },
+    /// The same wallets, summed by currency.
+    Totals { from: u32 },
+    /// The commits that the group's wallets own, above `after` and up to the scan's timestamp.
+    Journal { after: Position },
+    /// One wallet's postings, likewise.
+    Statement { wallet: WalletId, after: Position },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page {
+    pub rows: Rows,
+    /// What to ask for next. `None` is the only sign of the end: a page may be short or empty.
+    pub next: Option<Scan>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Rows {
+    Balances(Vec<WalletBalance>),
+    Totals(Vec<Total>),
+    Journal(Vec<Commit>),
+    Statement(Vec<StatementLine>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct WalletBalance {
+    pub wallet: WalletId,
+    pub currency: Currency,
+    pub balance: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Total {
+    pub currency: Currency,
+    pub wallets: u64,
+    pub balance: i128,
+    /// The sum of the opening balances, which `balance` must equal over the whole ledger.
+    pub opening_balance: i128,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Commit {
+    pub timestamp: Timestamp,
+    pub transfer: Transfer,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StatementLine {
+    pub position: Position,
+    pub change: i64,
+    pub balance_after: i64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Found {
+    /// No attempt is under way, and none has ended in an outcome.
+    Nothing,
+    Pending,
+    Final(Box<(Transfer, Outcome)>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Reply {
+    Now(Interval),
+    /// Every wallet asked for exists from `timestamp` on; `created` of them were new.
+    Opened {
+        timestamp: Timestamp,
+        created: u32,
+    },
+    Transfer(Outcome),
+    /// The identity already has a final outcome, for other content.
+    Conflict,
+    Lookup(Found),
+    /// In the order asked.
+    Balances {
+        timestamp: Timestamp,
+        balances: Few<i64>,
+    },
+    Page(Page),
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Failure {
+    /// The request changed nothing, and will fail again as it is.
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+    /// The request changed nothing, and may succeed later or on another node.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the request may or may not have taken effect; send it again to learn its outcome")]
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error(transparent)]
+    Clock(#[from] ClockRefusal),
+    #[error("no second machine vouches for this node's clock")]
+    NoWitness,
+    #[error("the node is overloaded; try again in {retry_after}")]
+    Overloaded { retry_after: Span },
+    #[error("a shard did not answer in time")]
+    Unavailable,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum Invalid {
+    #[error("a transfer has 2 to {LEGS_MAX} legs, not {count}")]
+    LegCount { count: u64 },
+    #[error("the legs sum to {sum}, not to zero")]
+    Unbalanced { sum: i128 },
+    #[error("every leg is zero")]
+    MovesNothing,
+    #[error("wallet {wallet} is named twice")]
+    RepeatedWallet { wallet: WalletId },
+    #[error("the owner, wallet {owner}, is not one of the legs")]
+    OwnerNotALeg { owner: WalletId },
+    #[error("the reference is longer than {REFERENCE_BYTES_MAX} bytes")]
+    ReferenceTooLong,
+    #[error("a currency is three capital letters, such as EUR")]
+    CurrencyCode,
+    #[error("the overdraft limit is negative, or the opening balance is beyond it")]
+    Terms,
+    #[error("wallet {wallet} is already open, on other terms")]
+    OtherTerms { wallet: WalletId },
+    #[error("wallet {wallet} does not exist")]
+    UnknownWallet { wallet: WalletId },
+    #[error("wallet {wallet} holds {holds}, not {expected}")]
+    WrongCurrency { wallet: WalletId, holds: Currency, expected: Currency },
+    #[error("the balance of wallet {wallet} would overflow")]
+    Overflow { wallet: WalletId },
+    #[error("timestamp {timestamp} is too far in the future")]
+    FutureTimestamp { timestamp: Timestamp },
+    #[error("the request names too many wallets, or wallets of the wrong shard")]
+    Oversized,
+}

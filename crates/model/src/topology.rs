@@ -1,0 +1,105 @@
+//! Where things live: a wallet in a shard, a shard in a Raft group, a group on some nodes, and
+//! each replica on one of its node's lanes (a thread with its own engine).
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::WalletId;
+
+/// A node's place in the cluster file. Nodes are retired, never removed, so it is stable.
+pub type NodeId = u16;
+pub type ShardId = u32;
+pub type GroupId = u32;
+
+/// One lane of one node: what messages are sent between.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct Endpoint {
+    pub node: NodeId,
+    pub lane: u16,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NodeInfo {
+    pub region: u16,
+    /// Nodes with the same number share a clock, so they cannot witness for each other.
+    pub machine: u32,
+    pub lanes: u16,
+    /// Drained or being drained: it is given no replicas and is not asked to witness.
+    pub retired: bool,
+}
+
+/// How wallets map to groups. It is fixed when the cluster is created, and is all a client needs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Sharding {
+    pub regions: u32,
+    /// At least `regions`.
+    pub shards: u32,
+    /// Equal to `shards`, or a smaller multiple of `regions`, so that a group has one home region.
+    pub groups: u32,
+}
+
+impl Sharding {
+    /// One of the shards of the wallet's home region, which is `wallet % regions`.
+    #[inline]
+    pub fn shard_of(&self, wallet: WalletId) -> ShardId {
+        let region = (wallet % u64::from(self.regions)) as u32;
+        let in_region = (self.shards - region).div_ceil(self.regions);
+        let pick = ((scatter(wallet) >> 32) * u64::from(in_region)) >> 32;
+        region + self.regions * pick as u32
+    }
+
+    #[inline]
+    pub fn group_of(&self, wallet: WalletId) -> GroupId {
+        self.shard_of(wallet) % self.groups
+    }
+
+    pub fn home_region(&self, group: GroupId) -> u16 {
+        (group % self.regions) as u16
+    }
+
+    pub fn shards_in(&self, group: GroupId) -> u32 {
+        (self.shards - group).div_ceil(self.groups)
+    }
+}
+
+/// SplitMix64's finaliser. It decides where data is stored, so it can never change.
+#[inline]
+pub fn scatter(value: u64) -> u64 {
+    let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GroupPlacement {
+    /// The replicas that the group was created with.
+    pub founders: Vec<NodeId>,
+    /// Where its replicas should be now, the preferred leader first. Its leader works towards this.
+    pub wanted: Vec<NodeId>,
+    /// Other nodes that once had a replica, newest first. During a move the group may still be there.
+    pub former: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Topology {
+    /// Rises with each change to the nodes or the placement.
+    pub epoch: u32,
+    pub sharding: Sharding,
+    /// Indexed by [`NodeId`].
+    pub nodes: Vec<NodeInfo>,
+    /// Indexed by [`GroupId`].
+    pub placement: Vec<GroupPlacement>,
+    /// The number of founding nodes. Leaders are dealt to nodes in turn, so dividing by it first
+    /// keeps one node's leaders from all falling on one lane.
+    pub stripe: u32,
+}
+
+impl Topology {
+    /// The lane that holds `node`'s replica of `group`, or would if it had one.
+    #[inline]
+    pub fn endpoint(&self, node: NodeId, group: GroupId) -> Endpoint {
+        let lanes = u32::from(self.nodes[usize::from(node)].lanes);
+        Endpoint { node, lane: (group / self.stripe % lanes) as u16 }
+    }
+}

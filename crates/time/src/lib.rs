@@ -1,0 +1,169 @@
+//! The kinds of time that Meridian tells apart, each with its own type so that they cannot mix.
+//!
+//! A [`Timestamp`] is a point of true time, a [`Monotonic`] is a reading of one machine's counter,
+//! a [`Span`] is a length of either, and an [`Interval`] is what a clock knows of true time.
+
+use std::fmt;
+use std::ops::{Add, AddAssign, Mul, Sub};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+/// Promise P4: a clock that is less sure than this refuses to tell the time.
+pub const ERROR_BOUND_MAX: Span = Span::from_millis(10);
+
+macro_rules! nanoseconds {
+    ($(#[$doc:meta])* $name:ident) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(transparent)]
+        pub struct $name(i64);
+
+        impl $name {
+            pub const ZERO: Self = Self(0);
+            pub const MAX: Self = Self(i64::MAX);
+
+            pub const fn from_nanos(nanos: i64) -> Self {
+                Self(nanos)
+            }
+
+            pub const fn as_nanos(self) -> i64 {
+                self.0
+            }
+        }
+
+        // Arithmetic saturates: values come from the network and from broken clocks.
+        impl Add<Span> for $name {
+            type Output = Self;
+            fn add(self, span: Span) -> Self {
+                Self(self.0.saturating_add(span.0))
+            }
+        }
+
+        impl AddAssign<Span> for $name {
+            fn add_assign(&mut self, span: Span) {
+                *self = *self + span;
+            }
+        }
+
+        impl Sub<Span> for $name {
+            type Output = Self;
+            fn sub(self, span: Span) -> Self {
+                Self(self.0.saturating_sub(span.0))
+            }
+        }
+    };
+}
+
+nanoseconds! {
+    /// A point of true time, in nanoseconds since the Unix epoch.
+    Timestamp
+}
+nanoseconds! {
+    /// A reading of one machine's counter. It means nothing on another machine.
+    Monotonic
+}
+nanoseconds! {
+    /// A signed length of time.
+    Span
+}
+
+impl Sub for Timestamp {
+    type Output = Span;
+    fn sub(self, earlier: Self) -> Span {
+        Span(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Sub for Monotonic {
+    type Output = Span;
+    fn sub(self, earlier: Self) -> Span {
+        Span(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Mul<i64> for Span {
+    type Output = Span;
+    fn mul(self, factor: i64) -> Span {
+        Span(self.0.saturating_mul(factor))
+    }
+}
+
+impl Span {
+    pub const NANOSECOND: Span = Span(1);
+
+    pub const fn from_micros(micros: i64) -> Self {
+        Self(micros.saturating_mul(1_000))
+    }
+
+    pub const fn from_millis(millis: i64) -> Self {
+        Self(millis.saturating_mul(1_000_000))
+    }
+
+    pub const fn from_secs(secs: i64) -> Self {
+        Self(secs.saturating_mul(1_000_000_000))
+    }
+
+    pub const fn as_micros(self) -> i64 {
+        self.0 / 1_000
+    }
+
+    /// A negative span becomes zero.
+    pub fn to_duration(self) -> Duration {
+        Duration::from_nanos(self.0.max(0) as u64)
+    }
+}
+
+impl From<Duration> for Span {
+    fn from(duration: Duration) -> Self {
+        Self(i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX))
+    }
+}
+
+impl fmt::Display for Span {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let sign = if self.0 < 0 { "-" } else { "" };
+        write!(f, "{sign}{:?}", Duration::from_nanos(self.0.unsigned_abs()))
+    }
+}
+
+impl fmt::Display for Timestamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// Bounds on true time at one instant. It has no `Ord`, because overlapping intervals have no order.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct Interval {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
+}
+
+impl Interval {
+    pub fn width(self) -> Span {
+        self.latest - self.earliest
+    }
+
+    /// Half the width, rounded up.
+    pub fn error_bound(self) -> Span {
+        Span(self.width().0.saturating_add(1) / 2)
+    }
+
+    pub fn contains(self, time: Timestamp) -> bool {
+        self.earliest <= time && time <= self.latest
+    }
+}
+
+/// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ClockRefusal {
+    #[error("the clock is not synchronised with its time masters")]
+    Unsynchronised,
+    #[error("the clock's error bound is {bound}, over the limit of {ERROR_BOUND_MAX}")]
+    TooUncertain { bound: Span },
+}
