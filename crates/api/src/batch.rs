@@ -1,0 +1,245 @@
+//! The columns of the `Exchange` stream, which nearly all traffic uses.
+//!
+//! A message costs a fixed number of allocations however many items it holds. Its columns are
+//! checked against each other before any item is given out, so a malformed one has no effect.
+
+use std::mem;
+
+use meridian_model::{
+    Failure, Invalid, Leg, Outcome, ReadAt, Reply, Request, Transfer, Verdict, WalletId,
+};
+use meridian_time::Timestamp;
+
+use crate::calls::{optional_currency, read_request};
+use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
+
+/// Upper estimates of encoded sizes, without lists and text.
+const ITEM_BYTES: usize = 48;
+const FAILURE_BYTES: usize = 256;
+
+fn total(counts: &[u32]) -> usize {
+    counts.iter().map(|&count| count as usize).sum()
+}
+
+/// Appends to a column whose trailing defaults may be left out.
+fn put_sparse<T: Default>(column: &mut Vec<T>, index: usize, value: T) {
+    column.resize_with(index, T::default);
+    column.push(value);
+}
+
+/// Cuts a flat column into its lists. The counts have been checked to add up to its length.
+fn lists<'a, T>(counts: &'a [u32], mut flat: &'a [T]) -> impl Iterator<Item = &'a [T]> {
+    counts.iter().map(move |&count| flat.split_off(..count as usize).expect("checked columns"))
+}
+
+impl pb::Batch {
+    pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer) {
+        let columns = self.transfers.get_or_insert_default();
+        let (index, id) = (columns.tags.len(), pb::TransferId::from(transfer.identity.id));
+        columns.tags.push(tag);
+        columns.id_high.push(id.high);
+        columns.id_low.push(id.low);
+        columns.owners.push(transfer.identity.owner);
+        columns.leg_counts.push(transfer.legs.len() as u32);
+        columns.wallets.extend(transfer.legs.iter().map(|leg| leg.wallet));
+        columns.changes.extend(transfer.legs.iter().map(|leg| leg.change));
+        if let Some(currency) = transfer.currency {
+            put_sparse(&mut columns.currencies, index, currency.to_string());
+        }
+        if !transfer.reference.is_empty() {
+            put_sparse(&mut columns.references, index, transfer.reference.to_string());
+        }
+    }
+
+    pub fn push_read(&mut self, tag: u64, wallets: &[WalletId], at: ReadAt) {
+        let columns = self.reads.get_or_insert_default();
+        if at != ReadAt::Strong {
+            let (index, at) = (columns.tags.len(), pb::ReadAt::from(at));
+            put_sparse(&mut columns.at_kinds, index, at.kind);
+            put_sparse(&mut columns.at_nanos, index, at.nanos);
+        }
+        columns.tags.push(tag);
+        columns.wallet_counts.push(wallets.len() as u32);
+        columns.wallets.extend_from_slice(wallets);
+    }
+
+    /// The number of items.
+    pub fn items(&self) -> usize {
+        self.transfers.as_ref().map_or(0, |columns| columns.tags.len())
+            + self.reads.as_ref().map_or(0, |columns| columns.tags.len())
+    }
+
+    /// Whether it takes the right to transfer.
+    pub fn has_transfers(&self) -> bool {
+        self.transfers.as_ref().is_some_and(|columns| !columns.tags.is_empty())
+    }
+
+    /// Whether it should be sent before another item is added.
+    pub fn is_full(&self) -> bool {
+        let transfers = self.transfers.as_ref().map_or(0, |columns| {
+            16 * columns.wallets.len()
+                + meridian_model::REFERENCE_BYTES_MAX * columns.references.len()
+        });
+        let reads = self.reads.as_ref().map_or(0, |columns| 8 * columns.wallets.len());
+        ITEM_BYTES * self.items() + transfers + reads >= MESSAGE_BYTES_FULL
+    }
+
+    /// Gives each item to `each` with its tag: a [`Request::Transfer`], a [`Request::Balances`],
+    /// or why it is invalid, which is then its answer. On an error none was given.
+    pub fn for_each_request(
+        self,
+        mut each: impl FnMut(u64, Result<Request, Invalid>),
+    ) -> Result<(), Malformed> {
+        let (transfers, reads) =
+            (self.transfers.unwrap_or_default(), self.reads.unwrap_or_default());
+        transfers.check()?;
+        let read_times = reads.checked_times()?;
+        transfers.for_each(|tag, transfer| each(tag, transfer.map(Request::Transfer)));
+        for (index, wallets) in lists(&reads.wallet_counts, &reads.wallets).enumerate() {
+            let at = read_times.get(index).copied().unwrap_or(ReadAt::Strong);
+            each(reads.tags[index], read_request(wallets, at));
+        }
+        Ok(())
+    }
+}
+
+impl pb::TransferColumns {
+    fn check(&self) -> Result<(), Malformed> {
+        let (items, legs) = (self.tags.len(), total(&self.leg_counts));
+        let agree = [self.id_high.len(), self.id_low.len(), self.leg_counts.len()] == [items; 3]
+            && [0, items].contains(&self.owners.len())
+            && [self.wallets.len(), self.changes.len()] == [legs; 2]
+            && self.currencies.len().max(self.references.len()) <= items;
+        agree.then_some(()).ok_or(Malformed("the transfer columns differ in length"))
+    }
+
+    fn for_each(self, mut each: impl FnMut(u64, Result<Transfer, Invalid>)) {
+        let mut references = self.references.into_iter();
+        let legs =
+            lists(&self.leg_counts, &self.wallets).zip(lists(&self.leg_counts, &self.changes));
+        for (index, (wallets, changes)) in legs.enumerate() {
+            let id = pb::TransferId { high: self.id_high[index], low: self.id_low[index] }.into();
+            let legs = wallets.iter().zip(changes).map(|(&wallet, &change)| Leg { wallet, change });
+            let owner = self.owners.get(index).copied();
+            let reference = references.next().unwrap_or_default().into();
+            let transfer = optional_currency(self.currencies.get(index).map_or("", String::as_str))
+                .and_then(|currency| Transfer::new(id, owner, legs.collect(), currency, reference));
+            each(self.tags[index], transfer);
+        }
+    }
+}
+
+impl pb::ReadColumns {
+    fn checked_times(&self) -> Result<Vec<ReadAt>, Malformed> {
+        let agree = self.wallet_counts.len() == self.tags.len()
+            && self.wallets.len() == total(&self.wallet_counts)
+            && self.at_kinds.len() == self.at_nanos.len()
+            && self.at_kinds.len() <= self.tags.len();
+        agree.then_some(()).ok_or(Malformed("the read columns differ in length"))?;
+        let times = self.at_kinds.iter().zip(&self.at_nanos);
+        times.map(|(&kind, &nanos)| pb::ReadAt { kind, nanos }.try_into()).collect()
+    }
+}
+
+/// Gathers replies into one [`pb::Answers`].
+#[derive(Default)]
+pub struct AnswersBuilder {
+    answers: pb::Answers,
+    /// The failure of the last entry of `answers.failed`.
+    last_failure: Option<Failure>,
+    bytes: usize,
+}
+
+impl AnswersBuilder {
+    /// # Panics
+    /// If `reply` is not one that a transfer or a read of balances can get.
+    pub fn push(&mut self, tag: u64, reply: Reply) {
+        let answers = &mut self.answers;
+        self.bytes += ITEM_BYTES;
+        match reply {
+            Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }) => {
+                let columns = answers.confirmed.get_or_insert_default();
+                columns.tags.push(tag);
+                columns.timestamps.push(timestamp.as_nanos());
+            }
+            Reply::Transfer(Outcome { verdict: Verdict::Declined { wallet }, timestamp }) => {
+                let columns = answers.declined.get_or_insert_default();
+                columns.tags.push(tag);
+                columns.timestamps.push(timestamp.as_nanos());
+                columns.wallets.push(wallet);
+            }
+            Reply::Conflict => answers.conflicts.push(tag),
+            Reply::Balances { timestamp, balances } => {
+                let columns = answers.balances.get_or_insert_default();
+                columns.tags.push(tag);
+                columns.timestamps.push(timestamp.as_nanos());
+                columns.counts.push(balances.len() as u32);
+                columns.balances.extend_from_slice(&balances);
+                self.bytes += 8 * balances.len();
+            }
+            Reply::Failed(failure) => match answers.failed.last_mut() {
+                Some(alike) if self.last_failure.as_ref() == Some(&failure) => alike.tags.push(tag),
+                _ => {
+                    let items =
+                        pb::FailedItems { tags: vec![tag], failure: Some((&failure).into()) };
+                    answers.failed.push(items);
+                    self.last_failure = Some(failure);
+                    self.bytes += FAILURE_BYTES;
+                }
+            },
+            other => panic!("{other:?} answers no item of a batch"),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes == 0
+    }
+
+    /// Whether it should be sent before another reply is added.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= MESSAGE_BYTES_FULL
+    }
+
+    /// The message so far. The builder starts again empty.
+    pub fn take(&mut self) -> pb::Answers {
+        mem::take(self).answers
+    }
+}
+
+impl pb::Answers {
+    /// Gives each answer to `each` with its tag. On an error none was given.
+    pub fn for_each_reply(self, mut each: impl FnMut(u64, Reply)) -> Result<(), Malformed> {
+        let confirmed = self.confirmed.unwrap_or_default();
+        let declined = self.declined.unwrap_or_default();
+        let reads = self.balances.unwrap_or_default();
+        let agree = confirmed.timestamps.len() == confirmed.tags.len()
+            && [declined.timestamps.len(), declined.wallets.len()] == [declined.tags.len(); 2]
+            && [reads.timestamps.len(), reads.counts.len()] == [reads.tags.len(); 2]
+            && reads.balances.len() == total(&reads.counts);
+        agree.then_some(()).ok_or(Malformed("the answer columns differ in length"))?;
+
+        let outcome = |verdict, nanos| {
+            Reply::Transfer(Outcome { verdict, timestamp: Timestamp::from_nanos(nanos) })
+        };
+        for (&tag, &nanos) in confirmed.tags.iter().zip(&confirmed.timestamps) {
+            each(tag, outcome(Verdict::Confirmed, nanos));
+        }
+        for (index, &tag) in declined.tags.iter().enumerate() {
+            let verdict = Verdict::Declined { wallet: declined.wallets[index] };
+            each(tag, outcome(verdict, declined.timestamps[index]));
+        }
+        for tag in self.conflicts {
+            each(tag, Reply::Conflict);
+        }
+        for (index, balances) in lists(&reads.counts, &reads.balances).enumerate() {
+            let timestamp = Timestamp::from_nanos(reads.timestamps[index]);
+            let balances = balances.iter().copied().collect();
+            each(reads.tags[index], Reply::Balances { timestamp, balances });
+        }
+        for items in self.failed {
+            let failure = Failure::from(&items.failure.unwrap_or_default());
+            items.tags.into_iter().for_each(|tag| each(tag, Reply::Failed(failure.clone())));
+        }
+        Ok(())
+    }
+}

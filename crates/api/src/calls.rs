@@ -1,0 +1,210 @@
+//! Conversions for the calls that have one request and one reply.
+
+use meridian_model::{
+    Currency, Few, Found, Identity, Invalid, Leg, Outcome, READ_WALLETS_MAX, ReadAt, Request,
+    Terms, Transfer, TransferId, Verdict, WalletId,
+};
+use meridian_time::{Interval, Span, Timestamp};
+
+use crate::pb::lookup_reply::State;
+use crate::pb::read_at::Kind;
+use crate::{BadRequest, Malformed, OPEN_WALLETS_PER_CALL_MAX, pb};
+
+impl From<Interval> for pb::Interval {
+    fn from(interval: Interval) -> Self {
+        Self { earliest: interval.earliest.as_nanos(), latest: interval.latest.as_nanos() }
+    }
+}
+
+impl From<pb::Interval> for Interval {
+    fn from(wire: pb::Interval) -> Self {
+        let [earliest, latest] = [wire.earliest, wire.latest].map(Timestamp::from_nanos);
+        Self { earliest, latest }
+    }
+}
+
+impl From<TransferId> for pb::TransferId {
+    fn from(id: TransferId) -> Self {
+        Self { high: (id >> 64) as u64, low: id as u64 }
+    }
+}
+
+impl From<pb::TransferId> for TransferId {
+    fn from(wire: pb::TransferId) -> Self {
+        u128::from(wire.high) << 64 | u128::from(wire.low)
+    }
+}
+
+/// A forgotten id must not become id 0, or a payer's second transfer would replay the first.
+pub(crate) fn required_id(id: Option<pb::TransferId>) -> Result<TransferId, Malformed> {
+    id.map(Into::into).ok_or(Malformed("the transfer's id is missing"))
+}
+
+pub(crate) fn optional_currency(code: &str) -> Result<Option<Currency>, Invalid> {
+    (!code.is_empty()).then(|| code.parse()).transpose()
+}
+
+impl From<&Transfer> for pb::Transfer {
+    fn from(transfer: &Transfer) -> Self {
+        let leg = |leg: &Leg| pb::Leg { wallet: leg.wallet, change: leg.change };
+        Self {
+            id: Some(transfer.identity.id.into()),
+            owner: Some(transfer.identity.owner),
+            legs: transfer.legs.iter().map(leg).collect(),
+            currency: transfer.currency.map(|code| code.to_string()).unwrap_or_default(),
+            reference: transfer.reference.to_string(),
+        }
+    }
+}
+
+impl TryFrom<pb::Transfer> for Transfer {
+    type Error = BadRequest;
+    fn try_from(wire: pb::Transfer) -> Result<Self, BadRequest> {
+        let legs = wire.legs.iter().map(|leg| Leg { wallet: leg.wallet, change: leg.change });
+        let (id, currency) = (required_id(wire.id)?, optional_currency(&wire.currency)?);
+        Ok(Transfer::new(id, wire.owner, legs.collect(), currency, wire.reference.into())?)
+    }
+}
+
+impl From<Outcome> for pb::Outcome {
+    fn from(outcome: Outcome) -> Self {
+        let declined_wallet = match outcome.verdict {
+            Verdict::Confirmed => None,
+            Verdict::Declined { wallet } => Some(wallet),
+        };
+        Self { timestamp: outcome.timestamp.as_nanos(), declined_wallet }
+    }
+}
+
+impl From<pb::Outcome> for Outcome {
+    fn from(wire: pb::Outcome) -> Self {
+        let declined = wire.declined_wallet.map(|wallet| Verdict::Declined { wallet });
+        let timestamp = Timestamp::from_nanos(wire.timestamp);
+        Self { verdict: declined.unwrap_or(Verdict::Confirmed), timestamp }
+    }
+}
+
+impl From<Outcome> for pb::TransferReply {
+    fn from(outcome: Outcome) -> Self {
+        Self { result: Some(pb::transfer_reply::Result::Outcome(outcome.into())) }
+    }
+}
+
+impl pb::TransferReply {
+    pub const CONFLICT: Self =
+        Self { result: Some(pb::transfer_reply::Result::Conflict(pb::Conflict {})) };
+}
+
+impl From<Identity> for pb::LookupRequest {
+    fn from(identity: Identity) -> Self {
+        Self { owner: identity.owner, id: Some(identity.id.into()) }
+    }
+}
+
+impl TryFrom<pb::LookupRequest> for Identity {
+    type Error = Malformed;
+    fn try_from(wire: pb::LookupRequest) -> Result<Self, Malformed> {
+        Ok(Self { owner: wire.owner, id: required_id(wire.id)? })
+    }
+}
+
+impl From<Found> for pb::LookupReply {
+    fn from(found: Found) -> Self {
+        let bare = |state: State| Self { state: state.into(), transfer: None, outcome: None };
+        match found {
+            Found::Nothing => bare(State::Nothing),
+            Found::Pending => bare(State::Pending),
+            Found::Final(both) => Self {
+                transfer: Some((&both.0).into()),
+                outcome: Some(both.1.into()),
+                ..bare(State::Final)
+            },
+        }
+    }
+}
+
+/// A transfer inside a reply was checked when it was made, so any fault in it is the protocol's.
+pub(crate) fn recorded_transfer(wire: Option<pb::Transfer>) -> Result<Transfer, Malformed> {
+    wire.and_then(|wire| wire.try_into().ok()).ok_or(Malformed("a recorded transfer is invalid"))
+}
+
+impl TryFrom<pb::LookupReply> for Found {
+    type Error = Malformed;
+    fn try_from(wire: pb::LookupReply) -> Result<Self, Malformed> {
+        match (wire.state(), wire.outcome) {
+            (State::Nothing, _) => Ok(Self::Nothing),
+            (State::Pending, _) => Ok(Self::Pending),
+            (State::Final, Some(outcome)) => {
+                Ok(Self::Final(Box::new((recorded_transfer(wire.transfer)?, outcome.into()))))
+            }
+            _ => Err(Malformed("a lookup has no state or no outcome")),
+        }
+    }
+}
+
+impl From<ReadAt> for pb::ReadAt {
+    fn from(at: ReadAt) -> Self {
+        let (kind, nanos) = match at {
+            ReadAt::Strong => (Kind::Strong, 0),
+            ReadAt::Timestamp(timestamp) => (Kind::Timestamp, timestamp.as_nanos()),
+            ReadAt::Stale(age) => (Kind::Stale, age.as_nanos()),
+            ReadAt::Unblocked => (Kind::Unblocked, 0),
+        };
+        Self { kind: kind.into(), nanos }
+    }
+}
+
+/// An absent field is a strong read: convert `at.unwrap_or_default()`.
+impl TryFrom<pb::ReadAt> for ReadAt {
+    type Error = Malformed;
+    fn try_from(wire: pb::ReadAt) -> Result<Self, Malformed> {
+        match (Kind::try_from(wire.kind), wire.nanos) {
+            (Ok(Kind::Strong), 0) => Ok(Self::Strong),
+            (Ok(Kind::Unblocked), 0) => Ok(Self::Unblocked),
+            (Ok(Kind::Timestamp), nanos) => Ok(Self::Timestamp(Timestamp::from_nanos(nanos))),
+            (Ok(Kind::Stale), nanos @ 0..) => Ok(Self::Stale(Span::from_nanos(nanos))),
+            _ => Err(Malformed("a read's kind is unknown, or its `nanos` does not suit the kind")),
+        }
+    }
+}
+
+pub(crate) fn read_request(wallets: &[WalletId], at: ReadAt) -> Result<Request, Invalid> {
+    if wallets.len() > READ_WALLETS_MAX {
+        return Err(Invalid::Oversized);
+    }
+    Ok(Request::Balances { wallets: wallets.iter().copied().collect(), at })
+}
+
+impl TryFrom<pb::BalancesRequest> for Request {
+    type Error = BadRequest;
+    fn try_from(wire: pb::BalancesRequest) -> Result<Self, BadRequest> {
+        Ok(read_request(&wire.wallets, wire.at.unwrap_or_default().try_into()?)?)
+    }
+}
+
+impl pb::BalancesReply {
+    pub fn new(timestamp: Timestamp, balances: Few<i64>) -> Self {
+        Self { timestamp: timestamp.as_nanos(), balances: balances.to_vec() }
+    }
+}
+
+impl pb::OpenWalletsRequest {
+    /// The checked terms, and every wallet named: sorted, once each, and not too many.
+    pub fn into_wallets(self) -> Result<(Terms, Vec<WalletId>), BadRequest> {
+        let Self { currency, opening_balance, overdraft_limit, ranges, mut wallets } = self;
+        let terms = Terms { currency: currency.parse()?, opening_balance, overdraft_limit };
+        terms.check()?;
+        let mut count = wallets.len() as u128;
+        for range in &ranges {
+            let length = range.last.checked_sub(range.first);
+            count += u128::from(length.ok_or(Malformed("a range ends before it starts"))?) + 1;
+        }
+        if count > OPEN_WALLETS_PER_CALL_MAX as u128 {
+            return Err(Invalid::Oversized.into());
+        }
+        wallets.extend(ranges.iter().flat_map(|range| range.first..=range.last));
+        wallets.sort_unstable();
+        wallets.dedup();
+        Ok((terms, wallets))
+    }
+}

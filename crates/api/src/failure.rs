@@ -1,0 +1,178 @@
+//! The one mapping between [`Failure`] and the wire.
+//!
+//! A status code cannot tell "refused" from "unknown", because transports and proxies produce the
+//! same codes. So only a node's own word, in a trailer, ever counts as "nothing changed".
+
+use meridian_model::{Failure, Invalid, Refusal};
+use meridian_time::{ClockRefusal, Span, Timestamp};
+use prost::Message;
+use tonic::metadata::BinaryMetadataValue;
+use tonic::{Code, Status};
+
+use crate::pb;
+use crate::pb::failure::Class;
+use crate::pb::invalid::Kind;
+use crate::pb::refused::Reason;
+
+const TRAILER: &str = "meridian-failure-bin";
+
+/// A message that breaks the protocol's own rules, as opposed to the ledger's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(pub &'static str);
+
+/// Why a message could not become a request. `?` turns it into a [`Status`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadRequest {
+    #[error(transparent)]
+    Malformed(#[from] Malformed),
+    #[error(transparent)]
+    Invalid(#[from] Invalid),
+}
+
+impl From<Malformed> for Status {
+    fn from(malformed: Malformed) -> Self {
+        Status::invalid_argument(malformed.to_string())
+    }
+}
+
+impl From<BadRequest> for Status {
+    fn from(bad: BadRequest) -> Self {
+        match bad {
+            BadRequest::Malformed(malformed) => malformed.into(),
+            BadRequest::Invalid(invalid) => status_of(invalid),
+        }
+    }
+}
+
+/// How a call ends when it fails.
+pub fn status_of(failure: impl Into<Failure>) -> Status {
+    let failure = failure.into();
+    let code = match failure {
+        Failure::Invalid(_) => Code::InvalidArgument,
+        Failure::Refused(Refusal::Overloaded { .. }) => Code::ResourceExhausted,
+        Failure::Refused(_) => Code::Unavailable,
+        Failure::Unknown => Code::Unknown,
+    };
+    let wire = pb::Failure::from(&failure);
+    let mut status = Status::new(code, &wire.message);
+    status
+        .metadata_mut()
+        .insert_bin(TRAILER, BinaryMetadataValue::from_bytes(&wire.encode_to_vec()));
+    status
+}
+
+/// The node's own word on a failed call, if the status carries one.
+pub fn failure_of(status: &Status) -> Option<Failure> {
+    let bytes = status.metadata().get_bin(TRAILER)?.to_bytes().ok()?;
+    Some(Failure::from(&pb::Failure::decode(bytes).ok()?))
+}
+
+impl From<&Failure> for pb::Failure {
+    fn from(failure: &Failure) -> Self {
+        let class = match *failure {
+            Failure::Invalid(invalid) => Class::Invalid(encode_invalid(invalid)),
+            Failure::Refused(refusal) => Class::Refused(encode_refusal(refusal)),
+            Failure::Unknown => Class::Unknown(pb::Unknown {}),
+        };
+        Self { message: failure.to_string(), class: Some(class) }
+    }
+}
+
+/// What this version cannot read becomes `Unknown`, which is never a false claim.
+impl From<&pb::Failure> for Failure {
+    fn from(wire: &pb::Failure) -> Self {
+        match &wire.class {
+            Some(Class::Invalid(invalid)) => {
+                decode_invalid(invalid).map_or(Self::Unknown, Self::from)
+            }
+            Some(Class::Refused(refused)) => decode_refusal(refused).into(),
+            Some(Class::Unknown(_)) | None => Self::Unknown,
+        }
+    }
+}
+
+fn encode_refusal(refusal: Refusal) -> pb::Refused {
+    let plain = |reason: Reason| pb::Refused { reason: reason.into(), ..Default::default() };
+    match refusal {
+        Refusal::Clock(ClockRefusal::Unsynchronised) => plain(Reason::ClockUnsynchronised),
+        Refusal::Clock(ClockRefusal::TooUncertain { bound }) => {
+            pb::Refused { error_bound_nanos: bound.as_nanos(), ..plain(Reason::ClockTooUncertain) }
+        }
+        Refusal::NoWitness => plain(Reason::NoWitness),
+        Refusal::Overloaded { retry_after } => {
+            pb::Refused { retry_after_nanos: retry_after.as_nanos(), ..plain(Reason::Overloaded) }
+        }
+        Refusal::Unavailable => plain(Reason::Unavailable),
+    }
+}
+
+fn decode_refusal(wire: &pb::Refused) -> Refusal {
+    match wire.reason() {
+        Reason::ClockUnsynchronised => ClockRefusal::Unsynchronised.into(),
+        Reason::ClockTooUncertain => {
+            ClockRefusal::TooUncertain { bound: Span::from_nanos(wire.error_bound_nanos) }.into()
+        }
+        Reason::NoWitness => Refusal::NoWitness,
+        Reason::Overloaded => {
+            Refusal::Overloaded { retry_after: Span::from_nanos(wire.retry_after_nanos) }
+        }
+        Reason::Unavailable | Reason::Unspecified => Refusal::Unavailable,
+    }
+}
+
+fn encode_invalid(invalid: Invalid) -> pb::Invalid {
+    let plain = |kind: Kind| pb::Invalid { kind: kind.into(), ..Default::default() };
+    let naming = |kind, wallet| pb::Invalid { wallet, ..plain(kind) };
+    match invalid {
+        Invalid::LegCount { count } => pb::Invalid { count, ..plain(Kind::LegCount) },
+        Invalid::Unbalanced { sum } => {
+            pb::Invalid { sum: sum.to_string(), ..plain(Kind::Unbalanced) }
+        }
+        Invalid::MovesNothing => plain(Kind::MovesNothing),
+        Invalid::RepeatedWallet { wallet } => naming(Kind::RepeatedWallet, wallet),
+        Invalid::OwnerNotALeg { owner } => naming(Kind::OwnerNotALeg, owner),
+        Invalid::ReferenceTooLong => plain(Kind::ReferenceTooLong),
+        Invalid::CurrencyCode => plain(Kind::CurrencyCode),
+        Invalid::Terms => plain(Kind::Terms),
+        Invalid::OtherTerms { wallet } => naming(Kind::OtherTerms, wallet),
+        Invalid::UnknownWallet { wallet } => naming(Kind::UnknownWallet, wallet),
+        Invalid::WrongCurrency { wallet, holds, expected } => pb::Invalid {
+            holds: holds.to_string(),
+            expected: expected.to_string(),
+            ..naming(Kind::WrongCurrency, wallet)
+        },
+        Invalid::Overflow { wallet } => naming(Kind::Overflow, wallet),
+        Invalid::FutureTimestamp { timestamp } => {
+            pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::FutureTimestamp) }
+        }
+        Invalid::Oversized => plain(Kind::Oversized),
+    }
+}
+
+fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
+    let wallet = wire.wallet;
+    Some(match wire.kind() {
+        Kind::Unspecified => return None,
+        Kind::LegCount => Invalid::LegCount { count: wire.count },
+        Kind::Unbalanced => Invalid::Unbalanced { sum: wire.sum.parse().ok()? },
+        Kind::MovesNothing => Invalid::MovesNothing,
+        Kind::RepeatedWallet => Invalid::RepeatedWallet { wallet },
+        Kind::OwnerNotALeg => Invalid::OwnerNotALeg { owner: wallet },
+        Kind::ReferenceTooLong => Invalid::ReferenceTooLong,
+        Kind::CurrencyCode => Invalid::CurrencyCode,
+        Kind::Terms => Invalid::Terms,
+        Kind::OtherTerms => Invalid::OtherTerms { wallet },
+        Kind::UnknownWallet => Invalid::UnknownWallet { wallet },
+        Kind::WrongCurrency => Invalid::WrongCurrency {
+            wallet,
+            holds: wire.holds.parse().ok()?,
+            expected: wire.expected.parse().ok()?,
+        },
+        Kind::Overflow => Invalid::Overflow { wallet },
+        Kind::FutureTimestamp => {
+            Invalid::FutureTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }
+        }
+        Kind::Oversized => Invalid::Oversized,
+    })
+}

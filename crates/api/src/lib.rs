@@ -1,0 +1,38 @@
+//! The public API on the wire. The definition is in `proto/meridian/v1/`.
+//!
+//! Nodes and clients both speak `meridian-model`; this crate holds the only translation, as `From`
+//! and `TryFrom` on the types of [`pb`]. Everything decoded here comes from the network, so a bad
+//! message is an error and never a panic.
+
+mod batch;
+mod calls;
+mod failure;
+mod long;
+mod token;
+
+pub use batch::AnswersBuilder;
+pub use failure::{BadRequest, Malformed, failure_of, status_of};
+pub use long::{Period, journal_parts};
+pub use token::{Bearer, token_of};
+
+/// The generated messages, clients and servers.
+#[allow(clippy::large_enum_variant)]
+pub mod pb {
+    tonic::include_proto!("meridian.v1");
+}
+
+/// An encoded `FileDescriptorSet`, for gRPC reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
+/// gRPC's default, so that a client in any language works without tuning.
+pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+
+/// A message of many items is cut off once it passes this size.
+const MESSAGE_BYTES_FULL: usize = 256 << 10;
+
+/// The wallets that one `OpenWallets` call may name, which bounds its memory and its duration.
+pub const OPEN_WALLETS_PER_CALL_MAX: usize = 1 << 20;
+
+// The item that fills a message is at worst a read of the most wallets.
+const _: () =
+    assert!(MESSAGE_BYTES_FULL + 8 * meridian_model::READ_WALLETS_MAX < MESSAGE_BYTES_MAX / 2);

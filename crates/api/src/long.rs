@@ -1,0 +1,167 @@
+//! Conversions for the long answers: Statement, Journal and Audit.
+
+use meridian_model::{
+    Commit, Currency, Identity, Position, ReadAt, StatementLine, Total, WalletBalance,
+};
+use meridian_time::Timestamp;
+use prost::Message;
+
+use crate::calls::{recorded_transfer, required_id};
+use crate::pb::period::After;
+use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
+
+/// The commits above `after`, up to and including the timestamp that `until` picks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Period {
+    pub after: Position,
+    pub until: ReadAt,
+}
+
+impl Period {
+    /// Everything confirmed so far.
+    pub fn all() -> Self {
+        Self { after: Position::end_of(Timestamp::ZERO), until: ReadAt::Strong }
+    }
+}
+
+impl From<Period> for pb::Period {
+    fn from(period: Period) -> Self {
+        Self {
+            after: Some(After::AfterPosition(period.after.into())),
+            until: Some(period.until.into()),
+        }
+    }
+}
+
+/// An absent field means everything: convert `period.unwrap_or_default()`.
+impl TryFrom<pb::Period> for Period {
+    type Error = Malformed;
+    fn try_from(wire: pb::Period) -> Result<Self, Malformed> {
+        let after = match wire.after {
+            None => Self::all().after,
+            Some(After::AfterTimestamp(nanos)) => Position::end_of(Timestamp::from_nanos(nanos)),
+            Some(After::AfterPosition(position)) => position.try_into()?,
+        };
+        Ok(Self { after, until: wire.until.unwrap_or_default().try_into()? })
+    }
+}
+
+impl From<Position> for pb::Position {
+    fn from(Position { timestamp, identity }: Position) -> Self {
+        Self {
+            timestamp: timestamp.as_nanos(),
+            owner: identity.owner,
+            id: Some(identity.id.into()),
+        }
+    }
+}
+
+impl TryFrom<pb::Position> for Position {
+    type Error = Malformed;
+    fn try_from(wire: pb::Position) -> Result<Self, Malformed> {
+        let identity = Identity { owner: wire.owner, id: required_id(wire.id)? };
+        Ok(Self { timestamp: Timestamp::from_nanos(wire.timestamp), identity })
+    }
+}
+
+impl From<StatementLine> for pb::StatementLine {
+    fn from(StatementLine { position, change, balance_after }: StatementLine) -> Self {
+        Self { position: Some(position.into()), change, balance_after }
+    }
+}
+
+impl TryFrom<pb::StatementLine> for StatementLine {
+    type Error = Malformed;
+    fn try_from(wire: pb::StatementLine) -> Result<Self, Malformed> {
+        let position = wire.position.ok_or(Malformed("a line has no position"))?.try_into()?;
+        Ok(Self { position, change: wire.change, balance_after: wire.balance_after })
+    }
+}
+
+impl From<&Commit> for pb::Commit {
+    fn from(commit: &Commit) -> Self {
+        Self { timestamp: commit.timestamp.as_nanos(), transfer: Some((&commit.transfer).into()) }
+    }
+}
+
+impl TryFrom<pb::Commit> for Commit {
+    type Error = Malformed;
+    fn try_from(wire: pb::Commit) -> Result<Self, Malformed> {
+        let timestamp = Timestamp::from_nanos(wire.timestamp);
+        Ok(Self { timestamp, transfer: recorded_transfer(wire.transfer)? })
+    }
+}
+
+/// Cuts commits into parts by size, since one commit takes anything from 80 bytes to 20 kB.
+/// None of the parts has `end`.
+pub fn journal_parts(timestamp: Timestamp, commits: &[Commit]) -> Vec<pb::JournalPart> {
+    let mut parts: Vec<pb::JournalPart> = Vec::new();
+    let mut bytes = MESSAGE_BYTES_FULL;
+    for commit in commits.iter().map(pb::Commit::from) {
+        if bytes >= MESSAGE_BYTES_FULL {
+            parts.push(pb::JournalPart { timestamp: timestamp.as_nanos(), ..Default::default() });
+            bytes = 0;
+        }
+        bytes += commit.encoded_len();
+        parts.last_mut().expect("one was pushed first").commits.push(commit);
+    }
+    parts
+}
+
+fn recorded_currency(code: &str) -> Result<Currency, Malformed> {
+    code.parse().map_err(|_| Malformed("a recorded currency is invalid"))
+}
+
+impl From<Total> for pb::Total {
+    fn from(total: Total) -> Self {
+        Self {
+            currency: total.currency.to_string(),
+            wallets: total.wallets,
+            balance: total.balance.to_string(),
+            opening_balance: total.opening_balance.to_string(),
+        }
+    }
+}
+
+impl TryFrom<pb::Total> for Total {
+    type Error = Malformed;
+    fn try_from(wire: pb::Total) -> Result<Self, Malformed> {
+        let sum = |text: &str| text.parse().map_err(|_| Malformed("a total is not a number"));
+        Ok(Self {
+            currency: recorded_currency(&wire.currency)?,
+            wallets: wire.wallets,
+            balance: sum(&wire.balance)?,
+            opening_balance: sum(&wire.opening_balance)?,
+        })
+    }
+}
+
+impl pb::AuditPart {
+    /// A part that lists one page of wallets.
+    pub fn listing(timestamp: Timestamp, rows: &[WalletBalance]) -> Self {
+        let runs = rows.chunk_by(|a, b| a.currency == b.currency).map(|run| pb::BalanceRun {
+            currency: run[0].currency.to_string(),
+            wallets: run.iter().map(|row| row.wallet).collect(),
+            balances: run.iter().map(|row| row.balance).collect(),
+        });
+        Self { timestamp: timestamp.as_nanos(), balances: runs.collect(), ..Self::default() }
+    }
+
+    /// The wallets that this part lists.
+    pub fn rows(&self) -> Result<Vec<WalletBalance>, Malformed> {
+        let mut rows = Vec::new();
+        for run in &self.balances {
+            if run.wallets.len() != run.balances.len() {
+                return Err(Malformed("a run's wallets and balances differ in number"));
+            }
+            let currency = recorded_currency(&run.currency)?;
+            let pairs = run.wallets.iter().zip(&run.balances);
+            rows.extend(pairs.map(|(&wallet, &balance)| WalletBalance {
+                wallet,
+                currency,
+                balance,
+            }));
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,35 @@
+//! How a call carries its token. Which role a token gives is the cluster's business.
+
+use tonic::metadata::errors::InvalidMetadataValue;
+use tonic::metadata::{AsciiMetadataValue, MetadataMap};
+use tonic::service::Interceptor;
+use tonic::{Request, Status};
+
+const KEY: &str = "authorization";
+const SCHEME: &str = "Bearer ";
+
+/// The token that a call presents.
+pub fn token_of(metadata: &MetadataMap) -> Option<&str> {
+    metadata.get(KEY)?.to_str().ok()?.strip_prefix(SCHEME)
+}
+
+/// Adds a token to every call of a client. The default adds none.
+#[derive(Clone, Default)]
+pub struct Bearer(Option<AsciiMetadataValue>);
+
+impl Bearer {
+    pub fn new(token: &str) -> Result<Self, InvalidMetadataValue> {
+        let mut value: AsciiMetadataValue = format!("{SCHEME}{token}").parse()?;
+        value.set_sensitive(true);
+        Ok(Self(Some(value)))
+    }
+}
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        if let Some(value) = &self.0 {
+            request.metadata_mut().insert(KEY, value.clone());
+        }
+        Ok(request)
+    }
+}
