@@ -1,0 +1,290 @@
+//! The file's contents, and reading and writing it. Unknown keys are errors: a misspelt setting
+//! must not quietly become its default.
+
+use std::io::Write;
+use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use meridian_model::{Admission, CommitWait, GroupId, NodeId, Sharding, Topology};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Error, Result, Secrets, placement, validate};
+
+const HEADER: &str = "\
+# A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
+# Addresses and [settings] may be edited. Change the nodes only with `meridian add-node`, `drain`,
+# `replace` and `rebalance`: where the data lives is computed from their order and history.
+
+";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// Where the file was read from, or will be saved.
+    #[serde(skip)]
+    pub path: PathBuf,
+    /// Random. Data folders and peers carry it, so that clusters cannot be mixed up.
+    pub id: String,
+    /// Starts at 0 and rises with each change to the nodes or the pins.
+    pub epoch: u32,
+    pub regions: u32,
+    pub shards: u32,
+    pub groups: u32,
+    pub replicas: u32,
+    /// The folder of keys. Without it nothing is encrypted or authenticated.
+    pub secrets: Option<PathBuf>,
+    #[serde(default)]
+    pub settings: Settings,
+    /// Absent when every master is an external NTP server.
+    pub reference: Option<Reference>,
+    pub masters: Vec<Master>,
+    /// Indexed by [`NodeId`]: a node is retired, never removed.
+    pub nodes: Vec<Node>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pins: Vec<Pin>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    pub commit_wait: CommitWait,
+    pub admission: Admission,
+    pub store: StoreKind,
+    /// How many of a region's masters may lie. The region needs twice as many and one more.
+    pub liars: u32,
+    /// How often a node asks each master of its region for the time.
+    pub clock_poll_ms: u32,
+    /// Whether processes open their control ports and obey `meridian fault`.
+    pub allow_faults: bool,
+    /// Whether processes may listen beyond loopback although there are no secrets.
+    pub insecure: bool,
+    /// For runs on one machine: nodes of different regions delay what they send each other by half
+    /// of this. 0 is off.
+    pub simulated_wan_round_trip_ms: u32,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            commit_wait: CommitWait::default(),
+            admission: Admission::default(),
+            store: StoreKind::default(),
+            liars: 2,
+            clock_poll_ms: 100,
+            allow_faults: false,
+            insecure: false,
+            simulated_wan_round_trip_ms: 0,
+        }
+    }
+}
+
+/// What holds postings and outcomes on disk. It is fixed when a data folder is formatted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum StoreKind {
+    /// An LSM tree.
+    #[default]
+    Fjall,
+    /// Append-only sorted runs.
+    Runs,
+}
+
+/// The simulated source of true time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reference {
+    pub machine: String,
+    pub address: Address,
+    /// Listen on this interface instead of the address's own.
+    pub bind: Option<IpAddr>,
+    /// Keeps its time from going back across a restart. Masters on its host read it there.
+    pub state_file: PathBuf,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Master {
+    pub name: String,
+    pub region: u16,
+    pub machine: String,
+    /// Where it answers NTP.
+    pub address: Address,
+    /// Where it takes injected faults. An external server has none.
+    pub control: Option<Address>,
+    /// Listen on this interface instead of the addresses' own.
+    pub bind: Option<IpAddr>,
+    /// A real NTP server, which Meridian asks but does not run.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub external: bool,
+    /// It is on the reference's host, so it reads it directly and not over the network.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub beside_reference: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Node {
+    pub name: String,
+    pub region: u16,
+    /// Processes with the same machine share a clock and fail together.
+    pub machine: String,
+    /// gRPC, for clients.
+    pub api: Address,
+    /// For other nodes.
+    pub peer: Address,
+    /// Metrics and the console.
+    pub http: Address,
+    /// Where its clock takes injected faults.
+    pub control: Address,
+    /// Listen on this interface instead of the addresses' own.
+    pub bind: Option<IpAddr>,
+    /// Relative to the file: see [`ClusterFile::locate`].
+    pub data_dir: PathBuf,
+    pub lanes: u16,
+    /// Its size. Within a region, leaders and replicas are shared out in proportion to it.
+    pub weight: u32,
+    /// The epoch in which it joined: 0 for a founder.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub joined: u32,
+    /// The epoch from which it is given no replicas.
+    pub retired: Option<u32>,
+}
+
+/// From `epoch` on, `group` is led by `node`, until a later pin or that node's retirement.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Pin {
+    pub epoch: u32,
+    pub group: GroupId,
+    pub node: String,
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+impl Node {
+    pub fn is_active_in(&self, epoch: u32) -> bool {
+        self.joined <= epoch && self.retired.is_none_or(|retired| epoch < retired)
+    }
+}
+
+impl ClusterFile {
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path).map_err(Error::io("read", path))?;
+        Self::parse(&text, &std::path::absolute(path).map_err(Error::io("find", path))?)
+    }
+
+    pub fn parse(text: &str, path: &Path) -> Result<Self> {
+        let mut cluster: Self = toml::from_str(text)
+            .map_err(|error| Error::Faulty { path: path.to_owned(), problem: error.to_string() })?;
+        cluster.path = path.to_owned();
+        cluster.validate()?;
+        Ok(cluster)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        validate::check(self).map_err(|problem| self.faulty(problem))
+    }
+
+    /// Whether a running process may go on from `self` to `next`: it is the same cluster, no older,
+    /// and its history has only been added to.
+    pub fn check_successor(&self, next: &Self) -> Result<()> {
+        validate::check_successor(self, next).map_err(|problem| next.faulty(problem))
+    }
+
+    /// Replaces the file in one step, because running nodes may read it at any moment.
+    pub fn save(&self) -> Result<()> {
+        self.validate()?;
+        let body = toml::to_string(self).map_err(|error| self.faulty(error.to_string()))?;
+        write_atomically(&self.path, &format!("{HEADER}{body}"), 0o644)
+    }
+
+    pub fn folder(&self) -> &Path {
+        folder_of(&self.path)
+    }
+
+    /// Where a path named in the file is on this host.
+    pub fn locate(&self, path: &Path) -> PathBuf {
+        self.folder().join(path)
+    }
+
+    pub fn sharding(&self) -> Sharding {
+        Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
+    }
+
+    /// Where every group is meant to be. It takes milliseconds, so keep the answer.
+    pub fn topology(&self) -> Topology {
+        placement::replay(self)
+    }
+
+    pub fn node(&self, name: &str) -> Result<(NodeId, &Node)> {
+        (0..)
+            .zip(&self.nodes)
+            .find(|(_, node)| node.name == name)
+            .ok_or_else(|| Error::NoSuch { kind: "node", name: name.to_owned() })
+    }
+
+    pub fn active_nodes(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        (0..).zip(&self.nodes).filter(|(_, node)| node.retired.is_none())
+    }
+
+    pub fn master(&self, name: &str) -> Result<&Master> {
+        self.masters
+            .iter()
+            .find(|master| master.name == name)
+            .ok_or_else(|| Error::NoSuch { kind: "master", name: name.to_owned() })
+    }
+
+    pub fn masters_in(&self, region: u16) -> impl Iterator<Item = &Master> {
+        self.masters.iter().filter(move |master| master.region == region)
+    }
+
+    /// `None` if the cluster runs without keys.
+    pub fn secrets(&self) -> Option<Secrets> {
+        self.secrets.as_ref().map(|folder| Secrets::in_folder(self.locate(folder)))
+    }
+
+    /// The socket to listen on for `advertised`, given its process's `bind`. Every listener gets
+    /// its address here, so that none is exposed without keys unless the operator said so, in the
+    /// file or by the `insecure` flag.
+    pub fn listen_address(
+        &self,
+        advertised: &Address,
+        bind: Option<IpAddr>,
+        insecure: bool,
+    ) -> Result<SocketAddr> {
+        let address = match bind {
+            Some(ip) => SocketAddr::new(ip, advertised.port),
+            None => advertised.resolve()?,
+        };
+        let guarded = address.ip().is_loopback() || self.secrets.is_some();
+        if guarded || insecure || self.settings.insecure {
+            Ok(address)
+        } else {
+            Err(Error::Exposed(address))
+        }
+    }
+
+    fn faulty(&self, problem: String) -> Error {
+        Error::Faulty { path: self.path.clone(), problem }
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+pub(crate) fn write_atomically(path: &Path, text: &str, mode: u32) -> Result<()> {
+    let write = || {
+        let mut draft = tempfile::NamedTempFile::new_in(folder_of(path))?;
+        draft.write_all(text.as_bytes())?;
+        draft.as_file().set_permissions(std::fs::Permissions::from_mode(mode))?;
+        draft.as_file().sync_all()?;
+        draft.persist(path)?;
+        std::fs::File::open(folder_of(path))?.sync_all()
+    };
+    write().map_err(Error::io("write", path))
+}

@@ -1,0 +1,197 @@
+//! Making a new cluster file, and the entries that go in it.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::path::{Path, PathBuf};
+
+use crate::{Address, ClusterFile, Master, Node, Reference, Settings, secrets};
+
+/// The name of the cluster file in a cluster's folder.
+pub const FILE_NAME: &str = "cluster.toml";
+pub const LOOPBACK: &str = "127.0.0.1";
+
+/// The choices that a new cluster makes once, wherever its processes run.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub regions: u32,
+    pub shards: u32,
+    /// `None` takes [`default_groups`].
+    pub groups: Option<u32>,
+    pub replicas: u32,
+    pub settings: Settings,
+    /// Whether it has keys.
+    pub secure: bool,
+}
+
+impl Default for Shape {
+    fn default() -> Self {
+        let settings = Settings::default();
+        Self { regions: 1, shards: 64, groups: None, replicas: 3, settings, secure: true }
+    }
+}
+
+/// A cluster on one host. Every process simulates its own oscillator, so each is its own machine.
+#[derive(Clone, Copy, Debug)]
+pub struct LocalLayout {
+    pub shape: Shape,
+    /// In all, dealt to the regions in turn.
+    pub nodes: u16,
+    /// In each region.
+    pub masters: u16,
+    pub lanes: u16,
+}
+
+impl Default for LocalLayout {
+    fn default() -> Self {
+        Self { shape: Shape::default(), nodes: 3, masters: 5, lanes: 1 }
+    }
+}
+
+/// The group count of a cluster that names none.
+pub fn default_groups(shards: u32, _nodes: u32, _regions: u32) -> u32 {
+    shards
+}
+
+/// Few enough groups that each one's batches are large, and enough to share out evenly over the
+/// lanes and to move in small pieces when the cluster grows.
+pub fn shared_groups(shards: u32, nodes: u32, regions: u32) -> u32 {
+    shards.min((8 * nodes).next_multiple_of(regions.max(1)))
+}
+
+/// Lanes for each of `nodes` that share `cores`. The rest of the cores go to the network, the
+/// disk and the clients.
+pub fn default_lanes(cores: usize, nodes: usize) -> u16 {
+    (cores * 2 / (5 * nodes.max(1))).clamp(1, 8) as u16
+}
+
+impl ClusterFile {
+    /// A new cluster with a fresh id. Nothing is written until [`ClusterFile::create`].
+    pub fn found(
+        folder: &Path,
+        shape: Shape,
+        reference: Option<Reference>,
+        masters: Vec<Master>,
+        nodes: Vec<Node>,
+    ) -> Self {
+        let Shape { regions, shards, groups, replicas, settings, secure } = shape;
+        Self {
+            path: folder.join(FILE_NAME),
+            id: secrets::random_hex::<8>(),
+            epoch: 0,
+            regions,
+            shards,
+            groups: groups.unwrap_or(default_groups(shards, nodes.len() as u32, regions)),
+            replicas,
+            secrets: secure.then(|| PathBuf::from("secrets")),
+            settings,
+            reference,
+            masters,
+            nodes,
+            pins: Vec::new(),
+        }
+    }
+
+    /// Writes a new cluster's keys, then its file.
+    pub fn create(&self) -> crate::Result<()> {
+        self.validate()?;
+        std::fs::create_dir_all(self.folder())
+            .map_err(crate::Error::io("create", self.folder()))?;
+        if let Some(secrets) = self.secrets() {
+            secrets.generate(self)?;
+        }
+        self.save()
+    }
+}
+
+impl LocalLayout {
+    /// How many ports [`LocalLayout::found`] takes.
+    pub fn ports(&self) -> usize {
+        let masters = usize::from(self.masters) * self.shape.regions as usize;
+        1 + masters * usize::from(Master::PORTS)
+            + usize::from(self.nodes) * usize::from(Node::PORTS)
+    }
+
+    /// The processes take consecutive ports from `base_port`: nodes last, so that more can follow.
+    pub fn found(&self, folder: &Path, base_port: u16) -> ClusterFile {
+        let mut next_port = base_port;
+        let mut take = |ports| {
+            next_port += ports;
+            next_port - ports
+        };
+        let regions = self.shape.regions.max(1) as u16;
+        let reference =
+            Reference { machine: "reference".to_owned(), ..Reference::on(LOOPBACK, take(1)) };
+        let masters = (0..regions * self.masters).map(|index| {
+            let name = format!("master{index}");
+            let master = Master::on(&name, index / self.masters, LOOPBACK, take(Master::PORTS));
+            Master { machine: name, beside_reference: true, ..master }
+        });
+        let masters = masters.collect();
+        let nodes = (0..self.nodes).map(|index| {
+            let name = format!("node{index}");
+            let node = Node::on(&name, index % regions, LOOPBACK, take(Node::PORTS));
+            Node { machine: name, lanes: self.lanes, ..node }
+        });
+        ClusterFile::found(folder, self.shape, Some(reference), masters, nodes.collect())
+    }
+}
+
+/// A real host's name often resolves to loopback on the host itself, or to a NAT's outside.
+fn bind_for(host: &str) -> Option<IpAddr> {
+    match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => None,
+        Ok(IpAddr::V6(_)) => Some(Ipv6Addr::UNSPECIFIED.into()),
+        _ if host == "localhost" => None,
+        _ => Some(Ipv4Addr::UNSPECIFIED.into()),
+    }
+}
+
+impl Reference {
+    pub fn on(host: &str, port: u16) -> Self {
+        Self {
+            machine: host.to_owned(),
+            address: Address::new(host, port),
+            bind: bind_for(host),
+            state_file: PathBuf::from("reference.state"),
+        }
+    }
+}
+
+impl Master {
+    pub const PORTS: u16 = 2;
+
+    pub fn on(name: &str, region: u16, host: &str, first_port: u16) -> Self {
+        Self {
+            name: name.to_owned(),
+            region,
+            machine: host.to_owned(),
+            address: Address::new(host, first_port),
+            control: Some(Address::new(host, first_port + 1)),
+            bind: bind_for(host),
+            external: false,
+            beside_reference: false,
+        }
+    }
+}
+
+impl Node {
+    pub const PORTS: u16 = 4;
+
+    /// A founder of one lane and weight 1.
+    pub fn on(name: &str, region: u16, host: &str, first_port: u16) -> Self {
+        Self {
+            name: name.to_owned(),
+            region,
+            machine: host.to_owned(),
+            api: Address::new(host, first_port),
+            peer: Address::new(host, first_port + 1),
+            http: Address::new(host, first_port + 2),
+            control: Address::new(host, first_port + 3),
+            bind: bind_for(host),
+            data_dir: Path::new("data").join(name),
+            lanes: 1,
+            weight: 1,
+            joined: 0,
+            retired: None,
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! The cluster file, which every process and client of a cluster reads, and what follows from it.
+//!
+//! There is no coordinator to ask where a group lives. The file records when each node joined or
+//! was retired, and [`ClusterFile::topology`] replays that history to the same answer everywhere.
+
+mod address;
+mod file;
+mod layout;
+mod placement;
+mod secrets;
+mod validate;
+
+pub use address::Address;
+pub use file::*;
+pub use layout::*;
+pub use secrets::*;
+
+use std::path::PathBuf;
+
+/// Each message is complete, cause included, and names the file or the entry to mend.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot {action} {}: {cause}", path.display())]
+    Io { action: &'static str, path: PathBuf, cause: std::io::Error },
+    #[error("the cluster file {} is faulty: {problem}", path.display())]
+    Faulty { path: PathBuf, problem: String },
+    #[error("the cluster has no {kind} named `{name}`")]
+    NoSuch { kind: &'static str, name: String },
+    #[error("cannot resolve {address}: {cause}")]
+    Unresolved { address: Address, cause: std::io::Error },
+    #[error("the secret {} is unusable: {problem}", path.display())]
+    Secret { path: PathBuf, problem: String },
+    #[error(
+        "refusing to listen on {0}, beyond loopback, because the cluster file names no `secrets`; \
+         make the cluster with `meridian init`, or pass --insecure"
+    )]
+    Exposed(std::net::SocketAddr),
+}
+
+impl Error {
+    fn io(action: &'static str, path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {
+        move |cause| Self::Io { action, path: path.to_owned(), cause }
+    }
+}
+
+pub type Result<T> = std::result::Result<T, Error>;

@@ -1,0 +1,76 @@
+//! A tally of the groups on each node and lane, compared in proportion to the nodes' weights.
+//! The arithmetic is in integers so that every machine gets the same answer.
+
+use std::collections::BTreeSet;
+
+use meridian_model::{Endpoint, GroupId, NodeId};
+
+use crate::Node;
+
+/// A load divided by a weight, in fixed point.
+type Share = i64;
+
+struct Tally {
+    weight: i64,
+    groups: BTreeSet<GroupId>,
+    lanes: Vec<i64>,
+}
+
+pub(super) struct Load(Vec<Tally>);
+
+impl Tally {
+    fn share(&self, extra_halves: i64) -> Share {
+        ((2 * self.groups.len() as i64 + extra_halves) << 32) / self.weight
+    }
+}
+
+impl Load {
+    pub fn new(nodes: &[Node]) -> Self {
+        let tally = |node: &Node| Tally {
+            weight: node.weight.into(),
+            groups: BTreeSet::new(),
+            lanes: vec![0; node.lanes.into()],
+        };
+        Self(nodes.iter().map(tally).collect())
+    }
+
+    fn of(&self, node: NodeId) -> &Tally {
+        &self.0[usize::from(node)]
+    }
+
+    pub fn add(&mut self, at: Endpoint, group: GroupId) {
+        let tally = &mut self.0[usize::from(at.node)];
+        tally.lanes[usize::from(at.lane)] += i64::from(tally.groups.insert(group));
+    }
+
+    pub fn remove(&mut self, at: Endpoint, group: GroupId) {
+        let tally = &mut self.0[usize::from(at.node)];
+        tally.lanes[usize::from(at.lane)] -= i64::from(tally.groups.remove(&group));
+    }
+
+    pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {
+        self.of(node).groups.iter().copied()
+    }
+
+    pub fn on_lane(&self, at: Endpoint) -> i64 {
+        self.of(at.node).lanes[usize::from(at.lane)]
+    }
+
+    /// Half-way to one more group, as in Sainte-Laguë apportionment, which favours neither large
+    /// nodes nor small ones.
+    pub fn share_if_added(&self, node: NodeId) -> Share {
+        self.of(node).share(1)
+    }
+
+    pub fn share_if_removed(&self, node: NodeId) -> Share {
+        self.of(node).share(-1)
+    }
+
+    /// A lane's lead over its node's emptiest lane counts too, or a node that is dealt every n-th
+    /// group could find them all on a few of its lanes.
+    pub fn cost_of_adding(&self, at: Endpoint) -> Share {
+        let tally = self.of(at.node);
+        let emptiest = tally.lanes.iter().min().expect("a node has a lane");
+        tally.share(1 + 2 * (self.on_lane(at) - emptiest))
+    }
+}

@@ -1,0 +1,250 @@
+//! Which nodes hold each group, computed alike by every process from the cluster file alone.
+//!
+//! Each epoch starts from the placement of the one before: it fills the places that are empty or
+//! on retired nodes, obeys new pins, and then evens out leaders and replicas a move at a time. So a
+//! change moves little more than it must. In order of importance, a group's replicas are in
+//! different regions, on different machines, and on the nodes least loaded for their weight.
+//!
+//! A running cluster's data is where this code once said it should be. Any change to its answers
+//! is a change of format, and a test holds them still.
+
+mod load;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::{GroupId, GroupPlacement, NodeId, NodeInfo, Topology};
+
+use crate::ClusterFile;
+use load::Load;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Duty {
+    Leading,
+    Holding,
+}
+
+struct Placer<'a> {
+    cluster: &'a ClusterFile,
+    /// Each group's `wanted` is changed in place.
+    topology: Topology,
+    /// The active nodes of each region.
+    active: Vec<Vec<NodeId>>,
+    leading: Load,
+    holding: Load,
+    pinned: BTreeMap<GroupId, NodeId>,
+    /// The nodes that each node has shared a group with.
+    peers: Vec<BTreeSet<NodeId>>,
+}
+
+pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
+    let nodes = cluster.nodes.iter().flat_map(|node| [Some(node.joined), node.retired]).flatten();
+    let epochs: BTreeSet<u32> = nodes.chain(cluster.pins.iter().map(|pin| pin.epoch)).collect();
+    let mut placer = Placer::new(cluster);
+    for epoch in epochs {
+        let before: Vec<_> = placer.topology.placement.iter().map(|it| it.wanted.clone()).collect();
+        placer.advance_to(epoch);
+        for (group, before) in placer.topology.placement.iter_mut().zip(before) {
+            if epoch == 0 {
+                group.founders = group.wanted.clone();
+            }
+            group.former.splice(0..0, before);
+            group.former.retain(|node| !group.wanted.contains(node));
+        }
+    }
+    placer.topology
+}
+
+impl<'a> Placer<'a> {
+    fn new(cluster: &'a ClusterFile) -> Self {
+        let mut machines = BTreeMap::new();
+        let nodes = cluster.nodes.iter().map(|node| {
+            let next = machines.len() as u32;
+            let machine = *machines.entry(&node.machine).or_insert(next);
+            let retired = node.retired.is_some();
+            NodeInfo { region: node.region, machine, lanes: node.lanes, retired }
+        });
+        let nowhere = GroupPlacement { founders: vec![], wanted: vec![], former: vec![] };
+        let topology = Topology {
+            epoch: cluster.epoch,
+            sharding: cluster.sharding(),
+            nodes: nodes.collect(),
+            placement: vec![nowhere; cluster.groups as usize],
+            stripe: cluster.nodes.iter().filter(|node| node.joined == 0).count() as u32,
+        };
+        Self {
+            cluster,
+            topology,
+            active: Vec::new(),
+            leading: Load::new(&cluster.nodes),
+            holding: Load::new(&cluster.nodes),
+            pinned: BTreeMap::new(),
+            peers: vec![BTreeSet::new(); cluster.nodes.len()],
+        }
+    }
+
+    fn advance_to(&mut self, epoch: u32) {
+        let cluster = self.cluster;
+        let is_active = |node: NodeId| cluster.nodes[usize::from(node)].is_active_in(epoch);
+        self.active = vec![Vec::new(); cluster.regions as usize];
+        for (id, node) in (0..).zip(&cluster.nodes).filter(|&(id, _)| is_active(id)) {
+            self.active[usize::from(node.region)].push(id);
+        }
+        self.pinned.retain(|_, node| is_active(*node));
+
+        let mut leaderless = Vec::new();
+        for group in 0..cluster.groups {
+            if !self.wanted(group).first().is_some_and(|&leader| is_active(leader)) {
+                leaderless.push(group);
+            }
+            if !self.wanted(group).iter().all(|&node| is_active(node)) {
+                self.edit(group, |wanted| wanted.retain(|&node| is_active(node)));
+            }
+        }
+        for group in leaderless {
+            self.choose_leader(group);
+        }
+        // A rank at a time, so that equal nodes are dealt to in turn and pair up the same way.
+        for rank in 1..=cluster.replicas as usize {
+            for group in 0..cluster.groups {
+                if self.wanted(group).len() < rank {
+                    let node = self.best_follower(group);
+                    self.edit(group, |wanted| wanted.push(node));
+                }
+            }
+        }
+        for pin in cluster.pins.iter().filter(|pin| pin.epoch == epoch) {
+            let (node, _) = cluster.node(&pin.node).expect("the file was validated");
+            self.pinned.insert(pin.group, node);
+            self.promote(pin.group, node);
+        }
+        for region in 0..self.active.len() {
+            while self.move_one(region, Duty::Leading) {}
+            while self.move_one(region, Duty::Holding) {}
+        }
+    }
+
+    fn wanted(&self, group: GroupId) -> &[NodeId] {
+        &self.topology.placement[group as usize].wanted
+    }
+
+    fn info(&self, node: NodeId) -> &NodeInfo {
+        &self.topology.nodes[usize::from(node)]
+    }
+
+    /// Changes a group's replicas and keeps the tallies in step.
+    fn edit(&mut self, group: GroupId, change: impl FnOnce(&mut Vec<NodeId>)) {
+        let mut wanted = std::mem::take(&mut self.topology.placement[group as usize].wanted);
+        for &node in &wanted {
+            self.holding.remove(self.topology.endpoint(node, group), group);
+            self.leading.remove(self.topology.endpoint(node, group), group);
+        }
+        change(&mut wanted);
+        for &node in &wanted {
+            self.holding.add(self.topology.endpoint(node, group), group);
+            self.peers[usize::from(node)].extend(&wanted);
+        }
+        if let Some(&leader) = wanted.first() {
+            self.leading.add(self.topology.endpoint(leader, group), group);
+        }
+        self.topology.placement[group as usize].wanted = wanted;
+    }
+
+    /// How many of `group`'s replicas, `except` one, are on `node`'s machine.
+    fn crowding(&self, group: GroupId, node: NodeId, except: NodeId) -> usize {
+        let others = self.wanted(group).iter().filter(|&&other| other != except);
+        others.filter(|&&other| self.info(other).machine == self.info(node).machine).count()
+    }
+
+    fn choose_leader(&mut self, group: GroupId) {
+        // A follower that moved up when its leader left must not be counted against itself.
+        if let Some(&acting) = self.wanted(group).first() {
+            self.leading.remove(self.topology.endpoint(acting, group), group);
+        }
+        let home = &self.active[usize::from(self.topology.sharding.home_region(group))];
+        let best = home.iter().copied().min_by_key(|&node| {
+            let cost = self.leading.cost_of_adding(self.topology.endpoint(node, group));
+            (self.crowding(group, node, node), cost)
+        });
+        // A region that has lost all its nodes is led from wherever its groups have replicas.
+        let best = best.or(self.wanted(group).first().copied());
+        self.promote(group, best.unwrap_or_else(|| self.best_follower(group)));
+    }
+
+    /// Puts `node` first. In a full group it takes the place of the replica most like it.
+    fn promote(&mut self, group: GroupId, node: NodeId) {
+        let wanted = self.wanted(group);
+        let likeness = |&other: &NodeId| {
+            let (a, b) = (self.info(other), self.info(node));
+            Reverse((other == node, a.machine == b.machine, a.region == b.region))
+        };
+        let full = wanted.len() == self.cluster.replicas as usize;
+        let leaving = if full { wanted.iter().copied().min_by_key(likeness) } else { Some(node) };
+        self.edit(group, |wanted| {
+            wanted.retain(|&other| Some(other) != leaving);
+            wanted.insert(0, node);
+        });
+    }
+
+    fn best_follower(&self, group: GroupId) -> NodeId {
+        let wanted = self.wanted(group);
+        let leader = wanted.first().copied().unwrap_or(0);
+        let home = usize::from(self.topology.sharding.home_region(group));
+        let regions = self.active.len();
+        let in_region = |region: usize| {
+            wanted.iter().filter(|&&node| usize::from(self.info(node).region) == region).count()
+        };
+        let free = |region: usize| self.active[region].iter().filter(|it| !wanted.contains(it));
+        let region = (0..regions)
+            .map(|step| (home + step) % regions)
+            .filter(|&region| free(region).next().is_some())
+            .min_by_key(|&region| in_region(region))
+            .expect("a validated file has a node for every replica");
+        let best = free(region).min_by_key(|&&node| {
+            let cost = self.holding.cost_of_adding(self.topology.endpoint(node, group));
+            let stranger = !self.peers[usize::from(leader)].contains(&node);
+            (self.crowding(group, node, node), cost, stranger, node.wrapping_sub(leader))
+        });
+        *best.expect("the region has a free node")
+    }
+
+    /// Moves one leader or one follower within `region` from a heavy node to a light one, if that
+    /// makes them more even. Every move lowers the sum of squared loads, so the moves end.
+    fn move_one(&mut self, region: usize, duty: Duty) -> bool {
+        let load = if duty == Duty::Leading { &self.leading } else { &self.holding };
+        let (mut takers, mut givers) = (self.active[region].clone(), self.active[region].clone());
+        takers.sort_by_key(|&node| load.share_if_added(node));
+        givers.sort_by_key(|&node| Reverse(load.share_if_removed(node)));
+        let found = takers.iter().find_map(|&to| {
+            givers
+                .iter()
+                .take_while(|&&from| load.share_if_removed(from) > load.share_if_added(to))
+                .find_map(|&from| Some((self.group_to_move(load, duty, from, to)?, from, to)))
+        });
+        let Some((group, from, to)) = found else { return false };
+        self.edit(group, |wanted| {
+            for node in wanted {
+                if *node == from {
+                    *node = to;
+                } else if *node == to {
+                    *node = from;
+                }
+            }
+        });
+        true
+    }
+
+    fn group_to_move(&self, load: &Load, duty: Duty, from: NodeId, to: NodeId) -> Option<GroupId> {
+        let holds = |group| self.wanted(group).contains(&to);
+        let spread = |group| self.crowding(group, to, from) <= self.crowding(group, from, from);
+        let movable = |&group: &GroupId| match duty {
+            Duty::Leading => !self.pinned.contains_key(&group) && (holds(group) || spread(group)),
+            Duty::Holding => self.wanted(group)[0] != from && !holds(group) && spread(group),
+        };
+        load.groups_of(from).filter(movable).min_by_key(|&group| {
+            let on_lane = |node| load.on_lane(self.topology.endpoint(node, group));
+            // A node that has the data already takes the lead without a copy.
+            (!holds(group), on_lane(to), Reverse(on_lane(from)))
+        })
+    }
+}

@@ -1,0 +1,222 @@
+//! What a cluster file must satisfy beyond its syntax. Placement relies on all of it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use meridian_model::NodeId;
+
+use crate::{ClusterFile, Node};
+
+type Verdict = Result<(), String>;
+
+const SHARDS_MAX: u32 = 1 << 16;
+const LANES_MAX: u16 = 256;
+const WEIGHT_MAX: u32 = 10_000;
+/// At 200 ppm, a longer wait between polls alone spends a fifth of the 10 ms error limit.
+const POLL_MS_MAX: u32 = 10_000;
+
+macro_rules! require {
+    ($condition:expr, $($problem:tt)+) => {
+        if !$condition {
+            return Err(format!($($problem)+));
+        }
+    };
+}
+
+/// Names become file names and parts of certificates.
+pub(crate) fn is_plain_name(name: &str) -> bool {
+    name.starts_with(|c: char| c.is_ascii_alphanumeric())
+        && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_.".contains(c))
+}
+
+pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
+    check_sizes(cluster)?;
+    check_names_and_ports(cluster)?;
+    check_masters(cluster)?;
+    check_nodes(cluster)?;
+    check_pins(cluster)
+}
+
+fn check_sizes(cluster: &ClusterFile) -> Verdict {
+    let &ClusterFile { regions, shards, groups, replicas, .. } = cluster;
+    require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
+    require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
+    require!(
+        (regions..=SHARDS_MAX).contains(&shards),
+        "`shards` is {shards}, but must be from `regions` ({regions}) to {SHARDS_MAX}"
+    );
+    require!(
+        groups == shards || (0 < groups && groups < shards && groups % regions == 0),
+        "`groups` is {groups}, but must equal `shards` ({shards}) \
+         or be a smaller multiple of `regions` ({regions})"
+    );
+    require!(
+        matches!(replicas, 1 | 3 | 5 | 7),
+        "`replicas` is {replicas}, but must be 1, 3, 5 or 7"
+    );
+    let poll = cluster.settings.clock_poll_ms;
+    require!(
+        (1..=POLL_MS_MAX).contains(&poll),
+        "`clock_poll_ms` is {poll}, but must be from 1 to {POLL_MS_MAX}"
+    );
+    Ok(())
+}
+
+fn check_names_and_ports(cluster: &ClusterFile) -> Verdict {
+    let reference = cluster.reference.iter().map(|it| ("reference", 0, vec![&it.address]));
+    let masters = cluster.masters.iter().map(|it| {
+        (it.name.as_str(), it.region, [&it.address].into_iter().chain(&it.control).collect())
+    });
+    // A retired node's successor may have taken over its host.
+    let nodes = cluster.nodes.iter().map(|it| {
+        let addresses = vec![&it.api, &it.peer, &it.http, &it.control];
+        (it.name.as_str(), it.region, if it.retired.is_none() { addresses } else { Vec::new() })
+    });
+    let mut names = BTreeSet::new();
+    let mut users = BTreeMap::new();
+    for (name, region, addresses) in reference.chain(masters).chain(nodes) {
+        require!(is_plain_name(name), "the name `{name}` must be letters, digits, `-`, `_` or `.`");
+        require!(names.insert(name), "the name `{name}` is used twice");
+        require!(
+            u32::from(region) < cluster.regions,
+            "`{name}` is in region {region}, but the regions are 0 to {}",
+            cluster.regions - 1
+        );
+        for address in addresses {
+            if let Some(other) = users.insert(address, name) {
+                return Err(format!("`{other}` and `{name}` both use the address {address}"));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn check_masters(cluster: &ClusterFile) -> Verdict {
+    for master in &cluster.masters {
+        let name = &master.name;
+        if master.external {
+            require!(
+                master.control.is_none() && master.bind.is_none() && !master.beside_reference,
+                "the master `{name}` is external, so it has no `control`, `bind` or `beside_reference`"
+            );
+        } else {
+            require!(
+                cluster.reference.is_some(),
+                "the master `{name}` needs a [reference], unless it is `external`"
+            );
+        }
+    }
+    let external = cluster.masters.iter().filter(|master| master.external).count();
+    let liars = u64::from(cluster.settings.liars);
+    require!(
+        external > 0 || cluster.reference.is_some(),
+        "there is no source of time: add a [reference] or external masters"
+    );
+    for region in 0..cluster.regions as u16 {
+        // Masters on one machine go wrong together, so they count once.
+        let machines: BTreeSet<_> = cluster.masters_in(region).map(|it| &it.machine).collect();
+        require!(
+            machines.len() as u64 > 2 * liars,
+            "region {region} has masters on {} machines, but `liars = {liars}` needs {}",
+            machines.len(),
+            2 * liars + 1
+        );
+    }
+    Ok(())
+}
+
+fn check_nodes(cluster: &ClusterFile) -> Verdict {
+    let epoch = cluster.epoch;
+    require!(cluster.nodes.len() < usize::from(NodeId::MAX), "there are too many nodes");
+    let mut folders = BTreeMap::new();
+    for node in &cluster.nodes {
+        let Node { name, joined, .. } = node;
+        require!(
+            (1..=LANES_MAX).contains(&node.lanes),
+            "the `lanes` of `{name}` must be from 1 to {LANES_MAX}"
+        );
+        require!(
+            (1..=WEIGHT_MAX).contains(&node.weight),
+            "the `weight` of `{name}` must be from 1 to {WEIGHT_MAX}"
+        );
+        require!(*joined <= epoch, "`{name}` joined in epoch {joined}, but `epoch` is {epoch}");
+        require!(
+            node.retired.is_none_or(|retired| *joined < retired && retired <= epoch),
+            "the `retired` of `{name}` must be above its `joined` ({joined}) \
+             and at most `epoch` ({epoch})"
+        );
+        if let Some(other) = folders.insert((&node.api.host, &node.data_dir), name) {
+            return Err(format!("`{other}` and `{name}` have the same `data_dir` on one host"));
+        }
+    }
+    for region in 0..cluster.regions as u16 {
+        require!(
+            cluster.nodes.iter().any(|node| node.region == region && node.joined == 0),
+            "region {region} has no founding node"
+        );
+    }
+    let retirements = cluster.nodes.iter().filter_map(|node| node.retired);
+    for epoch in retirements.chain([0]).collect::<BTreeSet<_>>() {
+        let active: Vec<_> = cluster.nodes.iter().filter(|it| it.is_active_in(epoch)).collect();
+        require!(
+            active.len() >= cluster.replicas as usize,
+            "{} replicas need as many nodes, but epoch {epoch} has {}",
+            cluster.replicas,
+            active.len()
+        );
+        require!(
+            active.iter().any(|node| node.machine != active[0].machine),
+            "a timestamp needs the clocks of two machines, \
+             but in epoch {epoch} every node is on `{}`",
+            active[0].machine
+        );
+    }
+    Ok(())
+}
+
+fn check_pins(cluster: &ClusterFile) -> Verdict {
+    for pin in &cluster.pins {
+        let (group, name) = (pin.group, &pin.node);
+        require!(group < cluster.groups, "a pin names group {group}, which does not exist");
+        require!(
+            pin.epoch <= cluster.epoch,
+            "the pin of group {group} is from epoch {}, but `epoch` is {}",
+            pin.epoch,
+            cluster.epoch
+        );
+        let (_, node) = cluster.node(name).map_err(|error| format!("in a pin: {error}"))?;
+        require!(
+            node.is_active_in(pin.epoch),
+            "group {group} is pinned to `{name}`, which is not active in epoch {}",
+            pin.epoch
+        );
+        require!(
+            node.region == cluster.sharding().home_region(group),
+            "group {group} is pinned to `{name}`, which is outside its home region"
+        );
+    }
+    Ok(())
+}
+
+pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
+    require!(old.id == new.id, "it belongs to cluster {}, not {}", new.id, old.id);
+    require!(old.epoch <= new.epoch, "its epoch went back from {} to {}", old.epoch, new.epoch);
+    require!(
+        old.sharding() == new.sharding() && old.replicas == new.replicas,
+        "`regions`, `shards`, `groups` and `replicas` cannot change"
+    );
+    let history = |cluster: &ClusterFile| {
+        let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
+        let nodes = nodes.map(|(id, it)| {
+            let retired = it.retired.filter(|&retired| retired <= old.epoch);
+            (id, it.region, it.machine.clone(), it.lanes, it.weight, it.joined, retired)
+        });
+        let pins = cluster.pins.iter().filter(|pin| pin.epoch <= old.epoch).cloned();
+        (nodes.collect::<Vec<_>>(), pins.collect::<Vec<_>>())
+    };
+    require!(
+        history(old) == history(new),
+        "it rewrites the nodes or pins of epoch {} or earlier, from which placement is computed",
+        old.epoch
+    );
+    Ok(())
+}
