@@ -1,12 +1,58 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
-use clap::Parser;
+mod common;
+mod placement;
 
-/// A clock-and-transaction service for payments.
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// Nodes allocate on one thread and free on another, which the system allocator does slowly.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A clock-and-transaction service for payments. Try `meridian demo` first.
+///
+/// Exit codes: 0 done, 1 a check failed or the request was refused, 2 bad usage.
 #[derive(Parser)]
 #[command(name = "meridian", version)]
-struct Cli {}
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
 
-fn main() {
-    Cli::parse();
+#[derive(Subcommand)]
+enum Command {
+    // Running a cluster.
+    /// Check a cluster file, and show where it places leaders and replicas.
+    Placement(placement::Args),
+    // Its processes.
+
+    // The client API.
+
+    // Measuring and checking.
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {
+        // Running a cluster.
+        Command::Placement(args) => placement::run(args),
+        // Its processes.
+
+        // The client API.
+
+        // Measuring and checking.
+    }
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    common::start_logging();
+    match run(cli.command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            common::exit_code(&error)
+        }
+    }
 }

@@ -1,0 +1,85 @@
+//! What all subcommands share: the `--cluster` and `--json` flags, logging and exit codes.
+
+use std::io::{IsTerminal, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use meridian_cluster::ClusterFile;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct ClusterArg {
+    /// The cluster file. Credentials are read from the folder that it names, or from MERIDIAN_TOKEN.
+    #[arg(long, env = "MERIDIAN_CLUSTER", value_name = "FILE")]
+    pub cluster: PathBuf,
+}
+
+impl ClusterArg {
+    pub fn load(&self) -> anyhow::Result<ClusterFile> {
+        Ok(ClusterFile::load(&self.cluster)?)
+    }
+}
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Output {
+    /// Print one JSON object on stdout, and progress on stderr.
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Output {
+    /// Prints `value` as JSON, or as what `text` makes of it.
+    pub fn print<T: serde::Serialize>(
+        self,
+        value: &T,
+        text: impl FnOnce(&T) -> String,
+    ) -> anyhow::Result<()> {
+        let text = if self.json { serde_json::to_string(value)? } else { text(value) };
+        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+    }
+}
+
+/// An error in how the command was called that the parser could not see. It exits with 2.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Usage(pub String);
+
+pub fn exit_code(error: &anyhow::Error) -> ExitCode {
+    use meridian_cluster::Error::{Exposed, Faulty, NoSuch};
+    let misuse = |cause: &(dyn std::error::Error + 'static)| {
+        cause.is::<Usage>()
+            || matches!(cause.downcast_ref(), Some(Faulty { .. } | NoSuch { .. } | Exposed(_)))
+    };
+    ExitCode::from(if error.chain().any(misuse) { 2 } else { 1 })
+}
+
+/// Logs go to stderr. `MERIDIAN_LOG` filters them, and `MERIDIAN_LOG_FORMAT=json` makes each line
+/// a JSON object.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
+        .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A full disk must not turn a lost log line into a panic.
+    let logger = logger.log_internal_errors(false);
+    if std::env::var("MERIDIAN_LOG_FORMAT").is_ok_and(|format| format == "json") {
+        logger.json().init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
+}
+
+/// Lays rows out under a header, each column as wide as its widest cell.
+pub fn table<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+) -> String {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    let widths: [usize; N] = std::array::from_fn(|column| {
+        rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
+    });
+    let line = |row: &[String; N]| {
+        let cells = row.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}  "));
+        cells.collect::<String>().trim_end().to_owned() + "\n"
+    };
+    rows.iter().map(line).collect()
+}
