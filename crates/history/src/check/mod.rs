@@ -1,0 +1,136 @@
+//! Replays histories against the promises.
+//!
+//! Every answer names its timestamp, so there is no order to search for: sort, and replay once.
+//! `identities` first settles what each transfer came to, `order` then compares timestamps with real
+//! time, and `replay` compares each answer with the balances at its timestamp.
+//!
+//! A violation is reported only when no behaviour of a correct ledger explains the record, given
+//! that the histories hold every transfer that was sent. Known gaps: transfers left `unknown` are
+//! judged a wallet at a time, and a node's error bound (P4) shows only through its timestamps.
+
+mod identities;
+mod order;
+mod replay;
+mod report;
+mod undecided;
+
+use meridian_time::Timestamp;
+use rayon::prelude::*;
+
+pub use self::report::{Promise, Report, Violation};
+use crate::format::packed::Chunk;
+use crate::{History, Record, Setup};
+
+#[derive(Debug, thiserror::Error)]
+#[error("the histories are not of one run: their setup lines differ in {0}")]
+pub struct SetupMismatch(&'static str);
+
+pub fn check(histories: &[History]) -> Result<Report, SetupMismatch> {
+    let lines = Lines::new(histories)?;
+    let mut report = Report::new(lines.complete);
+    let transfers = identities::settle(&lines, &mut report);
+    let events = lines.in_timestamp_order();
+    let (mut ordering, mut replaying) = (Report::new(true), Report::new(true));
+    rayon::join(
+        || order::check(&lines, &events, &transfers, &mut ordering),
+        || {
+            if lines.complete {
+                replay::check(&lines, &events, &transfers, &mut replaying);
+            }
+        },
+    );
+    report.take_violations(ordering);
+    report.take_violations(replaying);
+    Ok(report)
+}
+
+/// Where a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Place {
+    chunk: u32,
+    offset: u32,
+}
+
+/// A record that has a timestamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Event {
+    ts: Timestamp,
+    place: Place,
+}
+
+/// Numbers a counter whose readings may be compared with each other.
+type Domain = usize;
+
+/// All the histories as one.
+struct Lines<'a> {
+    /// The state that the replay starts from.
+    setup: Setup,
+    /// False if a part is missing, so that transfers are.
+    complete: bool,
+    chunks: Vec<(Domain, &'a Chunk)>,
+    /// For each domain, the drift that its recorders vouch for.
+    drift_ppm: Vec<Option<u32>>,
+}
+
+impl<'a> Lines<'a> {
+    fn new(histories: &'a [History]) -> Result<Self, SetupMismatch> {
+        let setups = || histories.iter().map(|history| &history.setup);
+        // Of runs that followed one another, the earliest knows the start.
+        let first = setups().min_by_key(|s| (s.part.is_some_and(|part| part.index > 0), s.since));
+        let setup = first.cloned().unwrap_or_default();
+        if setups().any(|other| other.wallets != setup.wallets) {
+            return Err(SetupMismatch("`wallets`"));
+        }
+        if setups().any(|other| other.balance != setup.balance) {
+            return Err(SetupMismatch("`balance`"));
+        }
+        let parts: Vec<_> = setups().filter_map(|setup| setup.part).collect();
+        let complete = parts.iter().all(|&part| {
+            (0..part.count).all(|index| parts.contains(&crate::Part { index, ..part }))
+        });
+        let (mut clocks, mut drift_ppm, mut chunks) = (Vec::new(), Vec::new(), Vec::new());
+        for History { setup, chunks: own } in histories {
+            let domain =
+                clocks.iter().position(|&clock| clock == &setup.clock).unwrap_or_else(|| {
+                    clocks.push(&setup.clock);
+                    drift_ppm.push(setup.drift_ppm);
+                    clocks.len() - 1
+                });
+            drift_ppm[domain] = drift_ppm[domain].zip(setup.drift_ppm).map(|(a, b)| a.max(b));
+            chunks.extend(own.iter().map(|chunk| (domain, chunk)));
+        }
+        Ok(Self { setup, complete, chunks, drift_ppm })
+    }
+
+    #[inline]
+    fn get(&self, place: Place) -> (Domain, Record) {
+        let (domain, chunk) = self.chunks[place.chunk as usize];
+        (domain, chunk.at(place.offset))
+    }
+
+    fn all(&self) -> impl ParallelIterator<Item = (Place, Domain, Record)> {
+        self.chunks.par_iter().enumerate().flat_map_iter(|(index, &(domain, chunk))| {
+            let place = move |offset| Place { chunk: index as u32, offset };
+            chunk.records().map(move |(offset, record)| (place(offset), domain, record))
+        })
+    }
+
+    fn in_timestamp_order(&self) -> Vec<Event> {
+        let event = |(place, _, record): (_, _, Record)| {
+            record.answer.timestamp().map(|ts| Event { ts, place })
+        };
+        let mut events: Vec<_> = self.all().filter_map(event).collect();
+        events.par_sort_unstable();
+        events
+    }
+
+    /// Whether something at `ts` happened before the history took over.
+    fn predates(&self, ts: Timestamp) -> bool {
+        self.setup.since.is_some_and(|since| ts <= since)
+    }
+
+    /// Whether transfers were sent that no line shows.
+    fn has_unseen_transfers(&self) -> bool {
+        !self.complete || self.setup.since.is_some()
+    }
+}
