@@ -1,0 +1,230 @@
+//! The clock of one machine: it polls masters, agrees on an interval, and notices its own faults.
+//!
+//! Invariant: while the counter keeps within the drift limit, and at most `liars` sources have a lie
+//! in their window, every reading holds true time.
+//!
+//! The driver's duties:
+//! 1. Call [`Client::poll_transmit`] with a fresh counter reading until it gives `None`, sending
+//!    each datagram *after* the reading that it was made with.
+//! 2. Pass each datagram to [`Client::receive`], with a time no earlier than its arrival.
+//! 3. Do step 1 again after any other call, and when [`Client::next_deadline`] comes.
+//!
+//! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
+//! it stands still. The ledger's second clock covers that.
+
+mod diagnostics;
+mod source;
+
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Estimate;
+use crate::agreement::{Agreement, SOURCES_MAX, agree};
+use crate::estimate::gap;
+use crate::ntp::{Datagram, Dropped, Key, Reject};
+pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
+use source::Source;
+
+/// The first gap between rounds while the clock refuses. It doubles up to the poll period, so a
+/// fleet that cannot synchronise asks little more of its masters than a healthy one.
+const RETRY_MIN: Span = Span::from_millis(10);
+
+#[derive(Clone, Debug)]
+pub struct SourceOptions {
+    /// For diagnostics only.
+    pub name: String,
+    pub key: Option<Key>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// Datagrams name a source by its place in this list.
+    pub sources: Vec<SourceOptions>,
+    /// How many sources may lie. The clock needs `liars + 1` to answer, and stays narrow whatever
+    /// the liars say if `2 * liars + 1` do.
+    pub liars: usize,
+    /// The mean time between rounds of requests.
+    pub poll: Span,
+    /// For how many poll periods a sample is kept.
+    pub window_polls: usize,
+    /// Each gap between rounds is off by up to this much either way, which breaks up herds.
+    pub jitter_percent: u8,
+    /// Must differ at every start, or an answer from an earlier life could be replayed.
+    pub seed: u64,
+}
+
+impl ClientOptions {
+    pub fn new(sources: Vec<SourceOptions>, liars: usize, poll: Span, seed: u64) -> Self {
+        Self { sources, liars, poll, window_polls: 8, jitter_percent: 25, seed }
+    }
+
+    /// How long a sample is used, and so how long a master counts as a liar after its last lie.
+    pub fn window(&self) -> Span {
+        self.poll * self.window_polls as i64
+    }
+
+    /// Says what is wrong with options on which [`Client::new`] would panic.
+    pub fn validate(&self) -> Result<(), String> {
+        let (sources, liars) = (self.sources.len(), self.liars);
+        if sources <= liars || sources > SOURCES_MAX {
+            let least = liars + 1;
+            return Err(format!(
+                "a clock that allows {liars} liars needs {least} to {SOURCES_MAX} sources, not {sources}"
+            ));
+        }
+        if self.poll <= Span::ZERO || self.window_polls == 0 || self.jitter_percent >= 100 {
+            return Err("the poll period and window must be positive, the jitter under 100%".into());
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+pub struct Client {
+    /// Its `sources` have moved into the field below.
+    options: ClientOptions,
+    sources: Vec<Source>,
+    rng: SmallRng,
+    estimate: Option<Estimate>,
+    /// The highest counter reading seen since the last resync.
+    counter: Monotonic,
+    /// Sources from this place on are yet to be asked in the current round.
+    next_source: usize,
+    last_round: Monotonic,
+    next_round: Monotonic,
+    retry: Span,
+    resyncs: u64,
+    dropped: Dropped,
+    rule: fn(&[Interval], usize) -> Agreement,
+}
+
+impl Client {
+    pub fn new(mut options: ClientOptions, now: Monotonic) -> Self {
+        assert_eq!(options.validate(), Ok(()));
+        let sources: Vec<_> = options.sources.drain(..).map(Source::new).collect();
+        Self {
+            rng: SmallRng::seed_from_u64(options.seed),
+            estimate: None,
+            counter: now,
+            next_source: sources.len(),
+            last_round: now,
+            next_round: now,
+            retry: RETRY_MIN.min(options.poll),
+            resyncs: 0,
+            dropped: Dropped::default(),
+            rule: agree,
+            sources,
+            options,
+        }
+    }
+
+    /// Swaps in the textbook agreement, which one narrow liar can fool.
+    #[cfg(feature = "sabotage")]
+    pub fn remove_liar_filter(&mut self) {
+        self.rule = |heard, _| crate::agreement::most_overlap(heard);
+    }
+
+    pub fn read(&self, now: Monotonic) -> Result<Interval, ClockRefusal> {
+        self.estimate.ok_or(ClockRefusal::Unsynchronised)?.read(now)
+    }
+
+    /// The newest agreement, however wide: all that a reader on another thread needs.
+    pub fn estimate(&self) -> Option<Estimate> {
+        self.estimate
+    }
+
+    pub fn next_deadline(&self) -> Monotonic {
+        if self.next_source < self.sources.len() { self.counter } else { self.next_round }
+    }
+
+    /// The next request that is due, and the place of the source to send it to.
+    pub fn poll_transmit(&mut self, now: Monotonic) -> Option<(usize, Datagram)> {
+        self.observe(now);
+        if self.next_source == self.sources.len() {
+            if now < self.next_round {
+                return None;
+            }
+            self.begin_round(now);
+        }
+        let place = self.next_source;
+        self.next_source += 1;
+        Some((place, self.sources[place].request(self.rng.random(), now)))
+    }
+
+    /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no
+    /// source's. One that is dropped is counted, and moves no interval.
+    pub fn receive(
+        &mut self,
+        from: Option<usize>,
+        datagram: &[u8],
+        received: Monotonic,
+        now: Monotonic,
+    ) {
+        self.observe(now);
+        let taken = match from.and_then(|place| self.sources.get_mut(place)) {
+            Some(source) => source.take(datagram, received.min(now), self.options.window_polls),
+            None => Err(Reject::Unsolicited),
+        };
+        match taken {
+            Ok(()) => self.agree(now),
+            Err(reject) => self.dropped.count(reject),
+        }
+    }
+
+    /// Distrusts all that was measured so far: the clock refuses until its masters answer again.
+    pub fn resync(&mut self, now: Monotonic) {
+        self.resyncs += 1;
+        self.estimate = None;
+        self.sources.iter_mut().for_each(Source::forget);
+        self.counter = now;
+        self.next_source = self.sources.len();
+        self.last_round = self.last_round.min(now);
+        self.next_round = self.last_round + self.retry;
+    }
+
+    fn observe(&mut self, now: Monotonic) {
+        if now < self.counter {
+            self.resync(now);
+        }
+        self.counter = now;
+    }
+
+    fn begin_round(&mut self, now: Monotonic) {
+        let poll = self.options.poll;
+        let period = if self.read(now).is_ok() {
+            self.retry = RETRY_MIN.min(poll);
+            poll
+        } else {
+            let period = self.retry;
+            self.retry = (period * 2).min(poll);
+            period
+        };
+        let jitter = period.as_nanos() / 100 * i64::from(self.options.jitter_percent);
+        self.next_round = now + period + Span::from_nanos(self.rng.random_range(-jitter..=jitter));
+        self.last_round = now;
+        self.next_source = 0;
+    }
+
+    fn agree(&mut self, now: Monotonic) {
+        let blank = Interval { earliest: Default::default(), latest: Default::default() };
+        let (mut heard, mut count) = ([blank; SOURCES_MAX], 0);
+        for source in &mut self.sources {
+            source.expire(now - self.options.window());
+            if let Some(interval) = source.interval(now) {
+                heard[count] = interval;
+                count += 1;
+            }
+        }
+        let expected = self.estimate.map(|estimate| estimate.project(now));
+        match (self.rule)(&heard[..count], self.options.liars) {
+            // The last agreement was sound, and stays so as it ages.
+            Agreement::TooFew => {}
+            Agreement::Within(interval) if expected.and_then(|e| gap(e, interval)).is_none() => {
+                self.estimate = Some(Estimate { at: now, interval });
+            }
+            // Two sound intervals would both hold true time, so an assumption has failed.
+            Agreement::Within(_) | Agreement::Impossible => self.resync(now),
+        }
+    }
+}

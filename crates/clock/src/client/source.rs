@@ -1,0 +1,147 @@
+//! One master as a client sees it: the requests it owes answers to, and a window of its samples.
+//!
+//! A request leaves before it arrives, so true time at sending was at most the master's `receive`
+//! plus its bound. Likewise true time at the answer's arrival was at least its `transmit` less its
+//! bound. Nothing is assumed about the paths: delay on one of them loosens one end of one sample,
+//! and the window keeps the best of each end apart.
+
+use std::collections::VecDeque;
+
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::SourceOptions;
+use crate::Estimate;
+use crate::estimate::gap;
+use crate::ntp::{self, Datagram, Mode, Packet, Reject};
+
+/// An answer is taken even if a few newer requests have left, so a slow path is not a dead one.
+const OPEN_REQUESTS_MAX: usize = 4;
+
+/// What the source's last answer said of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Claim {
+    Locked,
+    Holdover,
+    Unsynchronised,
+}
+
+#[derive(Debug)]
+pub(super) struct Source {
+    pub options: SourceOptions,
+    /// Nonces with their times of sending, oldest first.
+    open: VecDeque<(u64, Monotonic)>,
+    last_nonce: Option<u64>,
+    /// Oldest first. They all overlap.
+    samples: VecDeque<Estimate>,
+    pub last_answer: Option<(Monotonic, Claim)>,
+    pub contradicted_itself_at: Option<Monotonic>,
+    pub wrong_key_at: Option<Monotonic>,
+    pub round_trip: Option<Span>,
+    pub requests: u64,
+    pub answers: u64,
+}
+
+impl Source {
+    pub fn new(options: SourceOptions) -> Self {
+        Self {
+            options,
+            open: VecDeque::new(),
+            last_nonce: None,
+            samples: VecDeque::new(),
+            last_answer: None,
+            contradicted_itself_at: None,
+            wrong_key_at: None,
+            round_trip: None,
+            requests: 0,
+            answers: 0,
+        }
+    }
+
+    pub fn request(&mut self, nonce: u64, now: Monotonic) -> Datagram {
+        if self.open.len() == OPEN_REQUESTS_MAX {
+            self.open.pop_front();
+        }
+        self.open.push_back((nonce, now));
+        self.requests += 1;
+        Packet::request(nonce).encode(self.options.key.as_ref())
+    }
+
+    /// Takes an answer into a window of at most `keep` samples.
+    pub fn take(&mut self, bytes: &[u8], received: Monotonic, keep: usize) -> Result<(), Reject> {
+        let (packet, sent) = self.authenticate(bytes, received)?;
+        let Some(bound) = packet.error_bound() else {
+            self.last_answer = Some((received, Claim::Unsynchronised));
+            return Ok(());
+        };
+        let (arrived, left) = (packet.receive.to_timestamp(), packet.transmit.to_timestamp());
+        let at_sending = Interval { earliest: Timestamp::ZERO, latest: arrived + bound };
+        let latest = Estimate { at: sent, interval: at_sending }.project(received).latest;
+        let interval = Interval { earliest: left - bound, latest };
+        // A round trip in no time means that the counter is standing still.
+        if received <= sent || interval.earliest > interval.latest {
+            self.contradicted_itself_at = Some(received);
+            return Err(Reject::Implausible);
+        }
+        if self.interval(received).is_some_and(|known| gap(known, interval).is_some()) {
+            // It lied then or lies now, or our counter broke. The agreement will tell which.
+            self.contradicted_itself_at = Some(received);
+            self.samples.clear();
+        }
+        if self.samples.len() == keep {
+            self.samples.pop_front();
+        }
+        self.samples.push_back(Estimate { at: received, interval });
+        let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
+        self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
+        self.round_trip = Some((received - sent) - (left - arrived));
+        Ok(())
+    }
+
+    /// The packet and when its request left, if it is the first answer to an open request.
+    fn authenticate(
+        &mut self,
+        bytes: &[u8],
+        received: Monotonic,
+    ) -> Result<(Packet, Monotonic), Reject> {
+        let packet = Packet::decode(bytes, self.options.key.as_ref()).inspect_err(|&reject| {
+            if reject == Reject::WrongKey {
+                self.wrong_key_at = Some(received);
+            }
+        })?;
+        if packet.mode != Mode::Server {
+            return Err(Reject::Unsolicited);
+        }
+        let nonce = packet.origin.0;
+        let place = self.open.iter().position(|(open, _)| *open == nonce);
+        let Some((_, sent)) = place.and_then(|place| self.open.remove(place)) else {
+            let replayed = self.last_nonce == Some(nonce);
+            return Err(if replayed { Reject::Replayed } else { Reject::Unsolicited });
+        };
+        self.last_nonce = Some(nonce);
+        self.answers += 1;
+        Ok((packet, sent))
+    }
+
+    /// The best lower end and the best upper end in the window, aged to `now`.
+    pub fn interval(&self, now: Monotonic) -> Option<Interval> {
+        self.samples.iter().map(|sample| sample.project(now)).reduce(|a, b| Interval {
+            earliest: a.earliest.max(b.earliest),
+            latest: a.latest.min(b.latest),
+        })
+    }
+
+    pub fn expire(&mut self, before: Monotonic) {
+        while self.samples.front().is_some_and(|sample| sample.at < before) {
+            self.samples.pop_front();
+        }
+    }
+
+    /// Drops everything that was measured with the counter, open requests included.
+    pub fn forget(&mut self) {
+        self.open.clear();
+        self.samples.clear();
+        self.last_answer = None;
+        self.contradicted_itself_at = None;
+        self.wrong_key_at = None;
+    }
+}

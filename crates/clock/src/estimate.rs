@@ -1,0 +1,96 @@
+//! What is known of true time, and how that knowledge decays as the local counter runs on.
+//!
+//! Invariant: if an estimate held true time at its anchor, and the counter has since run within
+//! [`DRIFT_PPM_MAX`] of the true rate, every projection of it holds true time too.
+
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span};
+
+/// How far from the true rate a healthy counter may run, in parts per million.
+pub const DRIFT_PPM_MAX: i64 = 200;
+
+/// A slow counter under-counts its own age, so the worst error over `d` counted nanoseconds is
+/// `d * ppm / (1e6 - ppm)`, a little more than `d * ppm / 1e6`. Truncating here rounds toward doubt.
+const NANOS_PER_NANO_OF_DRIFT: u64 = ((1_000_000 - DRIFT_PPM_MAX) / DRIFT_PPM_MAX) as u64;
+
+/// After this long without news of true time every healthy clock refuses, however sure it was.
+pub const HOLDOVER_MAX: Span =
+    Span::from_nanos(ERROR_BOUND_MAX.as_nanos() * (1_000_000 / DRIFT_PPM_MAX + 1));
+
+/// True time was within `interval` when the local counter read `at`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    pub at: Monotonic,
+    pub interval: Interval,
+}
+
+impl Estimate {
+    /// Bounds on true time when the counter reads `counter`, before or after the anchor.
+    #[inline]
+    pub fn project(self, counter: Monotonic) -> Interval {
+        let age = counter - self.at;
+        let drift = age.as_nanos().unsigned_abs().div_ceil(NANOS_PER_NANO_OF_DRIFT);
+        let drift = Span::from_nanos(drift as i64);
+        Interval {
+            earliest: self.interval.earliest + age - drift,
+            latest: self.interval.latest + age + drift,
+        }
+    }
+
+    /// The interval that a clock may hand out at `now`: promise P4 is kept here.
+    #[inline]
+    pub fn read(self, now: Monotonic) -> Result<Interval, ClockRefusal> {
+        if now < self.at {
+            // The counter went back, so its distance from the anchor says nothing.
+            return Err(ClockRefusal::Unsynchronised);
+        }
+        let interval = self.project(now);
+        match interval.error_bound() {
+            bound if bound > ERROR_BOUND_MAX => Err(ClockRefusal::TooUncertain { bound }),
+            _ => Ok(interval),
+        }
+    }
+}
+
+/// How far `other` lies wholly above (positive) or below (negative) `base`, if they do not overlap.
+pub(crate) fn gap(base: Interval, other: Interval) -> Option<Span> {
+    if other.earliest > base.latest {
+        Some(other.earliest - base.latest)
+    } else if other.latest < base.earliest {
+        Some(other.latest - base.earliest)
+    } else {
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_time::Timestamp;
+
+    use super::*;
+
+    fn exact() -> Estimate {
+        let zero = Timestamp::ZERO;
+        Estimate { at: Monotonic::ZERO, interval: Interval { earliest: zero, latest: zero } }
+    }
+
+    #[test]
+    fn holds_true_time_at_both_limits_of_drift_in_both_directions() {
+        for ppm in [-DRIFT_PPM_MAX, DRIFT_PPM_MAX] {
+            for millis in [-3_600_000, -1, 1, 100, 30_000, 3_600_000] {
+                let counter = Monotonic::from_nanos(millis * (1_000_000 + ppm));
+                let truth = Timestamp::from_nanos(millis * 1_000_000);
+                assert!(exact().project(counter).contains(truth), "{ppm} ppm for {millis} ms");
+            }
+        }
+    }
+
+    #[test]
+    fn refuses_past_the_limit_and_when_the_counter_goes_back() {
+        assert!(exact().read(Monotonic::ZERO + Span::from_secs(49)).is_ok());
+        // The slowest counter is the last to refuse.
+        let slowest = HOLDOVER_MAX.as_nanos() / 1_000_000 * (1_000_000 - DRIFT_PPM_MAX);
+        let late = exact().read(Monotonic::from_nanos(slowest));
+        assert!(matches!(late, Err(ClockRefusal::TooUncertain { .. })), "{late:?}");
+        assert_eq!(exact().read(Monotonic::from_nanos(-1)), Err(ClockRefusal::Unsynchronised));
+    }
+}

@@ -1,0 +1,21 @@
+//! The logic of a clock that gives intervals around true time, from masters that may fail or lie.
+//!
+//! Nothing here touches the world: counter readings and datagrams go in, datagrams come out. The
+//! `meridian-timekeeper` crate drives this code with sockets, and the simulator with an event queue.
+//!
+//! Read it in this order: [`Estimate`] (how knowledge of time ages), [`agreement`] (how liars are
+//! outvoted), [`Client`] (polling and self-checks), [`Master`] (the other end of the exchange).
+
+pub mod agreement;
+mod client;
+mod estimate;
+mod fault;
+mod master;
+pub mod ntp;
+mod oscillator;
+
+pub use client::{Client, ClientOptions, Diagnostics, Doubt, SourceDiagnostics, SourceOptions};
+pub use estimate::{DRIFT_PPM_MAX, Estimate, HOLDOVER_MAX};
+pub use fault::{Fault, FaultSyntax, Lie, parse_span};
+pub use master::{Master, Moment};
+pub use oscillator::Oscillator;

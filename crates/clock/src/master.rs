@@ -1,0 +1,157 @@
+//! A time master's answers. It keeps no state for any client, so a replayed request costs one more
+//! answer, which its receiver drops.
+//!
+//! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the
+//! request arrived, and of `transmit` at a moment before the answer left.
+
+use meridian_time::{Interval, Monotonic, Span};
+
+use crate::ntp::{self, Datagram, Dropped, Key, Mode, Packet, Reject, WireSpan, WireTime};
+use crate::{Estimate, Fault, Lie};
+
+/// A master that has not heard its reference for this long says so.
+const HOLDOVER_AFTER: Span = Span::from_secs(1);
+/// About a microsecond, which clients add to the bound. It covers every rounding to nanoseconds.
+const PRECISION: i8 = -20;
+
+/// What a master knows as it answers one request.
+#[derive(Clone, Copy, Debug)]
+pub struct Moment {
+    /// The master's counter at, or any time after, the request's arrival.
+    pub received: Monotonic,
+    /// Its counter at, or any time before, the answer's departure.
+    pub now: Monotonic,
+    /// Its newest knowledge of the reference, usually from a [`Client`](crate::Client) of it.
+    pub estimate: Option<Estimate>,
+}
+
+#[derive(Debug, Default)]
+pub struct Master {
+    key: Option<Key>,
+    faults: Faults,
+    answered: u64,
+    dropped: Dropped,
+}
+
+#[derive(Debug, Default)]
+struct Faults {
+    /// The error to admit to, and the last estimate from before the loss.
+    lost_reference: Option<(Span, Option<Estimate>)>,
+    /// The lie, and when it began.
+    lie: Option<(Lie, Monotonic)>,
+    widen: Span,
+    queue: Span,
+}
+
+impl Master {
+    pub fn new(key: Option<Key>) -> Self {
+        Self { key, ..Self::default() }
+    }
+
+    /// Takes on a master's fault, or heals. Faults of the oscillator are the driver's to apply.
+    pub fn inject(&mut self, fault: Fault, now: Monotonic) {
+        match fault {
+            Fault::LoseReference(error) => self.faults.lost_reference = Some((error, None)),
+            Fault::Lie(lie) => self.faults.lie = Some((lie, now)),
+            Fault::Widen(width) => self.faults.widen = width,
+            Fault::Queue(delay) => self.faults.queue = delay,
+            Fault::Heal => self.faults = Faults::default(),
+            Fault::Drift { .. } | Fault::Jump(_) | Fault::Stall(_) | Fault::Freeze(_) => {}
+        }
+    }
+
+    /// How long the driver should hold each request back, under [`Fault::Queue`].
+    pub fn queue_delay(&self) -> Span {
+        self.faults.queue
+    }
+
+    /// The answer to one datagram, unless it is dropped. `client` is any number that tells clients
+    /// apart; only [`Lie::Split`] looks at it.
+    pub fn answer(&mut self, datagram: &[u8], client: u64, moment: Moment) -> Option<Datagram> {
+        let request = Packet::decode(datagram, self.key.as_ref())
+            .and_then(|p| if p.mode == Mode::Client { Ok(p) } else { Err(Reject::Unsolicited) })
+            .inspect_err(|&reject| self.dropped.count(reject))
+            .ok()?;
+        let blank = Packet {
+            leap: ntp::LEAP_UNSYNCHRONISED,
+            version: request.version,
+            mode: Mode::Server,
+            poll: request.poll,
+            precision: PRECISION,
+            reference_id: *b"INIT",
+            origin: request.transmit,
+            ..Packet::default()
+        };
+        self.answered += 1;
+        Some(self.stamp(blank, client, moment).unwrap_or(blank).encode(self.key.as_ref()))
+    }
+
+    pub fn answered(&self) -> u64 {
+        self.answered
+    }
+
+    pub fn dropped(&self) -> Dropped {
+        self.dropped
+    }
+
+    /// Fills in the times, or gives `None` if the master cannot bound its error.
+    fn stamp(&mut self, blank: Packet, client: u64, moment: Moment) -> Option<Packet> {
+        let Moment { received, now, estimate } = moment;
+        let (estimate, admitted) = match &mut self.faults.lost_reference {
+            Some((error, held)) => {
+                *held = held.or(estimate);
+                ((*held)?, *error)
+            }
+            None => (estimate?, Span::ZERO),
+        };
+        if now < estimate.at {
+            return None;
+        }
+        let holdover = self.faults.lost_reference.is_some() || now - estimate.at > HOLDOVER_AFTER;
+        let (arrival, departure) = (estimate.project(received), estimate.project(now));
+        let mut bound = arrival.error_bound().max(departure.error_bound())
+            + admitted
+            + scale(self.faults.widen, 1, 2);
+        // Being really wrong, within the admitted error, catches a client that trusts the middle.
+        let mut shift = scale(admitted, 3, 4);
+        if let Some((lie, since)) = self.faults.lie {
+            shift += lie.offset(client, now - since);
+            if matches!(lie, Lie::Narrow(_)) {
+                bound = Span::ZERO;
+            }
+        }
+        let middle = |interval: Interval| {
+            let time = interval.earliest + interval.error_bound() + shift;
+            WireTime::can_hold(time).then(|| WireTime::from(time))
+        };
+        Some(Packet {
+            leap: 0,
+            stratum: if holdover { 2 } else { 1 },
+            root_dispersion: WireSpan::covering(bound)?,
+            reference_id: if holdover { ntp::REFERENCE_HOLDOVER } else { *b"GPS\0" },
+            reference: (estimate.interval.earliest + shift).into(),
+            receive: middle(arrival)?,
+            transmit: middle(departure)?,
+            ..blank
+        })
+    }
+}
+
+impl Lie {
+    fn offset(self, client: u64, age: Span) -> Span {
+        match self {
+            Self::Offset(offset) | Self::Narrow(offset) => offset,
+            Self::Slide { ppb } => scale(age, ppb, 1_000_000_000),
+            Self::Split(most) => {
+                // Fibonacci hashing, so that neighbouring clients are told very different times.
+                let share = client.wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                scale(most, share as i64, i64::MAX)
+            }
+        }
+    }
+}
+
+fn scale(span: Span, numerator: i64, denominator: i64) -> Span {
+    let nanos = i128::from(span.as_nanos()) * i128::from(numerator) / i128::from(denominator);
+    Span::from_nanos(nanos.clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+}

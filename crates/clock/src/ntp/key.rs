@@ -1,0 +1,44 @@
+//! The symmetric key that masters and their clients share.
+
+use std::fmt;
+
+use aes::Aes128;
+use cmac::{Cmac, Mac};
+
+/// A key id and a tag.
+pub(super) const TRAILER_LEN: usize = 4 + 16;
+
+/// In chrony's key file this is the line `<id> AES128 HEX:<secret>`.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Key {
+    id: u32,
+    secret: [u8; 16],
+}
+
+impl Key {
+    pub fn new(id: u32, secret: [u8; 16]) -> Self {
+        Self { id, secret }
+    }
+
+    pub(super) fn sign(&self, header: &[u8]) -> [u8; TRAILER_LEN] {
+        let mut trailer = [0; TRAILER_LEN];
+        trailer[..4].copy_from_slice(&self.id.to_be_bytes());
+        trailer[4..].copy_from_slice(&self.mac(header).finalize().into_bytes());
+        trailer
+    }
+
+    pub(super) fn signed(&self, header: &[u8], trailer: &[u8]) -> bool {
+        let tag = trailer.strip_prefix(&self.id.to_be_bytes());
+        tag.is_some_and(|tag| self.mac(header).verify_slice(tag).is_ok())
+    }
+
+    fn mac(&self, header: &[u8]) -> Cmac<Aes128> {
+        Cmac::<Aes128>::new(&self.secret.into()).chain_update(header)
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Key").field("id", &self.id).finish_non_exhaustive()
+    }
+}
