@@ -13,7 +13,7 @@ use crate::{Address, Error, Result, Secrets, placement, validate};
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
-# Addresses and [settings] may be edited. Change the nodes only with `meridian add-node`, `drain`,
+# Addresses and settings may be edited. Change the nodes only with `meridian add-node`, `drain`,
 # `replace` and `rebalance`: where the data lives is computed from their order and history.
 
 ";

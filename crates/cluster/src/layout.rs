@@ -195,3 +195,28 @@ impl Node {
         }
     }
 }
+
+impl ClusterFile {
+    /// A node on `host` with an unused name and unused ports, like the last one in size.
+    pub fn next_node(&self, region: u16, host: &str) -> Node {
+        let last = self.nodes.last().expect("a cluster has nodes");
+        let name = (self.nodes.len()..).map(|index| format!("node{index}"));
+        let name = { name }.find(|name| self.node(name).is_err()).expect("some name is unused");
+        let ports = self.nodes.iter().filter(|node| node.api.host == host);
+        let ports = ports.flat_map(|it| [&it.api, &it.peer, &it.http, &it.control]);
+        let first_port = ports.map(|it| it.port + 1).max().unwrap_or(last.api.port);
+        let node = Node::on(&name, region, host, first_port);
+        Node {
+            machine: if host == LOOPBACK { name.clone() } else { host.to_owned() },
+            data_dir: last.data_dir.with_file_name(&name),
+            lanes: last.lanes,
+            weight: last.weight,
+            ..node
+        }
+    }
+
+    /// Whether every process is on this host, as those of `meridian up` are.
+    pub fn is_local(&self) -> bool {
+        self.nodes.iter().all(|node| node.api.host == LOOPBACK)
+    }
+}

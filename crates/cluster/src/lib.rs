@@ -4,6 +4,7 @@
 //! was retired, and [`ClusterFile::topology`] replays that history to the same answer everywhere.
 
 mod address;
+mod change;
 mod file;
 mod layout;
 mod placement;
@@ -11,6 +12,7 @@ mod secrets;
 mod validate;
 
 pub use address::Address;
+pub use change::Change;
 pub use file::*;
 pub use layout::*;
 pub use secrets::*;

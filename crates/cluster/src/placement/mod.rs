@@ -91,14 +91,20 @@ impl<'a> Placer<'a> {
             self.active[usize::from(node.region)].push(id);
         }
         self.pinned.retain(|_, node| is_active(*node));
+        self.hand_down(epoch);
 
         let mut leaderless = Vec::new();
         for group in 0..cluster.groups {
-            if !self.wanted(group).first().is_some_and(|&leader| is_active(leader)) {
+            let home = self.topology.sharding.home_region(group);
+            let in_place = |&leader: &NodeId| is_active(leader) && self.info(leader).region == home;
+            if !self.wanted(group).first().is_some_and(in_place) {
                 leaderless.push(group);
             }
             if !self.wanted(group).iter().all(|&node| is_active(node)) {
                 self.edit(group, |wanted| wanted.retain(|&node| is_active(node)));
+            }
+            while let Some(surplus) = self.bunched_follower(group) {
+                self.edit(group, |wanted| wanted.retain(|&node| node != surplus));
             }
         }
         for group in leaderless {
@@ -122,6 +128,59 @@ impl<'a> Placer<'a> {
             while self.move_one(region, Duty::Leading) {}
             while self.move_one(region, Duty::Holding) {}
         }
+    }
+
+    /// A node that joins a region in the epoch in which another leaves it takes over its places.
+    fn hand_down(&mut self, epoch: u32) {
+        let nodes = || (0..).zip(&self.cluster.nodes);
+        let mut heirs: Vec<_> = nodes().filter(|(_, node)| node.joined == epoch).collect();
+        for (old, leaver) in nodes().filter(|(_, node)| node.retired == Some(epoch)) {
+            let heir = heirs.iter().position(|(_, heir)| heir.region == leaver.region);
+            let Some((new, _)) = heir.map(|index| heirs.remove(index)) else { continue };
+            for group in self.holding.groups_of(old).collect::<Vec<_>>() {
+                if self.crowding(group, new, old) <= self.crowding(group, old, old) {
+                    self.exchange(group, old, new);
+                }
+            }
+        }
+    }
+
+    /// A follower that is in its region only because another region had too few nodes at the time.
+    fn bunched_follower(&self, group: GroupId) -> Option<NodeId> {
+        let fewest = self.in_region(group, self.emptiest_region(group)?);
+        self.wanted(group)
+            .iter()
+            .skip(1)
+            .rev()
+            .copied()
+            .find(|&node| self.in_region(group, self.info(node).region.into()) > fewest + 1)
+    }
+
+    fn in_region(&self, group: GroupId, region: usize) -> usize {
+        let regions = self.wanted(group).iter().map(|&node| usize::from(self.info(node).region));
+        regions.filter(|&other| other == region).count()
+    }
+
+    /// Of the regions with a node to spare, the first from home with the fewest of its replicas.
+    fn emptiest_region(&self, group: GroupId) -> Option<usize> {
+        let home = usize::from(self.topology.sharding.home_region(group));
+        (0..self.active.len())
+            .map(|step| (home + step) % self.active.len())
+            .filter(|&region| self.in_region(group, region) < self.active[region].len())
+            .min_by_key(|&region| self.in_region(group, region))
+    }
+
+    /// `to` takes the place of `from`, which takes that of `to` if it had one.
+    fn exchange(&mut self, group: GroupId, from: NodeId, to: NodeId) {
+        self.edit(group, |wanted| {
+            for node in wanted {
+                if *node == from {
+                    *node = to;
+                } else if *node == to {
+                    *node = from;
+                }
+            }
+        });
     }
 
     fn wanted(&self, group: GroupId) -> &[NodeId] {
@@ -189,18 +248,9 @@ impl<'a> Placer<'a> {
     fn best_follower(&self, group: GroupId) -> NodeId {
         let wanted = self.wanted(group);
         let leader = wanted.first().copied().unwrap_or(0);
-        let home = usize::from(self.topology.sharding.home_region(group));
-        let regions = self.active.len();
-        let in_region = |region: usize| {
-            wanted.iter().filter(|&&node| usize::from(self.info(node).region) == region).count()
-        };
-        let free = |region: usize| self.active[region].iter().filter(|it| !wanted.contains(it));
-        let region = (0..regions)
-            .map(|step| (home + step) % regions)
-            .filter(|&region| free(region).next().is_some())
-            .min_by_key(|&region| in_region(region))
-            .expect("a validated file has a node for every replica");
-        let best = free(region).min_by_key(|&&node| {
+        let region = self.emptiest_region(group).expect("there is a node for every replica");
+        let free = self.active[region].iter().filter(|node| !wanted.contains(node));
+        let best = free.min_by_key(|&&node| {
             let cost = self.holding.cost_of_adding(self.topology.endpoint(node, group));
             let stranger = !self.peers[usize::from(leader)].contains(&node);
             (self.crowding(group, node, node), cost, stranger, node.wrapping_sub(leader))
@@ -222,15 +272,7 @@ impl<'a> Placer<'a> {
                 .find_map(|&from| Some((self.group_to_move(load, duty, from, to)?, from, to)))
         });
         let Some((group, from, to)) = found else { return false };
-        self.edit(group, |wanted| {
-            for node in wanted {
-                if *node == from {
-                    *node = to;
-                } else if *node == to {
-                    *node = from;
-                }
-            }
-        });
+        self.exchange(group, from, to);
         true
     }
 

@@ -1,0 +1,145 @@
+//! Reading the cluster file, refusing a faulty one, and the keys beside it.
+
+use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
+
+use meridian_cluster::{Address, ClusterFile, Error, LocalLayout, PeerTls, Role};
+use rustls::{ClientConnection, Connection, ServerConnection};
+use tempfile::TempDir;
+
+fn created() -> (TempDir, ClusterFile) {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster = LocalLayout::default().found(folder.path(), 1000);
+    cluster.create().unwrap();
+    (folder, cluster)
+}
+
+#[test]
+fn a_saved_file_reads_back_and_can_be_moved() {
+    let (_folder, cluster) = created();
+    assert_eq!(ClusterFile::load(&cluster.path).unwrap(), cluster);
+    let text = std::fs::read_to_string(&cluster.path).unwrap();
+    let moved = ClusterFile::parse(&text, "/srv/meridian/cluster.toml".as_ref()).unwrap();
+    assert_eq!(moved.locate(&moved.nodes[0].data_dir).to_str(), Some("/srv/meridian/data/node0"));
+}
+
+#[test]
+fn each_fault_is_named() {
+    let (_folder, mut cluster) = created();
+    cluster.groups = 64;
+    cluster.save().unwrap();
+    let text = std::fs::read_to_string(&cluster.path).unwrap();
+    for (from, to, expected) in [
+        ("liars = 2", "lairs = 2", "unknown field `lairs`"),
+        ("liars = 2", "liars = 3", "`liars = 3` needs 7"),
+        ("machine = \"master1\"", "machine = \"master0\"", "masters on 4 machines"),
+        ("shards = 64\n", "", "missing field `shards`"),
+        ("shards = 64", "shards = 0", "`shards` is 0"),
+        ("groups = 64", "groups = 65", "`groups` is 65"),
+        ("replicas = 3", "replicas = 2", "must be 1, 3, 5 or 7"),
+        ("replicas = 3", "replicas = 5", "epoch 0 has 3"),
+        ("regions = 1", "regions = 2", "region 1 has masters on 0"),
+        ("region = 0", "region = 1", "the regions are 0 to 0"),
+        ("name = \"node1\"", "name = \"node0\"", "`node0` is used twice"),
+        ("name = \"node1\"", "name = \"../x\"", "must be letters"),
+        (":1012", ":1011", "both use the address 127.0.0.1:1011"),
+        (":1012", ":99999", "the port must be"),
+        ("127.0.0.1:1012", "0.0.0.0:1012", "set `bind`"),
+        ("data/node1", "data/node0", "the same `data_dir`"),
+        ("lanes = 1", "lanes = 0", "the `lanes` of `node0`"),
+        ("weight = 1", "weight = 1\njoined = 4", "joined in epoch 4"),
+        ("weight = 1", "weight = 1\nretired = 0", "the `retired` of `node0`"),
+        ("commit_wait = \"two-clocks\"", "commit_wait = \"off\"", "`every-node`"),
+        ("[settings]", "[[pins]]\nepoch = 0\ngroup = 1\nnode = \"x\"\n[settings]", "named `x`"),
+    ] {
+        assert!(text.contains(from), "{from}");
+        let error = ClusterFile::parse(&text.replacen(from, to, 1), &cluster.path).unwrap_err();
+        assert!(error.to_string().contains(expected), "{to}: {error}");
+    }
+}
+
+#[test]
+fn a_successor_may_move_addresses_but_not_rewrite_history() {
+    let (_folder, old) = created();
+    let edited = |edit: fn(&mut ClusterFile)| {
+        let mut new = old.clone();
+        edit(&mut new);
+        old.check_successor(&new)
+    };
+    edited(|new| new.nodes[0].api = Address::new("elsewhere", 1)).unwrap();
+    edited(|new| new.nodes[0].weight = 2).unwrap_err();
+    edited(|new| new.nodes.swap(0, 1)).unwrap_err();
+    edited(|new| new.id.push('x')).unwrap_err();
+}
+
+#[test]
+fn listening_beyond_loopback_needs_keys_or_a_flag() {
+    let (_folder, mut cluster) = created();
+    let (api, everywhere) = (cluster.nodes[0].api.clone(), "0.0.0.0".parse().ok());
+    cluster.listen_address(&api, everywhere, false).unwrap();
+    cluster.secrets = None;
+    cluster.listen_address(&api, None, false).unwrap();
+    assert!(matches!(cluster.listen_address(&api, everywhere, false), Err(Error::Exposed(_))));
+    cluster.listen_address(&api, everywhere, true).unwrap();
+}
+
+#[test]
+fn secrets_are_private_and_never_printed() {
+    let (folder, cluster) = created();
+    let secrets = cluster.secrets().unwrap();
+    for file in folder.path().join("secrets").read_dir().unwrap() {
+        assert_eq!(file.unwrap().metadata().unwrap().permissions().mode() & 0o077, 0);
+    }
+    let (tokens, payer) = (secrets.tokens().unwrap(), secrets.token(Role::Payer).unwrap());
+    assert_eq!(tokens.role_of(payer.expose().as_bytes()), Some(Role::Payer));
+    assert_eq!(tokens.role_of(&payer.expose().as_bytes()[1..]), None);
+    assert_eq!(tokens.role_of(b""), None);
+    assert!(!format!("{tokens:?} {payer:?}").contains(payer.expose()));
+    assert_eq!(format!("{:?}", secrets.ntp_key().unwrap().bytes), "<secret>");
+
+    let exposed = std::fs::Permissions::from_mode(0o644);
+    std::fs::set_permissions(folder.path().join("secrets/payer.token"), exposed).unwrap();
+    assert!(secrets.tokens().unwrap_err().to_string().contains("chmod 600"));
+}
+
+/// Shakes hands in memory, and says who the server takes the caller for.
+fn handshake(
+    caller: &Arc<rustls::ClientConfig>,
+    callee: &PeerTls,
+    dialled: u16,
+) -> Result<Option<u16>, rustls::Error> {
+    let mut ends: [Connection; 2] = [
+        ClientConnection::new(caller.clone(), PeerTls::server_name(dialled))?.into(),
+        ServerConnection::new(callee.server.clone())?.into(),
+    ];
+    for from in [0, 1, 0, 1] {
+        let mut wire = Vec::new();
+        while ends[from].wants_write() {
+            ends[from].write_tls(&mut wire).unwrap();
+        }
+        let mut wire = &wire[..];
+        while !wire.is_empty() {
+            ends[1 - from].read_tls(&mut wire).unwrap();
+            ends[1 - from].process_new_packets()?;
+        }
+    }
+    Ok(ends[1].peer_certificates().and_then(PeerTls::identify))
+}
+
+#[test]
+fn peers_know_each_other_and_refuse_strangers() {
+    let ((_ours, ours), (theirs_folder, theirs)) = (created(), created());
+    let tls = |cluster: &ClusterFile, node| cluster.secrets().unwrap().peer_tls(node).unwrap();
+    let (node1, node2) = (tls(&ours, "node1"), tls(&ours, "node2"));
+    assert_eq!(handshake(&node2.client, &node1, 1), Ok(Some(2)));
+    handshake(&node2.client, &node1, 0).unwrap_err();
+    let mut anonymous = ours.secrets().unwrap().api_client_tls().unwrap();
+    anonymous.alpn_protocols.clear();
+    handshake(&Arc::new(anonymous), &node1, 1).unwrap_err();
+
+    // The stranger trusts us, so that it is our side which must refuse.
+    let our_authority = ours.locate("secrets/ca.pem".as_ref());
+    std::fs::copy(our_authority, theirs_folder.path().join("secrets/ca.pem")).unwrap();
+    handshake(&tls(&theirs, "node2").client, &node1, 1).unwrap_err();
+    handshake(&node2.client, &tls(&theirs, "node1"), 1).unwrap_err();
+}

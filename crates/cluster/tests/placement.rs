@@ -1,0 +1,200 @@
+//! Placement: spread, evenness, and how little moves when the nodes change.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use meridian_cluster::{Change, ClusterFile, LOOPBACK, LocalLayout, Shape};
+use meridian_model::{NodeId, Topology, scatter};
+
+fn cluster(nodes: u16, regions: u32, groups: u32, lanes: u16) -> ClusterFile {
+    let shape = Shape { regions, shards: groups, groups: Some(groups), ..Shape::default() };
+    LocalLayout { shape, nodes, masters: 5, lanes }.found(Path::new("."), 1000)
+}
+
+fn grown(cluster: &ClusterFile, region: u16) -> ClusterFile {
+    let add = vec![cluster.next_node(region, LOOPBACK)];
+    cluster.with(&Change { add, ..Change::default() }).unwrap()
+}
+
+/// How many groups have `node` among their first `ranks` replicas.
+fn count(topology: &Topology, node: NodeId, ranks: usize) -> usize {
+    topology.placement.iter().filter(|it| it.wanted[..ranks].contains(&node)).count()
+}
+
+fn copies(before: &Topology, after: &Topology) -> usize {
+    let pairs = before.placement.iter().zip(&after.placement);
+    pairs.map(|(old, new)| new.wanted.iter().filter(|it| !old.wanted.contains(it)).count()).sum()
+}
+
+/// Within a region, no node is more than `slack` groups from its share.
+fn assert_even(cluster: &ClusterFile, slack: f64) {
+    let topology = cluster.topology();
+    for region in 0..cluster.regions as u16 {
+        let nodes: Vec<_> = cluster.active_nodes().filter(|(_, it)| it.region == region).collect();
+        let weights: u32 = nodes.iter().map(|(_, it)| it.weight).sum();
+        for ranks in [1, 3] {
+            let total: usize = nodes.iter().map(|&(id, _)| count(&topology, id, ranks)).sum();
+            for &(id, node) in &nodes {
+                let share = total as f64 * f64::from(node.weight) / f64::from(weights);
+                let has = count(&topology, id, ranks) as f64;
+                assert!((has - share).abs() <= slack, "{} has {has}, not {share}", node.name);
+            }
+        }
+    }
+}
+
+fn assert_sound(cluster: &ClusterFile) {
+    let topology = cluster.topology();
+    for (group, placement) in (0..).zip(&topology.placement) {
+        let nodes = || placement.wanted.iter().map(|&id| &topology.nodes[usize::from(id)]);
+        let distinct = |values: Vec<u32>| values.into_iter().collect::<BTreeSet<_>>().len() as u32;
+        assert_eq!(placement.wanted.len() as u32, cluster.replicas);
+        assert!(nodes().all(|node| !node.retired));
+        assert_eq!(distinct(nodes().map(|it| it.machine).collect()), cluster.replicas);
+        let regions = distinct(nodes().map(|it| it.region.into()).collect());
+        assert_eq!(regions, cluster.regions.min(cluster.replicas), "group {group}");
+        assert_eq!(nodes().next().unwrap().region, topology.sharding.home_region(group));
+        let known: Vec<_> = [&placement.wanted[..], &placement.former].concat();
+        assert_eq!(distinct(known.iter().map(|&id| id.into()).collect()) as usize, known.len());
+        assert!(placement.founders.iter().all(|founder| known.contains(founder)));
+    }
+}
+
+#[test]
+fn equal_nodes_share_evenly_and_have_few_peers() {
+    for (nodes, regions, groups) in [(3, 1, 64), (6, 1, 2000), (48, 1, 384), (600, 3, 2000)] {
+        let cluster = cluster(nodes, regions, groups, 4);
+        assert_sound(&cluster);
+        assert_even(&cluster, 1.0);
+        let topology = cluster.topology();
+        for node in 0..nodes {
+            let shared = topology.placement.iter().filter(|it| it.wanted.contains(&node));
+            let peers = shared.flat_map(|it| &it.wanted).collect::<BTreeSet<_>>().len() - 1;
+            assert!(peers <= 8, "{node} of {nodes} has {peers} peers");
+        }
+    }
+}
+
+#[test]
+fn leaders_follow_weight_and_cover_the_lanes() {
+    let mut cluster = cluster(8, 1, 960, 4);
+    cluster.nodes[0].weight = 2;
+    cluster.nodes[5].weight = 2;
+    assert_even(&cluster, 1.0);
+    for cluster in [cluster.clone(), grown(&cluster, 0)] {
+        let topology = cluster.topology();
+        for (node, _) in cluster.active_nodes() {
+            let mut lanes = [0; 4];
+            for (group, _) in (0..).zip(&topology.placement).filter(|it| it.1.wanted[0] == node) {
+                lanes[usize::from(topology.endpoint(node, group).lane)] += 1;
+            }
+            assert!(lanes.iter().max().unwrap() - lanes.iter().min().unwrap() <= 3, "{lanes:?}");
+        }
+    }
+}
+
+#[test]
+fn replicas_avoid_sharing_a_machine() {
+    let mut cluster = cluster(8, 1, 100, 1);
+    for (index, node) in cluster.nodes.iter_mut().enumerate() {
+        node.machine = format!("host{}", index / 2);
+    }
+    assert_sound(&cluster);
+    assert_sound(&grown(&cluster, 0));
+}
+
+#[test]
+fn a_change_copies_only_what_it_must() {
+    for (nodes, regions, groups) in [(3, 1, 64), (7, 1, 500), (12, 3, 96), (600, 3, 2000)] {
+        let old = cluster(nodes, regions, groups, 2);
+        let before = old.topology();
+        let retire = vec!["node0".to_owned()];
+
+        let new = grown(&old, 0);
+        let after = new.topology();
+        assert_eq!(copies(&before, &after), count(&after, nodes, 3), "adding to {nodes}");
+        assert_even(&new, 1.0);
+
+        let drained = new.with(&Change { retire: retire.clone(), ..Change::default() }).unwrap();
+        let (must, did) = (count(&after, 0, 3), copies(&after, &drained.topology()));
+        assert!(
+            did <= must + must.div_ceil(10),
+            "draining one of {nodes}: {did} copies for {must}"
+        );
+        assert_even(&drained, 1.0);
+
+        let add = vec![old.next_node(0, LOOPBACK)];
+        let replaced = old.with(&Change { add, retire, ..Change::default() }).unwrap();
+        assert_eq!(copies(&before, &replaced.topology()), count(&before, 0, 3), "of {nodes}");
+    }
+}
+
+#[test]
+fn any_history_stays_sound_and_keeps_its_founders() {
+    for seed in 0..60 {
+        let mut draws = (seed * 1000..).map(scatter);
+        let mut below = |limit: u32| (draws.next().unwrap() % u64::from(limit)) as u32;
+        let regions = 1 + below(4);
+        let mut cluster = cluster((3 * regions + below(5)) as u16, regions, 4 + below(90), 3);
+        cluster.nodes.iter_mut().for_each(|node| node.weight = 1 + below(4));
+        let founded = cluster.topology();
+        for _ in 0..12 {
+            let group = below(cluster.groups);
+            let home = cluster.sharding().home_region(group);
+            let at_home: Vec<_> = cluster.active_nodes().filter(|it| it.1.region == home).collect();
+            let (id, node) = at_home[below(at_home.len() as u32) as usize];
+            let mut change = Change::default();
+            match below(3) {
+                0 if at_home.len() > 3 => change.retire.push(node.name.clone()),
+                1 => change.pin.push((group, id)),
+                _ => change.add.push(cluster.next_node(home, LOOPBACK)),
+            }
+            let next = cluster.with(&change).unwrap();
+            cluster.check_successor(&next).unwrap();
+            cluster = next;
+            assert_sound(&cluster);
+            let topology = cluster.topology();
+            assert!(change.pin.is_empty() || topology.placement[group as usize].wanted[0] == id);
+            let mut pairs = topology.placement.iter().zip(&founded.placement);
+            assert!(pairs.all(|(now, then)| now.founders == then.wanted));
+        }
+    }
+}
+
+#[test]
+fn a_region_that_lost_all_its_nodes_is_led_from_elsewhere() {
+    let retire = vec!["node0".to_owned(), "node3".to_owned()];
+    let cluster = cluster(6, 3, 30, 1).with(&Change { retire, ..Change::default() }).unwrap();
+    let whole = |wanted: &[NodeId]| wanted.len() == 3 && wanted.iter().all(|node| node % 3 != 0);
+    assert!(cluster.topology().placement.iter().all(|it| whole(&it.wanted)));
+    // When the region has a node again, its groups go back to having a replica there.
+    assert_sound(&grown(&cluster, 0));
+}
+
+#[test]
+fn a_hot_group_is_pinned_to_the_large_node_and_even_load_to_none() {
+    let mut cluster = cluster(4, 1, 28, 1);
+    cluster.nodes[3].weight = 4;
+    let mut load = vec![100; 28];
+    assert_eq!(cluster.pins_for(&load, 8), []);
+    let hot = cluster.topology().placement.iter().position(|it| it.wanted[0] == 0).unwrap();
+    load[hot] = 2000;
+    let pin = cluster.pins_for(&load, 8);
+    assert_eq!(pin, [(hot as u32, 3)]);
+    let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+    assert_eq!(pinned.pins_for(&load, 8), []);
+}
+
+/// If this fails, existing clusters would look for their groups on the wrong nodes.
+#[test]
+fn the_answers_never_change() {
+    let mut cluster = cluster(14, 3, 200, 3);
+    cluster.nodes[4].weight = 3;
+    let change = Change { retire: vec!["node1".into()], pin: vec![(0, 3)], ..Change::default() };
+    let topology = grown(&cluster, 2).with(&change).unwrap().topology();
+    let nodes = topology.placement.iter().flat_map(|it| it.founders.iter().chain(&it.wanted));
+    assert_eq!(
+        nodes.fold(0, |digest, &node| scatter(digest ^ u64::from(node))),
+        1002048326914856201
+    );
+}

@@ -1,0 +1,256 @@
+//! The processes of a cluster whose hosts are all this one. Each logs to `logs/<name>.log`.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
+use rustix::process::Signal;
+
+use crate::{Lifetime, Ports, Process, running, spawn};
+
+/// How long a process is given to obey SIGTERM.
+const GRACE: Duration = Duration::from_secs(10);
+/// A killed process can take long to go while it is waiting for the disk.
+const KILL_WAIT: Duration = Duration::from_secs(60);
+/// Ports reserved beyond the founders', for nodes that are added later.
+const SPARE_PORTS: usize = 64;
+
+/// Dropping a fleet whose processes are [`Lifetime::Tied`] kills them.
+pub struct Fleet {
+    binary: PathBuf,
+    cluster: ClusterFile,
+    lifetime: Lifetime,
+    /// Kept so that they are reaped.
+    children: Vec<Child>,
+    _ports: Option<Ports>,
+}
+
+impl Fleet {
+    /// Makes a new cluster in `folder`, on free ports unless `base_port` is given. This is the only
+    /// time that data folders are formatted. Nothing is started.
+    pub fn create(
+        binary: &Path,
+        folder: &Path,
+        layout: &LocalLayout,
+        base_port: Option<u16>,
+        lifetime: Lifetime,
+    ) -> Result<Self> {
+        let folder = std::path::absolute(folder)?;
+        for taken in [FILE_NAME, "data"].map(|name| folder.join(name)) {
+            ensure!(!taken.exists(), "cannot make a new cluster: {} exists", taken.display());
+        }
+        let (base_port, ports) = match base_port {
+            Some(port) => (port, None),
+            None => Ports::reserve(layout.ports() + SPARE_PORTS).map(|it| (it.base, Some(it)))?,
+        };
+        ensure!(
+            usize::from(base_port) + layout.ports() <= usize::from(u16::MAX),
+            "the cluster needs {} ports, which do not fit above {base_port}",
+            layout.ports()
+        );
+        // The file gets its name last, so that a half-made cluster is never mistaken for a whole one.
+        let mut cluster = layout.found(&folder, base_port);
+        cluster.validate()?;
+        let path = std::mem::replace(&mut cluster.path, folder.join("founding.toml"));
+        cluster.create()?;
+        let mut fleet = Self::of(binary, cluster, lifetime);
+        fleet._ports = ports;
+        fleet.format_founders()?;
+        std::fs::rename(&fleet.cluster.path, &path)?;
+        fleet.cluster.path = path;
+        Ok(fleet)
+    }
+
+    /// Takes charge of an existing cluster, whether or not its processes are running.
+    pub fn of(binary: &Path, cluster: ClusterFile, lifetime: Lifetime) -> Self {
+        Self { binary: binary.to_owned(), cluster, lifetime, children: Vec::new(), _ports: None }
+    }
+
+    fn format_founders(&self) -> Result<()> {
+        let format = |name: &str| {
+            let mut command = self.command("node");
+            command.args(["--name", name, "--create"]).stdout(Stdio::null()).stderr(Stdio::piped());
+            spawn(command, Lifetime::Tied)
+        };
+        let children: Vec<_> = self.cluster.nodes.iter().map(|node| format(&node.name)).collect();
+        let outputs: Vec<_> = children.into_iter().map(|it| it?.wait_with_output()).collect();
+        for (node, output) in self.cluster.nodes.iter().zip(outputs) {
+            let output = output.with_context(|| format!("cannot run {}", self.binary.display()))?;
+            let said = String::from_utf8_lossy(&output.stderr);
+            ensure!(output.status.success(), "cannot format {}: {}", node.name, said.trim());
+        }
+        Ok(())
+    }
+
+    pub fn cluster(&self) -> &ClusterFile {
+        &self.cluster
+    }
+
+    /// Reads the cluster file again, after it was changed.
+    pub fn reload(&mut self) -> Result<()> {
+        self.cluster = ClusterFile::load(&self.cluster.path)?;
+        Ok(())
+    }
+
+    /// `meridian <subcommand> --cluster <this cluster>`.
+    pub fn command(&self, subcommand: &str) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.arg(subcommand).arg("--cluster").arg(&self.cluster.path).stdin(Stdio::null());
+        command
+    }
+
+    pub fn data_dir(&self, node: &str) -> Result<PathBuf> {
+        Ok(self.cluster.locate(&self.cluster.node(node)?.1.data_dir))
+    }
+
+    pub fn log_path(&self, name: &str) -> PathBuf {
+        self.cluster.folder().join("logs").join(format!("{name}.log"))
+    }
+
+    /// The last lines that a process wrote: if it has stopped, they usually say why.
+    pub fn last_words(&self, name: &str) -> String {
+        let log = std::fs::read(self.log_path(name)).unwrap_or_default();
+        let log = String::from_utf8_lossy(&log);
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(5)..].join("\n")
+    }
+
+    /// The processes that should run. A retired node does until it has been dismissed.
+    pub fn names(&self) -> Vec<String> {
+        let reference = self.cluster.reference.iter().map(|_| "reference");
+        let masters = self.cluster.masters.iter().filter(|it| !it.external).map(|it| &*it.name);
+        let nodes = self.cluster.nodes.iter();
+        let nodes = nodes.filter(|it| it.retired.is_none() || !self.dismissal(&it.name).exists());
+        reference.chain(masters).chain(nodes.map(|it| &*it.name)).map(str::to_owned).collect()
+    }
+
+    fn dismissal(&self, node: &str) -> PathBuf {
+        self.log_path(node).with_extension("dismissed")
+    }
+
+    /// Stops a drained node for good. Its data folder is left to the operator.
+    pub fn dismiss(&mut self, node: &str) -> Result<()> {
+        File::create(self.dismissal(node))?;
+        self.stop(node)
+    }
+
+    pub fn process(&self, name: &str) -> Option<Process> {
+        running(&self.cluster.path).remove(name)
+    }
+
+    fn live_process(&self, name: &str) -> Result<Process> {
+        self.process(name).with_context(|| format!("{name} is not running"))
+    }
+
+    /// The processes that should be running and are not.
+    pub fn missing(&self) -> Vec<String> {
+        let running = running(&self.cluster.path);
+        self.names().into_iter().filter(|name| !running.contains_key(name)).collect()
+    }
+
+    /// Starts the processes that are not running, and names them. It does not wait for them.
+    pub fn start_missing(&mut self) -> Result<Vec<String>> {
+        let missing = self.missing();
+        missing.iter().try_for_each(|name| self.start(name))?;
+        Ok(missing)
+    }
+
+    pub fn start(&mut self, name: &str) -> Result<()> {
+        let mut command = match name {
+            "reference" => self.command("reference"),
+            _ if self.cluster.master(name).is_ok() => self.command("master"),
+            _ => self.cluster.node(name).map(|_| self.command("node"))?,
+        };
+        if name != "reference" {
+            command.args(["--name", name]);
+        }
+        std::fs::create_dir_all(self.cluster.folder().join("logs"))?;
+        let log = File::options().create(true).append(true).open(self.log_path(name))?;
+        command.stdout(log.try_clone()?).stderr(log);
+        let mut child =
+            spawn(command, self.lifetime).with_context(|| format!("cannot start {name}"))?;
+        // It can be found only once the kernel has set up its command line.
+        let command_line = format!("/proc/{}/cmdline", child.id());
+        let unnamed = || std::fs::read(&command_line).is_ok_and(|line| line.is_empty());
+        while unnamed() && child.try_wait()?.is_none() {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        self.children.push(child);
+        self.reap();
+        Ok(())
+    }
+
+    /// SIGKILL, as in a crash. It returns once the process has gone.
+    pub fn kill(&mut self, name: &str) -> Result<()> {
+        self.end(self.process(name).into_iter().collect(), Duration::ZERO)
+    }
+
+    /// SIGTERM, and SIGKILL if that is not obeyed.
+    pub fn stop(&mut self, name: &str) -> Result<()> {
+        self.end(self.process(name).into_iter().collect(), GRACE)
+    }
+
+    /// Kills every process at once.
+    pub fn kill_all(&mut self) -> Result<()> {
+        self.end(running(&self.cluster.path).into_values().collect(), Duration::ZERO)
+    }
+
+    /// Stops every process, and says how many there were.
+    pub fn stop_all(&mut self) -> Result<usize> {
+        let processes: Vec<_> = running(&self.cluster.path).into_values().collect();
+        let count = processes.len();
+        self.end(processes, GRACE).map(|()| count)
+    }
+
+    /// SIGSTOP: the process stands still while its clock runs on.
+    pub fn pause(&self, name: &str) -> Result<()> {
+        Ok(self.live_process(name)?.signal(Signal::STOP)?)
+    }
+
+    pub fn resume(&self, name: &str) -> Result<()> {
+        Ok(self.live_process(name)?.signal(Signal::CONT)?)
+    }
+
+    /// Until it is restarted, the node cannot write past the start of any file. Room is left for it
+    /// to say so in its log.
+    pub fn fill_disk(&self, name: &str) -> Result<()> {
+        let room = self.log_path(name).metadata()?.len() + 4096;
+        Ok(self.live_process(name)?.limit_file_size(room)?)
+    }
+
+    fn end(&mut self, processes: Vec<Process>, grace: Duration) -> Result<()> {
+        if !grace.is_zero() {
+            // A paused process hears SIGTERM only when it goes on.
+            for signal in [Signal::TERM, Signal::CONT] {
+                processes.iter().try_for_each(|process| process.signal(signal))?;
+            }
+        }
+        let deadline = Instant::now() + grace;
+        for process in processes.iter().filter(|process| !process.ends_by(deadline)) {
+            process.signal(Signal::KILL)?;
+        }
+        let deadline = Instant::now() + KILL_WAIT;
+        if let Some(process) = processes.iter().find(|process| !process.ends_by(deadline)) {
+            bail!("process {} has not ended {KILL_WAIT:?} after it was killed", process.pid);
+        }
+        self.reap();
+        Ok(())
+    }
+
+    fn reap(&mut self) {
+        self.children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        if self.lifetime == Lifetime::Tied
+            && let Err(error) = self.kill_all()
+        {
+            tracing::error!("cannot stop the cluster: {error:#}");
+        }
+    }
+}
