@@ -147,7 +147,7 @@ impl From<ReadAt> for pb::ReadAt {
         let (kind, nanos) = match at {
             ReadAt::Strong => (Kind::Strong, 0),
             ReadAt::Timestamp(timestamp) => (Kind::Timestamp, timestamp.as_nanos()),
-            ReadAt::Stale(age) => (Kind::Stale, age.as_nanos()),
+            ReadAt::Stale(age) => (Kind::Stale, age.as_nanos().max(0)),
             ReadAt::Unblocked => (Kind::Unblocked, 0),
         };
         Self { kind: kind.into(), nanos }

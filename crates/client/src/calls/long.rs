@@ -1,0 +1,193 @@
+//! The long answers. Each returns `Ok` only after its end marker, with the right count of rows.
+//!
+//! The first part pins the timestamp, so a statement or journal that is cut short goes on from its
+//! last row on another node, and the caller sees each row once. An audit's wallets come in no
+//! particular order, so once it has given some out it can only fail.
+
+use meridian_api::{Malformed, Period, pb};
+use meridian_model::{Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId};
+use meridian_time::Timestamp;
+use tonic::{Response, Status, Streaming};
+
+use super::Client;
+use super::tries::{Effect, Tries};
+use crate::dial::Connection;
+use crate::{Cause, Error};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Audit {
+    pub timestamp: Timestamp,
+    /// One for each currency.
+    pub totals: Vec<Total>,
+}
+
+impl Audit {
+    /// Whether every currency's balances still add up to what its wallets were opened with.
+    pub fn adds_up(&self) -> bool {
+        self.totals.iter().all(|total| total.balance == total.opening_balance)
+    }
+}
+
+/// One message of a long answer, decoded.
+struct Part<Row> {
+    timestamp: i64,
+    rows: Vec<Row>,
+    totals: Vec<Total>,
+    end: Option<pb::End>,
+}
+
+fn decode_all<W, Row: TryFrom<W>>(wire: Vec<W>) -> Result<Vec<Row>, Row::Error> {
+    wire.into_iter().map(Row::try_from).collect()
+}
+
+trait Long {
+    type Row;
+    fn decode(self) -> Result<Part<Self::Row>, Malformed>;
+    /// Where to go on after `row`, if the answer can be resumed.
+    fn position(row: &Self::Row) -> Option<Position>;
+}
+
+impl Long for pb::StatementPart {
+    type Row = StatementLine;
+    fn decode(self) -> Result<Part<StatementLine>, Malformed> {
+        let rows = decode_all(self.lines)?;
+        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+    }
+    fn position(line: &StatementLine) -> Option<Position> {
+        Some(line.position)
+    }
+}
+
+impl Long for pb::JournalPart {
+    type Row = Commit;
+    fn decode(self) -> Result<Part<Commit>, Malformed> {
+        let rows = decode_all(self.commits)?;
+        Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
+    }
+    fn position(commit: &Commit) -> Option<Position> {
+        Some(Position { timestamp: commit.timestamp, identity: commit.transfer.identity })
+    }
+}
+
+impl Long for pb::AuditPart {
+    type Row = WalletBalance;
+    fn decode(self) -> Result<Part<WalletBalance>, Malformed> {
+        let rows = self.rows()?;
+        Ok(Part {
+            timestamp: self.timestamp,
+            rows,
+            totals: decode_all(self.totals)?,
+            end: self.end,
+        })
+    }
+    fn position(_: &WalletBalance) -> Option<Position> {
+        None
+    }
+}
+
+impl Client {
+    /// Gives the wallet's postings to `each`, in order. Returns the end of the period.
+    pub async fn statement(
+        &self,
+        wallet: WalletId,
+        period: Period,
+        each: impl FnMut(Vec<StatementLine>),
+    ) -> Result<Timestamp, Error> {
+        let call = |mut to: Connection, period: Period| async move {
+            to.ledger.statement(pb::StatementRequest { wallet, period: Some(period.into()) }).await
+        };
+        Ok(self.follow(wallet, period, call, each).await?.timestamp)
+    }
+
+    /// Gives every commit of the period to `each`, in order. Returns the end of the period.
+    pub async fn journal(
+        &self,
+        period: Period,
+        each: impl FnMut(Vec<Commit>),
+    ) -> Result<Timestamp, Error> {
+        let call = |mut to: Connection, period: Period| async move {
+            to.ledger.journal(pb::JournalRequest { period: Some(period.into()) }).await
+        };
+        Ok(self.follow(rand::random(), period, call, each).await?.timestamp)
+    }
+
+    /// The totals of all wallets in one snapshot.
+    pub async fn audit(&self, at: ReadAt) -> Result<Audit, Error> {
+        self.audit_with(at, false, drop).await
+    }
+
+    /// Also gives every wallet to `each`. After an error, discard what it was given.
+    pub async fn audit_balances(
+        &self,
+        at: ReadAt,
+        each: impl FnMut(Vec<WalletBalance>),
+    ) -> Result<Audit, Error> {
+        self.audit_with(at, true, each).await
+    }
+
+    async fn audit_with(
+        &self,
+        until: ReadAt,
+        every_balance: bool,
+        each: impl FnMut(Vec<WalletBalance>),
+    ) -> Result<Audit, Error> {
+        let call = |mut to: Connection, period: Period| async move {
+            to.ledger.audit(pb::AuditRequest { at: Some(period.until.into()), every_balance }).await
+        };
+        self.follow(rand::random(), Period { until, ..Period::all() }, call, each).await
+    }
+
+    async fn follow<P: Long, F>(
+        &self,
+        near: WalletId,
+        mut period: Period,
+        call: impl Fn(Connection, Period) -> F,
+        mut each: impl FnMut(Vec<P::Row>),
+    ) -> Result<Audit, Error>
+    where
+        F: Future<Output = Result<Response<Streaming<P>>, Status>>,
+    {
+        let mut tries = Tries::new(self, self.0.routes.to_read(near), Effect::None);
+        let mut resumable = true;
+        loop {
+            let (node, connection, mut parts) = tries.until_answered(|to| call(to, period)).await?;
+            let mut rows = 0;
+            let cause: Cause = loop {
+                let part = match tries.watch(node, &connection, parts.message()).await {
+                    Ok(part) => {
+                        part.ok_or(Malformed("a long answer has no end")).and_then(P::decode)
+                    }
+                    Err(cause) => break cause,
+                };
+                let part = match part {
+                    Ok(part) => part,
+                    Err(malformed) => break malformed.into(),
+                };
+                let timestamp = Timestamp::from_nanos(part.timestamp);
+                period.until = ReadAt::Timestamp(timestamp);
+                rows += part.rows.len() as u64;
+                if part.end.is_some_and(|end| end.rows != rows) {
+                    return Err(Error::Refused(Malformed("a long answer lacks rows").into()));
+                }
+                if let Some(last) = part.rows.last().map(P::position) {
+                    period.after = last.unwrap_or(period.after);
+                    resumable = last.is_some();
+                    each(part.rows);
+                    tries.restart();
+                } else {
+                    tries.extend();
+                }
+                if !resumable {
+                    tries.stay();
+                }
+                if part.end.is_some() {
+                    return Ok(Audit { timestamp, totals: part.totals });
+                }
+            };
+            if !resumable {
+                return Err(cause.into_error(false));
+            }
+            tries.failed(node, cause).await?;
+        }
+    }
+}

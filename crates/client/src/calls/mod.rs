@@ -1,0 +1,160 @@
+//! One async method for each call of the API.
+//!
+//! Transfers and reads of balances go through a [`Pipeline`] that the client starts when it first
+//! needs one, so concurrent callers share batches. The other calls are rare and go one by one.
+
+mod long;
+mod open;
+mod tries;
+
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use meridian_api::pb;
+use meridian_cluster::ClusterFile;
+use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
+use meridian_time::Interval;
+use tokio::sync::oneshot;
+
+use crate::dial::Dialer;
+use crate::routes::Routes;
+use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
+pub use long::Audit;
+pub use open::Opened;
+use tries::{Effect, Peer};
+
+type Waiter = oneshot::Sender<Result<Answer, Error>>;
+
+/// A handle to a cluster. Clones share their connections.
+#[derive(Clone)]
+pub struct Client(Arc<Inner>);
+
+struct Inner {
+    options: Options,
+    dialer: Arc<Dialer>,
+    /// As the cluster file has them. Only a pipeline sends enough to gain from fresher ones.
+    routes: Routes,
+    peers: Vec<Peer>,
+    pipeline: OnceLock<io::Result<Pipeline<Waiter>>>,
+}
+
+impl Client {
+    /// Reads the keys that the file names. It connects to a node only when a request needs it.
+    pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
+        if let Some(region) = options.region
+            && cluster.active_nodes().all(|(_, node)| node.region != region)
+        {
+            return Err(SetupError::Region(region));
+        }
+        Ok(Self(Arc::new(Inner {
+            options,
+            dialer: Arc::new(Dialer::new(cluster, options.role)?),
+            routes: Routes::new(Arc::new(cluster.topology()), options.region),
+            peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),
+            pipeline: OnceLock::new(),
+        })))
+    }
+
+    /// Starts a pipeline, with a thread and connections of its own. It needs no async runtime.
+    ///
+    /// `on_completed` runs on that thread, so it should be quick. What it leaves in the list is
+    /// dropped.
+    pub fn pipeline<T: Send + 'static>(
+        &self,
+        on_completed: impl FnMut(&mut Vec<Completion<T>>) + Send + 'static,
+    ) -> io::Result<Pipeline<T>> {
+        Pipeline::start(self.0.dialer.clone(), self.0.routes.clone(), self.0.options, on_completed)
+    }
+
+    /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.
+    pub async fn transfer(&self, transfer: Transfer) -> Result<Outcome, Error> {
+        match self.exchange(Item::Transfer(transfer)).await? {
+            Answer::Transfer(outcome) => Ok(outcome),
+            Answer::Read(_) => unreachable!("an answer is of its item's kind"),
+        }
+    }
+
+    pub async fn balances(&self, wallets: &[WalletId], at: ReadAt) -> Result<Snapshot, Error> {
+        match self.exchange(Item::Read { wallets: wallets.iter().copied().collect(), at }).await? {
+            Answer::Read(snapshot) => Ok(snapshot),
+            Answer::Transfer(_) => unreachable!("an answer is of its item's kind"),
+        }
+    }
+
+    async fn exchange(&self, item: Item) -> Result<Answer, Error> {
+        let wake = |completed: &mut Vec<Completion<Waiter>>| {
+            // A caller that has stopped waiting is no concern of the others.
+            completed.drain(..).for_each(|done| drop(done.tag.send(done.result)));
+        };
+        let pipeline = self.0.pipeline.get_or_init(|| self.pipeline(wake)).as_ref();
+        let pipeline = pipeline.map_err(|error| Error::Refused(Cause::broken("client", error)))?;
+        let (waiter, answer) = oneshot::channel();
+        let mut items = vec![(waiter, item)];
+        pipeline.submit(&mut items);
+        if !items.is_empty() {
+            return Err(Error::Refused(Cause::Backlog));
+        }
+        answer.await.expect("a pipeline completes every item")
+    }
+
+    /// An interval that contains true time, with `earliest` above every transfer confirmed before.
+    pub async fn now(&self) -> Result<Interval, Error> {
+        let anywhere = self.0.routes.to_read(rand::random());
+        let now = self.call(anywhere, Effect::None, |mut to| async move {
+            to.ledger.now(pb::NowRequest {}).await
+        });
+        Ok(now.await?.into())
+    }
+
+    pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
+        let owner = self.0.routes.to_write(identity.owner);
+        let found = self.call(owner, Effect::None, |mut to| async move {
+            to.ledger.lookup(pb::LookupRequest::from(identity)).await
+        });
+        Found::try_from(found.await?).map_err(|malformed| Error::Refused(malformed.into()))
+    }
+
+    /// Asks exactly this node, once. So do the methods below. All of them panic if the cluster
+    /// file has no such node.
+    pub async fn now_on(&self, node: NodeId) -> Result<Interval, Error> {
+        let now = self.call_once(node, Effect::None, |mut to| async move {
+            to.ledger.now(pb::NowRequest {}).await
+        });
+        Ok(now.await?.into())
+    }
+
+    /// With `groups`, it lists the node's replicas too.
+    pub async fn status(&self, node: NodeId, groups: bool) -> Result<pb::NodeStatus, Error> {
+        self.call_once(node, Effect::None, |mut to| async move {
+            to.admin.status(pb::StatusRequest { groups }).await
+        })
+        .await
+    }
+
+    /// Lets replicas held by rule 4 stop waiting, at the risk of losing commits. Returns their groups.
+    pub async fn release(
+        &self,
+        node: NodeId,
+        request: pb::ReleaseRequest,
+    ) -> Result<Vec<u32>, Error> {
+        let reply = self.call_once(node, Effect::Writes, |mut to| async move {
+            to.admin.release(request).await
+        });
+        Ok(reply.await?.released)
+    }
+
+    /// Makes `node` drop its frames to and from these peers, and no others.
+    pub async fn cut_links(
+        &self,
+        node: NodeId,
+        drop_to: &[NodeId],
+        drop_from: &[NodeId],
+    ) -> Result<(), Error> {
+        let widen = |nodes: &[NodeId]| nodes.iter().copied().map(u32::from).collect();
+        let request = pb::CutLinksRequest { drop_to: widen(drop_to), drop_from: widen(drop_from) };
+        let reply = self.call_once(node, Effect::Writes, |mut to| async move {
+            to.admin.cut_links(request).await
+        });
+        reply.await.map(drop)
+    }
+}

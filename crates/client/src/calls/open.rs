@@ -1,0 +1,120 @@
+//! Opening any number of wallets, as several calls of bounded size.
+
+use std::ops::RangeInclusive;
+
+use futures_util::{StreamExt, stream};
+use meridian_api::{OPEN_WALLETS_PER_CALL_MAX, pb};
+use meridian_model::{Terms, WalletId};
+use meridian_time::Timestamp;
+
+use super::Client;
+use super::tries::Effect;
+use crate::{Cause, Error};
+
+/// A call makes a log entry in every group, so it should be large, but must end well within the
+/// deadline on a small cluster.
+const WALLETS_PER_CALL: u64 = 1 << 17;
+const CALLS_AT_ONCE: usize = 4;
+
+// A range of one wallet takes 20 bytes.
+const _: () = assert!(WALLETS_PER_CALL as usize <= OPEN_WALLETS_PER_CALL_MAX);
+const _: () = assert!(20 * WALLETS_PER_CALL as usize <= meridian_api::MESSAGE_BYTES_MAX);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Opened {
+    /// All the wallets exist from here on.
+    pub timestamp: Timestamp,
+    /// How many were new. After a retry it may be too low.
+    pub created: u64,
+}
+
+impl Client {
+    /// Idempotent, but not atomic: whatever the error, some of the wallets may have been opened.
+    /// `progress` is told how many are done so far.
+    pub async fn open_wallets(
+        &self,
+        terms: Terms,
+        wallets: &[RangeInclusive<WalletId>],
+        mut progress: impl FnMut(u64),
+    ) -> Result<Opened, Error> {
+        terms.check()?;
+        let calls = stream::iter(chunks(wallets)).map(|chunk| self.open_chunk(terms, chunk));
+        let mut calls = calls.buffer_unordered(CALLS_AT_ONCE);
+        let (mut opened, mut done) = (Opened::default(), 0);
+        while let Some(result) = calls.next().await {
+            let (count, reply) = result.map_err(|error| match error {
+                // Other calls are under way or done, so "nothing changed" cannot be said.
+                Error::Refused(cause) if chunks(wallets).nth(1).is_some() => Error::Unknown(cause),
+                // Terms never change, so no earlier try can make this one untrue.
+                Error::Unknown(Cause::Node(meridian_model::Failure::Invalid(invalid))) => {
+                    invalid.into()
+                }
+                error => error,
+            })?;
+            opened.timestamp = opened.timestamp.max(Timestamp::from_nanos(reply.timestamp));
+            opened.created += reply.created;
+            done += count;
+            progress(done);
+        }
+        Ok(opened)
+    }
+
+    async fn open_chunk(
+        &self,
+        terms: Terms,
+        ranges: Vec<pb::WalletRange>,
+    ) -> Result<(u64, pb::OpenWalletsReply), Error> {
+        let count = ranges.iter().map(|range| range.last - range.first + 1).sum();
+        let destination = self.0.routes.to_read(ranges[0].first);
+        let request = pb::OpenWalletsRequest {
+            currency: terms.currency.to_string(),
+            opening_balance: terms.opening_balance,
+            overdraft_limit: terms.overdraft_limit,
+            ranges,
+            wallets: Vec::new(),
+        };
+        let reply = self.call(destination, Effect::Writes, |mut to| {
+            let request = request.clone();
+            async move { to.ledger.open_wallets(request).await }
+        });
+        Ok((count, reply.await?))
+    }
+}
+
+/// Cuts the ranges into lists of at most [`WALLETS_PER_CALL`] wallets, none of them empty.
+fn chunks(
+    wallets: &[RangeInclusive<WalletId>],
+) -> impl Iterator<Item = Vec<pb::WalletRange>> + use<> {
+    let mut rest: Vec<_> =
+        wallets.iter().rev().filter(|range| !range.is_empty()).cloned().collect();
+    std::iter::from_fn(move || {
+        let (mut chunk, mut room) = (Vec::new(), WALLETS_PER_CALL);
+        while room > 0
+            && let Some((first, end)) = rest.pop().map(RangeInclusive::into_inner)
+        {
+            let last = end.min(first.saturating_add(room - 1));
+            if last < end {
+                rest.push(last + 1..=end);
+            }
+            room -= last - first + 1;
+            chunk.push(pb::WalletRange { first, last });
+        }
+        (!chunk.is_empty()).then_some(chunk)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunks_name_every_wallet_once_and_are_never_too_large() {
+        let ranges = [5..=5, 10..=3 * WALLETS_PER_CALL, u64::MAX - 2..=u64::MAX];
+        let wallets = |chunk: Vec<pb::WalletRange>| -> Vec<u64> {
+            chunk.iter().flat_map(|range| range.first..=range.last).collect()
+        };
+        let chunks: Vec<_> = chunks(&ranges).map(wallets).collect();
+        assert!(chunks.iter().all(|chunk| (1..=WALLETS_PER_CALL).contains(&(chunk.len() as u64))));
+        assert_eq!(chunks.concat(), ranges.into_iter().flatten().collect::<Vec<_>>());
+    }
+}

@@ -1,0 +1,240 @@
+//! Deadlines, retries and failover for the calls that go one by one.
+//!
+//! A call may rightly take seconds, so its duration says nothing of the node. While it waits the
+//! node is asked for its routes, which it answers from memory, and silence on that ends the try.
+//! Each caller has one try under way and backs off, so these calls need no retry budget.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use meridian_api::pb;
+use meridian_model::NodeId;
+use meridian_time::Span;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tonic::{Response, Status};
+
+use super::Client;
+use crate::dial::Connection;
+use crate::retry::{FREE_MOVES, SHUN, SILENCE, backoff};
+use crate::routes::Destination;
+use crate::{Cause, Error};
+
+const PROBE_GAP: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Effect {
+    None,
+    Writes,
+}
+
+#[derive(Default)]
+pub struct Peer {
+    connection: tokio::sync::Mutex<Option<Connection>>,
+    shunned_until: Mutex<Option<Instant>>,
+}
+
+impl Peer {
+    fn is_usable(&self) -> bool {
+        self.shunned_until
+            .lock()
+            .expect("never poisoned")
+            .is_none_or(|until| until <= Instant::now())
+    }
+
+    fn shun(&self, span: Span) {
+        *self.shunned_until.lock().expect("never poisoned") =
+            Some(Instant::now() + span.to_duration());
+    }
+}
+
+/// The tries of one request.
+pub struct Tries<'a> {
+    client: &'a Client,
+    destination: Destination,
+    effect: Effect,
+    deadline: Instant,
+    failures: u32,
+    in_doubt: bool,
+    may_move: bool,
+    last: Option<(NodeId, Cause)>,
+}
+
+impl<'a> Tries<'a> {
+    pub fn new(client: &'a Client, destination: Destination, effect: Effect) -> Self {
+        let deadline = Instant::now() + client.0.options.deadline;
+        Self {
+            client,
+            destination,
+            effect,
+            deadline,
+            failures: 0,
+            in_doubt: false,
+            may_move: true,
+            last: None,
+        }
+    }
+
+    /// A long answer has moved on, so what remains of it is a new request.
+    pub fn restart(&mut self) {
+        *self = Self::new(self.client, self.destination, self.effect);
+    }
+
+    /// A long answer goes on, though with no rows yet. Only a first try earns more time by that,
+    /// or one that always broke after its first part would be retried for ever.
+    pub fn extend(&mut self) {
+        if self.failures == 0 {
+            self.deadline = Instant::now() + self.client.0.options.deadline;
+        }
+    }
+
+    /// No other node could take over, so a silent one is waited for until the deadline.
+    pub fn stay(&mut self) {
+        self.may_move = false;
+    }
+
+    /// Tries until a node answers. Returns that node too, for what a stream says later.
+    pub async fn until_answered<R, F>(
+        &mut self,
+        call: impl Fn(Connection) -> F,
+    ) -> Result<(NodeId, Connection, R), Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        loop {
+            let node = self.pick();
+            let connected =
+                timeout_at(self.deadline, timeout(self.patience(), self.client.connection(node)));
+            let cause = match connected.await {
+                Ok(Ok(Ok(connection))) => {
+                    match self.watch(node, &connection, call(connection.clone())).await {
+                        Ok(response) => return Ok((node, connection, response.into_inner())),
+                        Err(cause) => {
+                            self.in_doubt |=
+                                self.effect == Effect::Writes && !cause.rules_out_effect();
+                            cause
+                        }
+                    }
+                }
+                Ok(Ok(Err(cause))) => cause,
+                Ok(Err(_)) | Err(_) => Cause::NoAnswer,
+            };
+            self.failed(node, cause).await?;
+        }
+    }
+
+    fn pick(&self) -> NodeId {
+        let (inner, last) = (&self.client.0, self.last.as_ref().map(|(node, _)| *node));
+        let usable = |node| Some(node) != last && inner.peers[usize::from(node)].is_usable();
+        let best = inner.routes.pick(self.destination, usable);
+        best.unwrap_or_else(|| inner.routes.last_resort(self.destination, self.failures))
+    }
+
+    /// It grows, so that a distant or busy cluster is slow to use and not impossible.
+    fn patience(&self) -> Duration {
+        SILENCE.to_duration() * (1 << self.failures.min(4))
+    }
+
+    /// Waits for `work` while `node` shows signs of life and the deadline has not passed.
+    pub async fn watch<R>(
+        &self,
+        node: NodeId,
+        connection: &Connection,
+        work: impl Future<Output = Result<R, Status>>,
+    ) -> Result<R, Cause> {
+        let silence = async {
+            sleep(PROBE_GAP).await;
+            let mut ledger = connection.ledger.clone();
+            while timeout(self.patience(), ledger.routes(pb::RoutesRequest {})).await.is_ok() {
+                sleep(PROBE_GAP).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            result = work => result.map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
+            () = silence, if self.may_move => Err(Cause::NoAnswer),
+            () = sleep_until(self.deadline) => Err(Cause::NoAnswer),
+        }
+    }
+
+    /// Waits until the next try is due, or gives the request's error.
+    pub async fn failed(&mut self, node: NodeId, cause: Cause) -> Result<(), Error> {
+        self.failures += 1;
+        let node_failed = cause.blames_node() || cause == Cause::NoAnswer;
+        if node_failed {
+            // Finding out again that it is silent would cost the next call as much.
+            self.client.0.peers[usize::from(node)].shun(if cause.blames_node() {
+                SHUN
+            } else {
+                SHUN * 8
+            });
+            self.client.forget_if_broken(node, &cause);
+        }
+        let wait = match node_failed && self.failures <= FREE_MOVES {
+            true => Duration::ZERO,
+            false => backoff(self.failures, &cause, &mut rand::rng()).to_duration(),
+        };
+        if cause.is_permanent() || Instant::now() + wait >= self.deadline {
+            // A try that the deadline cut short says less than the failure before it.
+            let earlier = self.last.take().filter(|_| cause == Cause::NoAnswer);
+            return Err(earlier.map_or(cause, |(_, cause)| cause).into_error(self.in_doubt));
+        }
+        self.last = Some((node, cause));
+        sleep(wait).await;
+        Ok(())
+    }
+}
+
+impl Client {
+    pub(super) async fn call<R, F>(
+        &self,
+        destination: Destination,
+        effect: Effect,
+        call: impl Fn(Connection) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        Ok(Tries::new(self, destination, effect).until_answered(call).await?.2)
+    }
+
+    pub(super) async fn call_once<R, F>(
+        &self,
+        node: NodeId,
+        effect: Effect,
+        call: impl FnOnce(Connection) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let deadline = Instant::now() + self.0.options.deadline;
+        let connected = timeout_at(deadline, self.connection(node)).await;
+        let connection = connected.unwrap_or(Err(Cause::NoAnswer)).map_err(Error::Refused)?;
+        let cause = match timeout_at(deadline, call(connection)).await {
+            Ok(Ok(response)) => return Ok(response.into_inner()),
+            Ok(Err(status)) => Cause::of(self.0.dialer.label(node), &status),
+            Err(_) => Cause::NoAnswer,
+        };
+        self.forget_if_broken(node, &cause);
+        let in_doubt = effect == Effect::Writes && !cause.rules_out_effect();
+        Err(cause.into_error(in_doubt))
+    }
+
+    async fn connection(&self, node: NodeId) -> Result<Connection, Cause> {
+        let mut held = self.0.peers[usize::from(node)].connection.lock().await;
+        match &*held {
+            Some(connection) => Ok(connection.clone()),
+            None => Ok(held.insert(self.0.dialer.connect(node).await?).clone()),
+        }
+    }
+
+    /// A channel would reconnect inside the next call, whose failure could then not be told from
+    /// a lost answer.
+    fn forget_if_broken(&self, node: NodeId, cause: &Cause) {
+        // If it is locked, another call is already making a new one.
+        if matches!(cause, Cause::Connection(_) | Cause::NoAnswer)
+            && let Ok(mut held) = self.0.peers[usize::from(node)].connection.try_lock()
+        {
+            *held = None;
+        }
+    }
+}

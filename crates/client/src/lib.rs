@@ -1,0 +1,63 @@
+//! The Rust client of a Meridian cluster.
+//!
+//! A request may be sent many times, to several nodes, until it has an answer or its deadline
+//! passes. That is safe because every request is idempotent. The invariant is in the errors: a
+//! write ends in anything but [`Error::Unknown`] only if *no* copy of it can still take effect.
+//!
+//! [`Client`] has an async method for each call. [`Pipeline`] carries transfers and reads at high
+//! rates, with no task, future or timer for each.
+//!
+//! ```no_run
+//! # async fn pay() -> Result<(), Box<dyn std::error::Error>> {
+//! use meridian_client::{Client, Options};
+//! use meridian_model::{Leg, Transfer};
+//!
+//! let cluster = meridian_cluster::ClusterFile::load("cluster.toml")?;
+//! let client = Client::new(&cluster, Options::default())?;
+//! let legs = [Leg { wallet: 1, change: -50 }, Leg { wallet: 2, change: 50 }];
+//! let transfer = Transfer::new(7, None, legs.into_iter().collect(), None, "order 7".into())?;
+//! println!("{:?}", client.transfer(transfer).await?);
+//! # Ok(()) }
+//! ```
+
+mod calls;
+mod dial;
+mod error;
+mod pipeline;
+mod retry;
+mod routes;
+
+use std::time::Duration;
+
+pub use calls::{Audit, Client, Opened};
+pub use error::{Cause, Error, SetupError};
+pub use meridian_api::Period;
+pub use meridian_cluster::Role;
+pub use pipeline::{Answer, Completion, Item, Pipeline, Snapshot};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Where the caller is. Reads go to a node of this region.
+    pub region: Option<u16>,
+    /// The most that the client will ask for, which decides the token that it presents.
+    pub role: Role,
+    /// For one request, over all its tries. A long answer gets it anew with each part.
+    pub deadline: Duration,
+    /// The least time between two batches to a busy node. An idle one is sent to at once.
+    pub linger: Duration,
+    /// The items that one pipeline holds, waiting or under way.
+    pub backlog: usize,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            region: None,
+            role: Role::Operator,
+            deadline: Duration::from_secs(10),
+            linger: Duration::from_micros(500),
+            // Both streams of the target load, for the length of two failovers.
+            backlog: 1 << 19,
+        }
+    }
+}

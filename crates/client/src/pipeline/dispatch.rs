@@ -1,0 +1,452 @@
+//! Where each item goes, when it is sent again, and how it ends. No I/O and no clock.
+//!
+//! An item is always in one place: queued for a node, flying to it, backing off, or parked for
+//! want of retry budget. Its earlier tries may still be out there, and a final answer to any of them
+//! completes it. It counts the tries that were sent and not ruled out by a node's word: a transfer
+//! that fails with any such try is unknown, whatever the last one said.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::mem;
+
+use meridian_api::{Malformed, pb};
+use meridian_model::{
+    Failure, Invalid, LEGS_MAX, NodeId, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply,
+};
+use meridian_time::{Monotonic, Span};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+
+use super::link::{Link, State, Try};
+use super::table::{Key, Table};
+use super::{Answer, Completion, Item, Snapshot};
+use crate::retry::{Budget, FREE_MOVES, backoff};
+use crate::routes::{Destination, Routes};
+use crate::{Cause, Error, Options};
+
+/// How long a live node gets for one try, beyond two round trips, before another is asked too. It
+/// outlasts a shard's failover, and catches a node that hears its clients but not its peers.
+const PATIENCE: Span = Span::from_secs(1);
+
+/// How often silence and overdue tries are looked for while there is work.
+const TICK: Span = Span::from_millis(10);
+
+/// A gap between turns this much longer than asked for means that this process was not running.
+const STALL: Span = Span::from_millis(50);
+
+/// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
+const ROUTES_GAP: Span = Span::from_millis(100);
+const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
+
+/// The connections, as the dispatcher sees them.
+pub trait Wires {
+    /// Ends in [`Event::Opened`] or [`Event::Broke`].
+    fn open(&mut self, node: NodeId);
+    /// No more events come from that connection.
+    fn close(&mut self, node: NodeId);
+    fn has_room(&self, node: NodeId) -> bool;
+    fn send(&mut self, node: NodeId, batch: pb::Batch);
+    fn ask_routes(&mut self, node: NodeId);
+}
+
+pub enum Event {
+    Opened,
+    Answers(Box<pb::Answers>),
+    Routes(pb::RoutesReply),
+    Broke(Cause),
+}
+
+struct Pending<T> {
+    tag: T,
+    item: Item,
+    destination: Destination,
+    deadline: Monotonic,
+    /// Sent, and not ruled out.
+    open_tries: u32,
+    failures: u32,
+    /// Boxed, as few items ever fail.
+    last_cause: Option<Box<Cause>>,
+    /// Where the next try should not go.
+    avoid: Option<NodeId>,
+    /// The current try took a token from the budget.
+    paid: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Alarm {
+    Deadline,
+    Retry,
+}
+
+pub struct Dispatcher<T> {
+    now: Monotonic,
+    wake_at: Option<Monotonic>,
+    deadline: Span,
+    linger: Span,
+    routes: Routes,
+    routes_asked_at: Monotonic,
+    links: Vec<Link>,
+    /// Nodes to connect to at the end of the turn.
+    to_dial: Vec<NodeId>,
+    table: Table<Pending<T>>,
+    /// Only items that have failed are here. A first try is timed by its place in a link's queues.
+    alarms: BinaryHeap<Reverse<(Monotonic, Alarm, Key)>>,
+    parked: VecDeque<Key>,
+    budget: Budget,
+    rng: SmallRng,
+    completed: Vec<Completion<T>>,
+}
+
+impl<T> Dispatcher<T> {
+    pub fn new(routes: Routes, options: &Options, seed: u64) -> Self {
+        Self {
+            now: Monotonic::ZERO,
+            wake_at: None,
+            deadline: options.deadline.into(),
+            linger: options.linger.into(),
+            links: (0..routes.nodes()).map(|_| Link::default()).collect(),
+            routes,
+            routes_asked_at: Monotonic::ZERO,
+            to_dial: Vec::new(),
+            table: Table::new(),
+            alarms: BinaryHeap::new(),
+            parked: VecDeque::new(),
+            budget: Budget::new(Monotonic::ZERO),
+            rng: SmallRng::seed_from_u64(seed),
+            completed: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.table.is_empty()
+    }
+
+    /// For the caller to drain.
+    pub fn completed(&mut self) -> &mut Vec<Completion<T>> {
+        &mut self.completed
+    }
+
+    /// Returns when the next turn is due if nothing happens.
+    pub fn turn(
+        &mut self,
+        now: Monotonic,
+        events: impl IntoIterator<Item = (NodeId, Event)>,
+        submitted: impl IntoIterator<Item = (T, Item)>,
+        wires: &mut impl Wires,
+    ) -> Option<Monotonic> {
+        self.now = now;
+        if let Some(late) = self.wake_at.map(|due| now - due).filter(|&late| late > STALL) {
+            self.links.iter_mut().for_each(|link| link.excuse(late, now));
+        }
+        events.into_iter().for_each(|(node, event)| self.handle(node, event, wires));
+        for node in 0..self.links.len() as NodeId {
+            self.watch(node, wires);
+        }
+        self.ring_alarms();
+        submitted.into_iter().for_each(|(tag, item)| self.admit(tag, item));
+        self.to_dial.drain(..).for_each(|node| wires.open(node));
+        self.ask_routes(wires);
+
+        let flushes = (0..self.links.len() as NodeId).filter_map(|node| self.flush(node, wires));
+        let next_flush = flushes.min().unwrap_or(Monotonic::MAX);
+        if self.table.is_empty() {
+            self.alarms.clear();
+            self.parked.clear();
+        }
+        let next_alarm = self.alarms.peek().map_or(Monotonic::MAX, |alarm| alarm.0.0);
+        self.wake_at = (!self.table.is_empty()).then(|| next_flush.min(next_alarm).min(now + TICK));
+        self.wake_at
+    }
+
+    fn link(&mut self, node: NodeId) -> &mut Link {
+        &mut self.links[usize::from(node)]
+    }
+
+    fn admit(&mut self, tag: T, item: Item) {
+        // A node would refuse these too, but one may not even fit in a message.
+        let destination = match &item {
+            Item::Transfer(transfer) if transfer.legs.len() > LEGS_MAX => {
+                Err(Invalid::LegCount { count: transfer.legs.len() as u64 })
+            }
+            Item::Transfer(transfer) if transfer.reference.len() > REFERENCE_BYTES_MAX => {
+                Err(Invalid::ReferenceTooLong)
+            }
+            Item::Transfer(transfer) => Ok(self.routes.to_write(transfer.identity.owner)),
+            Item::Read { wallets, .. } if wallets.len() > READ_WALLETS_MAX => {
+                Err(Invalid::Oversized)
+            }
+            Item::Read { wallets, .. } => {
+                Ok(self.routes.to_read(wallets.first().map_or(0, |&w| w)))
+            }
+        };
+        match destination {
+            Err(invalid) => {
+                self.completed.push(Completion { tag, item, result: Err(invalid.into()) })
+            }
+            Ok(destination) => {
+                let key = self.table.insert(Pending {
+                    tag,
+                    item,
+                    destination,
+                    deadline: self.now + self.deadline,
+                    open_tries: 0,
+                    failures: 0,
+                    last_cause: None,
+                    avoid: None,
+                    paid: false,
+                });
+                self.enqueue(key);
+            }
+        }
+    }
+
+    /// Queues the current try for the best node there is.
+    fn enqueue(&mut self, key: Key) {
+        let Self { now, links, to_dial, .. } = self;
+        let pending = self.table.get_mut(key).expect("the key is current");
+        let mut dial = |node, link: &mut Link| {
+            link.dialled(*now);
+            to_dial.push(node);
+        };
+        let best = self.routes.pick(pending.destination, |node| {
+            let link = &mut links[usize::from(node)];
+            if link.is_due_a_probe(*now) {
+                dial(node, link);
+            }
+            link.is_usable(*now) && Some(node) != pending.avoid
+        });
+        let node = best
+            .or(pending.avoid.filter(|&node| links[usize::from(node)].is_usable(*now)))
+            .unwrap_or_else(|| self.routes.last_resort(pending.destination, pending.failures));
+        let link = &mut links[usize::from(node)];
+        if link.state == State::Closed {
+            dial(node, link);
+        }
+        let overdue_at = (*now + PATIENCE + link.round_trip() * 2).min(pending.deadline);
+        link.queued.push_back(Try { key, overdue_at });
+    }
+
+    /// Sends what is due to `node`. Returns when to look again, if some is held back.
+    fn flush(&mut self, node: NodeId, wires: &mut impl Wires) -> Option<Monotonic> {
+        let (now, link) = (self.now, &mut self.links[usize::from(node)]);
+        if link.state != State::Open {
+            return None;
+        }
+        if link.take_ping(now) && wires.has_room(node) {
+            wires.send(node, pb::Batch { ping: true, ..Default::default() });
+        }
+        if !link.queued.is_empty() && !link.flying.is_empty() && now < link.sent_at + self.linger {
+            return Some(link.sent_at + self.linger);
+        }
+        while !link.queued.is_empty() && wires.has_room(node) {
+            link.sending(now);
+            let mut batch = pb::Batch::default();
+            while !batch.is_full()
+                && let Some(next) = link.queued.pop_front()
+            {
+                if !self.table.is_current(next.key) {
+                    continue;
+                }
+                let pending = self.table.get_mut(next.key).expect("the key is current");
+                pending.open_tries += 1;
+                match &pending.item {
+                    Item::Transfer(transfer) => batch.push_transfer(next.key.0, transfer),
+                    Item::Read { wallets, at } => batch.push_read(next.key.0, wallets, *at),
+                }
+                link.flying.push_back(next);
+            }
+            wires.send(node, batch);
+        }
+        (!link.queued.is_empty()).then_some(now + Span::from_millis(1))
+    }
+
+    fn ask_routes(&mut self, wires: &mut impl Wires) {
+        if self.now - self.routes_asked_at < ROUTES_GAP {
+            return;
+        }
+        self.routes_asked_at = self.now;
+        let in_use = (0..).zip(&mut self.links).filter(|(_, link)| {
+            link.state == State::Open && !link.is_silent() && link.sent_at > link.routes_asked_at
+        });
+        if let Some((node, link)) = in_use.min_by_key(|(_, link)| link.routes_asked_at)
+            && self.now - link.routes_asked_at >= ROUTES_GAP_PER_NODE
+        {
+            link.routes_asked_at = self.now;
+            wires.ask_routes(node);
+        }
+    }
+
+    fn handle(&mut self, node: NodeId, event: Event, wires: &mut impl Wires) {
+        let now = self.now;
+        match event {
+            // The rest of what a connection said before this turn closed it.
+            _ if self.link(node).state == State::Closed => {}
+            Event::Opened => self.link(node).opened(now),
+            Event::Routes(hints) => self.routes.learn(&hints),
+            Event::Broke(cause) => self.disconnect(node, cause, wires),
+            Event::Answers(answers) => {
+                self.link(node).heard(now);
+                let each = |tag, reply| self.answered(node, Key(tag), reply);
+                if let Err(malformed) = answers.for_each_reply(each) {
+                    self.disconnect(node, malformed.into(), wires);
+                }
+            }
+        }
+    }
+
+    fn answered(&mut self, node: NodeId, key: Key, reply: Reply) {
+        let current = self.table.is_current(key);
+        let Some(pending) = self.table.get_mut(key) else { return };
+        let result = match (&pending.item, reply) {
+            (Item::Transfer(_), Reply::Transfer(outcome)) => Ok(Answer::Transfer(outcome)),
+            (Item::Transfer(_), Reply::Conflict) => Err(Error::Conflict),
+            (Item::Read { wallets, .. }, Reply::Balances { timestamp, balances })
+                if balances.len() == wallets.len() =>
+            {
+                Ok(Answer::Read(Snapshot { timestamp, balances }))
+            }
+            (_, Reply::Failed(failure)) => return self.try_failed(node, key, Cause::Node(failure)),
+            _ => {
+                return self.try_failed(node, key, Malformed("an answer of the wrong kind").into());
+            }
+        };
+        self.budget.succeeded(current && pending.paid);
+        let Pending { tag, item, .. } = self.table.remove(key).expect("it was just found");
+        self.completed.push(Completion { tag, item, result });
+    }
+
+    /// A try that was sent to `node`, perhaps not the newest, ended without an answer.
+    fn try_failed(&mut self, node: NodeId, key: Key, cause: Cause) {
+        let now = self.now;
+        if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
+            pending.open_tries = pending.open_tries.saturating_sub(1);
+        }
+        if cause.blames_node() {
+            self.link(node).shun(now);
+        }
+        let move_now = cause.blames_node();
+        self.retry(node, key, cause, move_now);
+    }
+
+    /// Gives up on the try `key` at `node`, if it is current, and decides what comes next.
+    fn retry(&mut self, node: NodeId, key: Key, cause: Cause, move_now: bool) {
+        if !self.table.is_current(key) {
+            return;
+        }
+        let move_now = move_now && self.any_usable();
+        let key = self.table.next_try(key);
+        let pending = self.table.get_mut(key).expect("the key is current");
+        pending.failures += 1;
+        pending.paid = false;
+        let wait = backoff(pending.failures, &cause, &mut self.rng);
+        // Another node would only pass the work on to the overloaded one.
+        let overloaded = matches!(
+            cause,
+            Cause::Node(Failure::Refused(meridian_model::Refusal::Overloaded { .. }))
+        );
+        pending.avoid = (!overloaded).then_some(node);
+        let hopeless = cause.is_permanent() || self.now >= pending.deadline;
+        // A try that the deadline cut short says less than the failure before it.
+        if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
+            pending.last_cause = Some(Box::new(cause));
+        }
+        if hopeless {
+            return self.give_up(key);
+        }
+        if pending.failures == 1 {
+            self.alarms.push(Reverse((pending.deadline, Alarm::Deadline, key)));
+        }
+        if move_now && pending.failures <= FREE_MOVES {
+            self.enqueue(key);
+        } else {
+            self.alarms.push(Reverse((self.now + wait, Alarm::Retry, key)));
+        }
+    }
+
+    fn give_up(&mut self, key: Key) {
+        let Some(Pending { tag, item, open_tries, last_cause, .. }) = self.table.remove(key) else {
+            return;
+        };
+        let in_doubt = open_tries > 0 && matches!(item, Item::Transfer(_));
+        let error = last_cause.map_or(Cause::NoAnswer, |cause| *cause).into_error(in_doubt);
+        self.completed.push(Completion { tag, item, result: Err(error) });
+    }
+
+    fn ring_alarms(&mut self) {
+        while let Some(&Reverse((at, alarm, key))) = self.alarms.peek()
+            && at <= self.now
+        {
+            self.alarms.pop();
+            match alarm {
+                Alarm::Deadline => self.give_up(key),
+                Alarm::Retry => self.parked.push_back(key),
+            }
+        }
+        while let Some(&key) = self.parked.front() {
+            if self.table.is_current(key) {
+                if !self.budget.spend(self.now) {
+                    break;
+                }
+                self.table.get_mut(key).expect("the key is current").paid = true;
+                self.enqueue(key);
+            }
+            self.parked.pop_front();
+        }
+    }
+
+    fn any_usable(&self) -> bool {
+        self.routes.active().iter().any(|&node| self.links[usize::from(node)].is_usable(self.now))
+    }
+
+    /// Takes overdue tries from `node`, and all of them if it has fallen silent.
+    fn watch(&mut self, node: NodeId, wires: &mut impl Wires) {
+        let now = self.now;
+        if self.link(node).check_silence(now) {
+            return self.disconnect(node, Cause::NoAnswer, wires);
+        }
+        // If every node is silent the fault is likelier here, and moving would only add load.
+        if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable() {
+            let link = self.link(node);
+            for Try { key, .. } in
+                mem::take(&mut link.flying).into_iter().chain(mem::take(&mut link.queued))
+            {
+                self.retry(node, key, Cause::NoAnswer, true);
+            }
+        }
+        loop {
+            let Link { queued, flying, .. } = &mut self.links[usize::from(node)];
+            let is_over =
+                |next: &mut Try| next.overdue_at <= now || !self.table.is_current(next.key);
+            match flying.pop_front_if(is_over).or_else(|| queued.pop_front_if(is_over)) {
+                Some(Try { key, .. }) => self.retry(node, key, Cause::NoAnswer, false),
+                None => break,
+            }
+        }
+    }
+
+    fn disconnect(&mut self, node: NodeId, cause: Cause, wires: &mut impl Wires) {
+        wires.close(node);
+        let (now, link) = (self.now, &mut self.links[usize::from(node)]);
+        let was_open = link.state == State::Open;
+        link.broke(now);
+        let (flying, queued) = (mem::take(&mut link.flying), mem::take(&mut link.queued));
+        // Of a stream's many items, only a denial speaks for each: the token is the same for all,
+        // so the node has accepted none of its transfers. An open stream's reads were allowed.
+        let cut = match &cause {
+            Cause::Connection(_) | Cause::NoAnswer => cause.clone(),
+            other => Cause::Connection(other.to_string().into()),
+        };
+        let sent = flying.len();
+        for (index, Try { key, .. }) in flying.into_iter().chain(queued).enumerate() {
+            let Some(pending) = self.table.get_mut(key) else { continue };
+            let allowed = was_open && matches!(pending.item, Item::Read { .. });
+            match cause {
+                Cause::Denied(_) if !allowed && index < sent => {
+                    self.try_failed(node, key, cause.clone())
+                }
+                Cause::Denied(_) if !allowed => self.retry(node, key, cause.clone(), false),
+                _ => self.retry(node, key, cut.clone(), true),
+            }
+        }
+    }
+}

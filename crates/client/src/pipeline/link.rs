@@ -1,0 +1,142 @@
+//! What a pipeline knows of one node: the work given to it, and whether it is alive.
+//!
+//! A killed node resets its connections, but a paused or cut-off one just goes quiet, and so does
+//! a healthy one whose shards are electing. So a node that owes answers and says nothing is pinged,
+//! and only one that ignores the ping is suspect. Its connection stays open for a while: whatever
+//! it says next both counts as an answer and clears it.
+
+use std::collections::VecDeque;
+
+use meridian_time::{Monotonic, Span};
+
+use super::table::Key;
+use crate::retry::{SHUN, SILENCE};
+
+/// Longer than a healthy transfer in one region, so that there are few pings.
+const QUIET_BEFORE_PING: Span = Span::from_millis(40);
+
+/// TCP backs off while a path is dead, so after this long a new connection recovers sooner.
+const SILENCE_BEFORE_REDIAL: Span = Span::from_secs(4);
+
+/// Connecting takes about this many round trips: TCP, TLS and the stream's headers.
+const ROUND_TRIPS_TO_CONNECT: i64 = 3;
+
+/// Caps the estimate, since a connection is also slow when the node is.
+const ROUND_TRIP_MAX: Span = Span::from_millis(150);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum State {
+    #[default]
+    Closed,
+    Connecting,
+    Open,
+}
+
+/// A try, and when to stop waiting for it.
+#[derive(Clone, Copy)]
+pub struct Try {
+    pub key: Key,
+    pub overdue_at: Monotonic,
+}
+
+#[derive(Default)]
+pub struct Link {
+    pub state: State,
+    /// Not sent yet, so surely without effect.
+    pub queued: VecDeque<Try>,
+    /// Sent, oldest first.
+    pub flying: VecDeque<Try>,
+    pub sent_at: Monotonic,
+    pub routes_asked_at: Monotonic,
+    /// Its last connection broke or fell silent, and nothing has been heard from it since.
+    suspect: bool,
+    shunned_until: Monotonic,
+    quiet_since: Monotonic,
+    /// When the unanswered ping, or the attempt to connect, began.
+    asked_at: Option<Monotonic>,
+    round_trip: Span,
+}
+
+impl Link {
+    pub fn is_usable(&self, now: Monotonic) -> bool {
+        !self.suspect && self.shunned_until <= now
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.suspect && self.state != State::Closed
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.queued.is_empty() || !self.flying.is_empty()
+    }
+
+    pub fn round_trip(&self) -> Span {
+        self.round_trip
+    }
+
+    /// Whether it is time to find out if a node whose connection broke is back.
+    pub fn is_due_a_probe(&self, now: Monotonic) -> bool {
+        self.suspect && self.state == State::Closed && self.shunned_until <= now
+    }
+
+    pub fn shun(&mut self, now: Monotonic) {
+        self.shunned_until = now + SHUN;
+    }
+
+    pub fn dialled(&mut self, now: Monotonic) {
+        self.state = State::Connecting;
+        self.asked_at = Some(now);
+    }
+
+    pub fn opened(&mut self, now: Monotonic) {
+        let took = now - self.asked_at.unwrap_or(now);
+        let estimate = Span::from_nanos(took.as_nanos() / ROUND_TRIPS_TO_CONNECT);
+        self.round_trip = estimate.min(ROUND_TRIP_MAX);
+        self.state = State::Open;
+        self.heard(now);
+    }
+
+    pub fn heard(&mut self, now: Monotonic) {
+        self.suspect = false;
+        self.asked_at = None;
+        self.quiet_since = now;
+    }
+
+    pub fn broke(&mut self, now: Monotonic) {
+        self.state = State::Closed;
+        self.suspect = true;
+        self.asked_at = None;
+        self.shun(now);
+    }
+
+    /// Call before adding to `flying`: a node that owed nothing had no reason to speak.
+    pub fn sending(&mut self, now: Monotonic) {
+        self.sent_at = now;
+        if self.flying.is_empty() {
+            self.quiet_since = now;
+        }
+    }
+
+    /// Whether to send a ping now. It then counts as sent.
+    pub fn take_ping(&mut self, now: Monotonic) -> bool {
+        let due = self.asked_at.is_none()
+            && !self.flying.is_empty()
+            && now - self.quiet_since >= QUIET_BEFORE_PING;
+        if due {
+            self.asked_at = Some(now);
+        }
+        due
+    }
+
+    /// Marks a silent node as suspect. Returns whether its connection should be given up.
+    pub fn check_silence(&mut self, now: Monotonic) -> bool {
+        let silence = now - self.asked_at.unwrap_or(now);
+        self.suspect |= silence > SILENCE + self.round_trip;
+        silence > SILENCE_BEFORE_REDIAL
+    }
+
+    /// This process did not run for a while, which is no evidence against the node.
+    pub fn excuse(&mut self, stall: Span, now: Monotonic) {
+        self.asked_at = self.asked_at.map(|asked_at| (asked_at + stall).min(now));
+    }
+}

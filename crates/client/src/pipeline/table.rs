@@ -1,0 +1,77 @@
+//! The items under way, and the keys by which queues, timers and the wire refer to them.
+//!
+//! Nothing is ever removed from the middle of a queue. An item that completes or moves on leaves
+//! its old keys behind, and they are recognised as stale when they come up.
+
+const SLOT_BITS: u32 = 24;
+const TRY_BITS: u32 = 12;
+const TRY_ONE: u64 = 1 << SLOT_BITS;
+const TRY_MASK: u64 = ((1 << TRY_BITS) - 1) << SLOT_BITS;
+const TENANT_ONE: u64 = 1 << (SLOT_BITS + TRY_BITS);
+
+pub const ITEMS_MAX: usize = 1 << SLOT_BITS;
+
+/// One try of one item, and its tag on the wire. From the high bits down: which of its slot's
+/// tenants the item is, the try, and the slot. A slot has 2^28 tenants before a key recurs, which
+/// takes days, and no answer is that late because a silent connection is closed within seconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Key(pub u64);
+
+impl Key {
+    fn slot(self) -> usize {
+        self.0 as usize % ITEMS_MAX
+    }
+}
+
+pub struct Table<V> {
+    /// Kept apart from the values, so that checking a stale key touches little memory.
+    current: Vec<Key>,
+    values: Vec<Option<V>>,
+    free: Vec<u32>,
+}
+
+impl<V> Table<V> {
+    pub fn new() -> Self {
+        Self { current: Vec::new(), values: Vec::new(), free: Vec::new() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.free.len() == self.values.len()
+    }
+
+    pub fn insert(&mut self, value: V) -> Key {
+        let slot = self.free.pop().map_or(self.values.len(), |slot| slot as usize);
+        if slot == self.values.len() {
+            assert!(slot < ITEMS_MAX, "the backlog is limited to this");
+            self.current.push(Key(slot as u64));
+            self.values.push(None);
+        }
+        self.values[slot] = Some(value);
+        self.current[slot]
+    }
+
+    /// Whether `key` is the newest try of an item that is still here.
+    pub fn is_current(&self, key: Key) -> bool {
+        self.current.get(key.slot()) == Some(&key)
+    }
+
+    /// The item, by the key of any of its tries.
+    pub fn get_mut(&mut self, key: Key) -> Option<&mut V> {
+        let same_tenant = self.current.get(key.slot())?.0 / TENANT_ONE == key.0 / TENANT_ONE;
+        self.values[key.slot()].as_mut().filter(|_| same_tenant)
+    }
+
+    /// Makes the current `key` stale, and returns the key of the item's next try.
+    pub fn next_try(&mut self, key: Key) -> Key {
+        let next = Key(key.0 & !TRY_MASK | key.0.wrapping_add(TRY_ONE) & TRY_MASK);
+        self.current[key.slot()] = next;
+        next
+    }
+
+    pub fn remove(&mut self, key: Key) -> Option<V> {
+        self.get_mut(key)?;
+        self.current[key.slot()] = Key((key.0 & !TRY_MASK).wrapping_add(TENANT_ONE));
+        self.free.push(key.slot() as u32);
+        self.values[key.slot()].take()
+    }
+}

@@ -1,0 +1,70 @@
+//! When to try again, and how much of it a struggling cluster is made to bear.
+
+use meridian_model::{Failure, Refusal};
+use meridian_time::{Monotonic, Span};
+use rand::Rng;
+
+use crate::Cause;
+
+/// How long a node may leave a sign of life unanswered, beyond its round trip. With a shard's
+/// failover of up to 0.9 s running meanwhile, a shorter one would gain nothing.
+pub const SILENCE: Span = Span::from_millis(300);
+
+/// How long a node that refused for its own faults, or could not be reached, is passed over.
+pub const SHUN: Span = Span::from_millis(250);
+
+/// A request moves from a faulty node to another at once this many times. After that the fault is
+/// probably everyone's, and it backs off like any other.
+pub const FREE_MOVES: u32 = 3;
+
+const BACKOFF_FIRST: Span = Span::from_millis(10);
+const BACKOFF_MAX: Span = Span::from_millis(320);
+
+/// The wait after a request's `failures`-th failure: never less than the node's hint, and spread
+/// over a factor of two so that requests refused together do not return together.
+pub fn backoff(failures: u32, cause: &Cause, rng: &mut impl Rng) -> Span {
+    let hint = match *cause {
+        Cause::Node(Failure::Refused(Refusal::Overloaded { retry_after })) => retry_after,
+        _ => Span::ZERO,
+    };
+    let doubled = BACKOFF_FIRST * (1 << failures.saturating_sub(1).min(16));
+    let least = doubled.min(BACKOFF_MAX).max(hint);
+    least + Span::from_nanos(rng.random_range(0..=least.as_nanos()))
+}
+
+/// Limits *wasted* retries to a tenth of the successes, so that overload cannot feed on itself.
+///
+/// A retry that succeeds gets its token back, so the backlog that a short outage leaves drains at
+/// full speed. One that finds no token waits for one, up to its deadline.
+pub struct Budget {
+    tenths: u32,
+    trickled_at: Monotonic,
+}
+
+impl Budget {
+    /// The burst of retries that needs no success to pay for it.
+    pub const RETRIES_MAX: u32 = 4_096;
+    /// With no successes at all, one retry in this time finds out whether the cluster is back.
+    const TRICKLE: Span = Span::from_millis(5);
+
+    pub fn new(now: Monotonic) -> Self {
+        Self { tenths: 10 * Self::RETRIES_MAX, trickled_at: now }
+    }
+
+    pub fn succeeded(&mut self, on_paid_retry: bool) {
+        self.earn(if on_paid_retry { 11 } else { 1 });
+    }
+
+    pub fn spend(&mut self, now: Monotonic) -> bool {
+        let steps = (now - self.trickled_at).as_nanos() / Self::TRICKLE.as_nanos();
+        self.trickled_at += Self::TRICKLE * steps;
+        self.earn(10 * steps.clamp(0, Self::RETRIES_MAX.into()) as u32);
+        let affordable = self.tenths >= 10;
+        self.tenths -= if affordable { 10 } else { 0 };
+        affordable
+    }
+
+    fn earn(&mut self, tenths: u32) {
+        self.tenths = (self.tenths + tenths).min(10 * Self::RETRIES_MAX);
+    }
+}

@@ -1,0 +1,98 @@
+//! Which node to ask. Any node gives the right answer, so all of this is only about cost.
+
+use std::sync::Arc;
+
+use meridian_api::pb;
+use meridian_model::{GroupId, NodeId, Topology, WalletId};
+
+/// What a request's best node depends on.
+#[derive(Clone, Copy, Debug)]
+pub struct Destination {
+    pub group: GroupId,
+    /// A read is stamped where it arrives, so a node nearby beats the leader far away.
+    pub nearby: bool,
+}
+
+#[derive(Clone)]
+pub struct Routes {
+    topology: Arc<Topology>,
+    region: Option<u16>,
+    /// Nodes that are not retired: all of them, and those of `region`.
+    active: Vec<NodeId>,
+    local: Vec<NodeId>,
+    /// Each group's leader and the term in which it was reported. At first, the preferred one.
+    leaders: Vec<(NodeId, u64)>,
+}
+
+impl Routes {
+    pub fn new(topology: Arc<Topology>, region: Option<u16>) -> Self {
+        let nodes = || (0..).zip(&topology.nodes).filter(|(_, node)| !node.retired);
+        let local = nodes().filter(|(_, node)| Some(node.region) == region);
+        Self {
+            active: nodes().map(|(id, _)| id).collect(),
+            local: local.map(|(id, _)| id).collect(),
+            leaders: topology.placement.iter().map(|group| (group.wanted[0], 0)).collect(),
+            region,
+            topology,
+        }
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.topology.nodes.len()
+    }
+
+    pub fn active(&self) -> &[NodeId] {
+        &self.active
+    }
+
+    pub fn to_write(&self, owner: WalletId) -> Destination {
+        Destination { group: self.topology.sharding.group_of(owner), nearby: false }
+    }
+
+    pub fn to_read(&self, wallet: WalletId) -> Destination {
+        Destination { nearby: true, ..self.to_write(wallet) }
+    }
+
+    /// The best node that is `usable`: the leader, then another replica, which may be about to
+    /// lead, then anyone. Different groups fall back on different nodes.
+    #[inline]
+    pub fn pick(&self, to: Destination, mut usable: impl FnMut(NodeId) -> bool) -> Option<NodeId> {
+        let group = to.group as usize;
+        let replicas = || {
+            let wanted = self.topology.placement[group].wanted.iter().copied();
+            std::iter::once(self.leaders[group].0).chain(wanted)
+        };
+        if to.nearby && !self.local.is_empty() {
+            let is_local =
+                |node: &NodeId| Some(self.topology.nodes[usize::from(*node)].region) == self.region;
+            let mut local = replicas().filter(is_local).chain(rotated(&self.local, group));
+            if let Some(node) = local.find(|&node| usable(node)) {
+                return Some(node);
+            }
+        }
+        replicas().chain(rotated(&self.active, group)).find(|&node| usable(node))
+    }
+
+    /// For when no node is usable: each `round` tries another.
+    pub fn last_resort(&self, to: Destination, round: u32) -> NodeId {
+        self.active[(to.group as usize + round as usize) % self.active.len()]
+    }
+
+    /// Groups and nodes that this client's cluster file does not have are ignored.
+    pub fn learn(&mut self, hints: &pb::RoutesReply) {
+        let nodes = self.nodes();
+        for ((&group, &leader), &term) in hints.groups.iter().zip(&hints.leaders).zip(&hints.terms)
+        {
+            if let Some(known) = self.leaders.get_mut(group as usize)
+                && (leader as usize) < nodes
+                && term >= known.1
+            {
+                *known = (leader as NodeId, term);
+            }
+        }
+    }
+}
+
+fn rotated(nodes: &[NodeId], by: usize) -> impl Iterator<Item = NodeId> {
+    (0..nodes.len()).map(move |index| nodes[(index + by) % nodes.len()])
+}
