@@ -1,5 +1,6 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
+mod clock;
 mod common;
 mod placement;
 
@@ -27,7 +28,14 @@ enum Command {
     /// Check a cluster file, and show where it places leaders and replicas.
     Placement(placement::Args),
     // Its processes.
-
+    /// Run the simulated source of true time, which stands in for GPS.
+    Reference(clock::ReferenceArgs),
+    /// Run one time master: an NTP server whose answers carry an honest error bound.
+    Master(clock::MasterArgs),
+    /// Break the clock of a running master or node, or heal it.
+    Fault(clock::FaultArgs),
+    /// Tell the time from a region's masters, and say which of them are doubted and why.
+    Clock(clock::ClockArgs),
     // The client API.
 
     // Measuring and checking.
@@ -38,7 +46,10 @@ fn run(command: Command) -> anyhow::Result<()> {
         // Running a cluster.
         Command::Placement(args) => placement::run(args),
         // Its processes.
-
+        Command::Reference(args) => clock::reference(args),
+        Command::Master(args) => clock::master(args),
+        Command::Fault(args) => clock::fault(args),
+        Command::Clock(args) => clock::show(args),
         // The client API.
 
         // Measuring and checking.

@@ -98,7 +98,7 @@ pub struct Reference {
     pub address: Address,
     /// Listen on this interface instead of the address's own.
     pub bind: Option<IpAddr>,
-    /// Keeps its time from going back across a restart. Masters on its host read it there.
+    /// Keeps its time from going back across a restart.
     pub state_file: PathBuf,
 }
 
@@ -117,9 +117,9 @@ pub struct Master {
     /// A real NTP server, which Meridian asks but does not run.
     #[serde(default, skip_serializing_if = "is_default")]
     pub external: bool,
-    /// It is on the reference's host, so it reads it directly and not over the network.
+    /// An external server that does not hold the cluster's NTP key. Its answers can be forged.
     #[serde(default, skip_serializing_if = "is_default")]
-    pub beside_reference: bool,
+    pub keyless: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -123,7 +123,7 @@ impl LocalLayout {
         let masters = (0..regions * self.masters).map(|index| {
             let name = format!("master{index}");
             let master = Master::on(&name, index / self.masters, LOOPBACK, take(Master::PORTS));
-            Master { machine: name, beside_reference: true, ..master }
+            Master { machine: name, ..master }
         });
         let masters = masters.collect();
         let nodes = (0..self.nodes).map(|index| {
@@ -168,7 +168,7 @@ impl Master {
             control: Some(Address::new(host, first_port + 1)),
             bind: bind_for(host),
             external: false,
-            beside_reference: false,
+            keyless: false,
         }
     }
 }

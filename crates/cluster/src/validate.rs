@@ -95,10 +95,11 @@ fn check_masters(cluster: &ClusterFile) -> Verdict {
         let name = &master.name;
         if master.external {
             require!(
-                master.control.is_none() && master.bind.is_none() && !master.beside_reference,
-                "the master `{name}` is external, so it has no `control`, `bind` or `beside_reference`"
+                master.control.is_none() && master.bind.is_none(),
+                "the master `{name}` is external, so it has no `control` or `bind`"
             );
         } else {
+            require!(!master.keyless, "the master `{name}` cannot be `keyless` unless `external`");
             require!(
                 cluster.reference.is_some(),
                 "the master `{name}` needs a [reference], unless it is `external`"

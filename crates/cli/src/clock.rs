@@ -1,0 +1,130 @@
+//! The clock's own subcommands, which need no ledger: `reference`, `master`, `fault` and `clock`.
+
+use std::time::Duration;
+
+use meridian_time::Span;
+use meridian_timekeeper::{Clock, Diagnostics, Fault, cluster, run_until_terminated};
+
+use crate::common::{ClusterArg, Output, Usage, table};
+
+#[derive(clap::Args)]
+pub struct ReferenceArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Listen beyond loopback although the cluster has no secrets.
+    #[arg(long)]
+    insecure: bool,
+}
+
+pub fn reference(args: ReferenceArgs) -> anyhow::Result<()> {
+    let file = args.cluster.load()?;
+    run_until_terminated(|| {
+        let reference = cluster::start_reference(&file, args.insecure)?;
+        tracing::info!(address = %reference.address(), "the reference is listening");
+        Ok(reference)
+    })
+}
+
+#[derive(clap::Args)]
+pub struct MasterArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Which of the file's masters this is.
+    #[arg(long)]
+    name: String,
+    /// Listen beyond loopback although the cluster has no secrets.
+    #[arg(long)]
+    insecure: bool,
+}
+
+pub fn master(args: MasterArgs) -> anyhow::Result<()> {
+    let file = args.cluster.load()?;
+    run_until_terminated(|| {
+        let (master, fault_port) = cluster::start_master(&file, &args.name, args.insecure)?;
+        tracing::info!(address = %master.address(), "{} is listening", args.name);
+        Ok((master, fault_port))
+    })
+}
+
+const FAULTS: &str = "\
+Faults of a node or a master:
+  drift 150ppm         the clock runs fast, or slow if negative; 200ppm is within the design
+  jump -3s             the clock steps
+  stall 3s             the clock stands still while the process runs
+  freeze 3s            clock and process both stand still, like a paused virtual machine
+  heal                 ends every fault; a jump stays until the clock has resynchronised
+Faults of a master:
+  lose-reference 30ms  it runs on its own clock, says so, and adds this to its error bound
+  lie 5ms              it is off by this much, with its usual bound
+  lie-narrow 50us      it is off by this much, and claims to be exact
+  lie-slide 100ppm     it slides away from true time at this rate
+  lie-split 5ms        it tells each client another time, off by up to this much
+  widen 18ms           it stays honest, but its intervals are this much wider
+  queue 5ms            every request waits this long to be answered";
+
+#[derive(clap::Args)]
+#[command(after_help = FAULTS)]
+pub struct FaultArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// A master or node of the cluster.
+    name: String,
+    /// One of the faults below.
+    kind: String,
+    /// A time such as 5ms or -3s, or a rate such as 150ppm.
+    #[arg(allow_hyphen_values = true)]
+    amount: Option<String>,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn fault(args: FaultArgs) -> anyhow::Result<()> {
+    let FaultArgs { name, kind, amount, .. } = &args;
+    let fault = Fault::parse(kind, amount.as_deref()).map_err(|why| Usage(why.to_string()))?;
+    cluster::inject(&args.cluster.load()?, name, fault)?;
+    let done = serde_json::json!({ "name": name, "fault": fault });
+    args.output.print(&done, |_| format!("{name}: {kind} {}", amount.as_deref().unwrap_or("")))
+}
+
+#[derive(clap::Args)]
+pub struct ClockArgs {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Whose masters to ask.
+    #[arg(long, default_value_t = 0)]
+    region: u16,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn show(args: ClockArgs) -> anyhow::Result<()> {
+    let file = args.cluster.load()?;
+    if u32::from(args.region) >= file.regions {
+        return Err(Usage(format!("the cluster has no region {}", args.region)).into());
+    }
+    let clock = Clock::start(cluster::clock_options(&file, args.region)?)?;
+    let _ = clock.wait_until_serving(Duration::from_secs(2));
+    // The clock serves once a few masters have answered. Give the slower ones their say.
+    std::thread::sleep(Duration::from_millis(400));
+    args.output.print(&clock.diagnostics(), describe)?;
+    clock.read().interval?;
+    Ok(())
+}
+
+fn describe(clock: &Diagnostics) -> String {
+    let shown = |span: Option<Span>| span.map_or("-".into(), |span| span.to_string());
+    let rows = clock.sources.iter().map(|source| {
+        let doubt = source.doubt.map_or(String::new(), |doubt| doubt.to_string());
+        let [offset, bound, trip] =
+            [source.offset, source.error_bound, source.round_trip].map(shown);
+        [source.name.clone(), offset, bound, trip, doubt]
+    });
+    let masters = table(["MASTER", "OFFSET", "BOUND", "ROUND TRIP", "DOUBT"], rows);
+    match clock.agreed.filter(|_| clock.serving) {
+        Some(now) => {
+            let (earliest, latest, bound) = (now.earliest, now.latest, now.error_bound());
+            format!("earliest {earliest}\nlatest   {latest}\nbound    {bound}\n\n{masters}")
+        }
+        None => masters,
+    }
+}

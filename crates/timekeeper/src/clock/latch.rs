@@ -1,0 +1,99 @@
+//! How readers see the oscillator, the estimate and the raw counter as of one moment, with no lock.
+//!
+//! A plain sequence lock makes readers spin while the writer is descheduled. This keeps two copies
+//! and writes the one that is not in use, so a reader retries only if a write *finished* meanwhile.
+
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering, fence};
+
+use meridian_clock::{Estimate, Oscillator};
+use meridian_time::{Interval, Monotonic, Timestamp};
+
+use crate::os::counter::raw_counter;
+
+const WORDS: usize = 7;
+
+#[derive(Default)]
+#[repr(align(64))]
+pub struct Latch {
+    version: AtomicU64,
+    copies: [[AtomicI64; WORDS]; 2],
+}
+
+/// What was published when the raw counter read `raw`.
+#[derive(Clone, Copy)]
+pub struct View {
+    pub raw: Monotonic,
+    pub oscillator: Oscillator,
+    pub estimate: Option<Estimate>,
+}
+
+impl Latch {
+    /// Callers must take turns.
+    pub fn publish(&self, oscillator: Oscillator, estimate: Option<Estimate>) {
+        let [a, b, c] = oscillator.to_words();
+        let words = match estimate {
+            Some(Estimate { at, interval: Interval { earliest, latest } }) => {
+                [a, b, c, 1, at.as_nanos(), earliest.as_nanos(), latest.as_nanos()]
+            }
+            None => [a, b, c, 0, 0, 0, 0],
+        };
+        let next = self.version.load(Ordering::Relaxed) + 1;
+        // A slow reader may still be in this copy. If it sees a new word, it must see that the
+        // version has moved on.
+        fence(Ordering::Release);
+        for (slot, word) in self.copies[next as usize % 2].iter().zip(words) {
+            slot.store(word, Ordering::Relaxed);
+        }
+        self.version.store(next, Ordering::Release);
+    }
+
+    /// The counter is read between the two looks at the version. A thread that is paused across a
+    /// fault therefore never runs a later counter through an earlier oscillator.
+    #[inline]
+    pub fn view(&self) -> View {
+        loop {
+            let version = self.version.load(Ordering::Acquire);
+            let copy = &self.copies[version as usize % 2];
+            let [a, b, c, known, at, earliest, latest] =
+                std::array::from_fn(|word| copy[word].load(Ordering::Relaxed));
+            let raw = raw_counter();
+            fence(Ordering::Acquire);
+            if self.version.load(Ordering::Relaxed) != version {
+                continue;
+            }
+            let [earliest, latest] = [earliest, latest].map(Timestamp::from_nanos);
+            let estimate =
+                Estimate { at: Monotonic::from_nanos(at), interval: Interval { earliest, latest } };
+            let oscillator = Oscillator::from_words([a, b, c]);
+            return View { raw, oscillator, estimate: (known == 1).then_some(estimate) };
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_never_mixes_two_writes() {
+        const WRITES: i64 = 3_000_000;
+        let state = |n| {
+            let time = Timestamp::from_nanos(n);
+            let interval = Interval { earliest: time, latest: time };
+            let estimate = Estimate { at: Monotonic::from_nanos(n), interval };
+            (Oscillator::from_words([n; 3]), (n % 3 != 0).then_some(estimate))
+        };
+        let latch = Latch::default();
+        std::thread::scope(|scope| {
+            scope.spawn(|| (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b)));
+            let mut seen = 0;
+            while seen < WRITES {
+                let view = latch.view();
+                let [n, ..] = view.oscillator.to_words();
+                assert!(n >= seen);
+                assert_eq!((view.oscillator, view.estimate), state(n));
+                seen = n;
+            }
+        });
+    }
+}

@@ -1,0 +1,227 @@
+//! A machine's running clock: a background thread keeps it synchronised, and any thread may read it.
+//!
+//! Readers do not depend on that thread. If it is starved or stuck, their intervals widen at the
+//! drift rate and are finally refused, but they stay true.
+
+mod latch;
+mod sync;
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use meridian_clock::ntp::Key;
+use meridian_clock::{Client, ClientOptions, Diagnostics, Fault, Oscillator, SourceOptions};
+use meridian_cluster::Address;
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+
+use crate::FaultTarget;
+use crate::os::counter::raw_counter;
+use crate::os::socket::StampedSocket;
+use crate::os::worker::Worker;
+use crate::os::{self, freeze, precise};
+use latch::Latch;
+pub(crate) use latch::View;
+
+/// A master, or any other NTP server.
+#[derive(Clone, Debug)]
+pub struct TimeSource {
+    pub name: String,
+    pub address: Address,
+    pub key: Option<Key>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ClockOptions {
+    pub sources: Vec<TimeSource>,
+    /// How many of them may lie.
+    pub liars: usize,
+    pub poll: Span,
+}
+
+/// One look at the clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    /// The simulated oscillator's counter, which jumps and stalls with the clock's faults.
+    pub counter: Monotonic,
+    pub interval: Result<Interval, ClockRefusal>,
+}
+
+/// A cheap handle. The clock stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Clock {
+    shared: Arc<Shared>,
+    syncer: Arc<Worker>,
+    _resolver: Option<Arc<Worker>>,
+}
+
+struct Shared {
+    latch: Latch,
+    state: Mutex<State>,
+}
+
+struct State {
+    oscillator: Oscillator,
+    client: Client,
+    /// By source. A name that does not resolve is a silent source.
+    addresses: Vec<Option<SocketAddr>>,
+}
+
+impl TimeSource {
+    pub fn at(name: &str, address: SocketAddr, key: Option<Key>) -> Self {
+        let address = Address::new(&address.ip().to_string(), address.port());
+        Self { name: name.to_owned(), address, key }
+    }
+}
+
+impl ClockOptions {
+    pub(crate) fn client(&self) -> io::Result<ClientOptions> {
+        let sources = self.sources.iter().cloned();
+        let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
+        let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
+        options.validate().map_err(io::Error::other)?;
+        Ok(options)
+    }
+
+    pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
+        self.sources.iter().map(|source| source.address.resolve().ok()).collect()
+    }
+}
+
+/// A socket that can reach all of `sources`, and is itself reachable no more widely than it must be.
+pub(crate) fn socket_for(sources: &[Option<SocketAddr>]) -> io::Result<StampedSocket> {
+    let ip: IpAddr = if sources.iter().flatten().any(SocketAddr::is_ipv6) {
+        Ipv6Addr::UNSPECIFIED.into()
+    } else if sources.iter().all(|source| source.is_some_and(|it| it.ip().is_loopback())) {
+        Ipv4Addr::LOCALHOST.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
+    };
+    StampedSocket::bind(SocketAddr::new(ip, 0))
+}
+
+impl Clock {
+    /// Returns without waiting for the masters: readings are refused until they have answered.
+    pub fn start(options: ClockOptions) -> io::Result<Self> {
+        let addresses = options.resolve();
+        let socket = socket_for(&addresses)?;
+        let client = Client::new(options.client()?, raw_counter());
+        let state = State { oscillator: Oscillator::default(), client, addresses };
+        let shared = Arc::new(Shared { latch: Latch::default(), state: Mutex::new(state) });
+
+        let theirs = shared.clone();
+        let syncer = Worker::spawn("clock-sync", move |bell| sync::run(&theirs, socket, bell))?;
+        let named = options.sources.iter().any(|it| it.address.host.parse::<IpAddr>().is_err());
+        let theirs = shared.clone();
+        let resolver = named
+            .then(|| Worker::spawn("clock-dns", move |bell| sync::resolve(&theirs, &options, bell)))
+            .transpose()?;
+        Ok(Self { shared, syncer: Arc::new(syncer), _resolver: resolver.map(Arc::new) })
+    }
+
+    /// Takes no lock and makes no system call. Never keep the result across a wait.
+    #[inline]
+    pub fn read(&self) -> Reading {
+        let View { raw, oscillator, estimate } = self.view();
+        let counter = oscillator.read(raw);
+        let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
+        Reading { counter, interval }
+    }
+
+    /// Drops all that the clock knows. Readings are refused from now until the masters answer.
+    pub fn resync(&self) {
+        let mut state = self.shared.lock();
+        let now = state.counter();
+        state.client.resync(now);
+        self.shared.publish(&state);
+        drop(state);
+        self.syncer.wake();
+    }
+
+    /// Blocks until a reading succeeds. After `timeout` it gives the last refusal.
+    pub fn wait_until_serving(&self, timeout: Duration) -> Result<Interval, ClockRefusal> {
+        let began = Instant::now();
+        loop {
+            match self.read().interval {
+                Err(_) if began.elapsed() < timeout => std::thread::sleep(Duration::from_millis(2)),
+                settled => return settled,
+            }
+        }
+    }
+
+    /// Blocks until `time` has surely passed by this clock, and gives the reading that says so.
+    pub fn wait_until_past(&self, time: Timestamp) -> Result<Interval, ClockRefusal> {
+        loop {
+            let now = self.read().interval?;
+            if now.earliest > time {
+                return Ok(now);
+            }
+            precise::sleep(time - now.earliest + Span::NANOSECOND);
+        }
+    }
+
+    pub fn diagnostics(&self) -> Diagnostics {
+        let state = self.shared.lock();
+        state.client.diagnostics(state.counter())
+    }
+
+    #[inline]
+    pub(crate) fn view(&self) -> View {
+        self.shared.latch.view()
+    }
+
+    /// Like a paused virtual machine: no thread runs, and none can tell afterwards. The counter
+    /// stops before the process and starts after it. Holding the lock throughout keeps the sync
+    /// thread from seeing it stand still.
+    fn freeze(&self, state: &mut State, length: Span) -> nix::Result<()> {
+        state.oscillator.stall(raw_counter(), Span::MAX);
+        self.shared.publish(state);
+        let stopped = freeze::stop_process(length);
+        state.oscillator.stall(raw_counter(), Span::ZERO);
+        stopped
+    }
+}
+
+impl FaultTarget for Clock {
+    fn accepts(&self, fault: Fault) -> bool {
+        use Fault::*;
+        matches!(fault, Drift { .. } | Jump(_) | Stall(_) | Freeze(_) | Heal)
+    }
+
+    /// Only the oscillator changes. The clock is not told, and must find out as it would in life.
+    fn inject(&self, fault: Fault) {
+        let mut state = self.shared.lock();
+        match fault {
+            Fault::Drift { ppb } => state.oscillator.set_drift(raw_counter(), ppb),
+            Fault::Jump(by) => state.oscillator.jump(by),
+            Fault::Stall(length) => state.oscillator.stall(raw_counter(), length),
+            Fault::Heal => state.oscillator.heal(raw_counter()),
+            Fault::Freeze(length) => {
+                if let Err(error) = self.freeze(&mut state, length) {
+                    tracing::error!(%error, "the process could not be frozen");
+                }
+            }
+            Fault::LoseReference(_) | Fault::Lie(_) | Fault::Widen(_) | Fault::Queue(_) => {}
+        }
+        self.shared.publish(&state);
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a clock thread panicked")
+    }
+
+    /// Having `state` proves that the lock is held, so writers take turns.
+    fn publish(&self, state: &State) {
+        self.latch.publish(state.oscillator, state.client.estimate());
+    }
+}
+
+impl State {
+    /// Read under the lock, so the client sees it go back only if the oscillator did.
+    fn counter(&self) -> Monotonic {
+        self.oscillator.read(raw_counter())
+    }
+}

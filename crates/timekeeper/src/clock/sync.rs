@@ -1,0 +1,98 @@
+//! The clock's background threads: one carries the client's datagrams, one looks up names.
+
+use std::mem::discriminant;
+use std::os::fd::AsFd;
+use std::time::{Duration, Instant};
+
+use meridian_clock::Diagnostics;
+use meridian_time::Span;
+
+use super::{ClockOptions, Shared, State};
+use crate::os::socket::StampedSocket;
+use crate::os::worker::Bell;
+
+/// However long the poll period, a counter that stalls or goes back is noticed this soon.
+const WAIT_MAX: Span = Span::from_millis(250);
+/// A flood of datagrams must not keep requests from leaving, or the lock from being released.
+const DATAGRAMS_PER_TURN: usize = 64;
+/// Doubts are logged when they change, and looked at this rarely so that flapping makes no noise.
+const LOG_PERIOD: Duration = Duration::from_secs(1);
+
+pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
+    let mut logged: (Instant, Option<Diagnostics>) = (Instant::now(), None);
+    let mut slept_from = None;
+    while !bell.stopping() {
+        let mut state = shared.lock();
+        let now = state.counter();
+        if slept_from == Some(now) && state.client.estimate().is_some() {
+            // The kernel's timer ran and our counter did not. It would never reach the next poll.
+            state.client.resync(now);
+        }
+        exchange(&mut state, &mut socket);
+        shared.publish(&state);
+        let now = state.counter();
+        let wait = (state.client.next_deadline() - now).min(WAIT_MAX);
+        let news = (logged.0.elapsed() > LOG_PERIOD).then(|| state.client.diagnostics(now));
+        drop(state);
+
+        if let Some(news) = news {
+            log_changes(logged.1.as_ref(), &news);
+            logged = (Instant::now(), Some(news));
+        }
+        slept_from = bell.wait(Some(socket.as_fd()), wait).then_some(now);
+    }
+}
+
+fn exchange(state: &mut State, socket: &mut StampedSocket) {
+    while let Some((source, request)) = state.client.poll_transmit(state.counter()) {
+        if let Some(address) = state.addresses[source] {
+            socket.send(&request, address);
+        }
+    }
+    for arrival in std::iter::from_fn(|| socket.receive()).take(DATAGRAMS_PER_TURN) {
+        let source = state.addresses.iter().position(|address| *address == Some(arrival.from));
+        let received = state.oscillator.read(arrival.at);
+        state.client.receive(source, arrival.bytes(), received, state.counter());
+    }
+}
+
+fn log_changes(before: Option<&Diagnostics>, now: &Diagnostics) {
+    for (place, source) in now.sources.iter().enumerate() {
+        let was = before.and_then(|before| before.sources[place].doubt);
+        match source.doubt {
+            doubt if doubt.as_ref().map(discriminant) == was.as_ref().map(discriminant) => {}
+            Some(doubt) => tracing::warn!("time source {} {doubt}", source.name),
+            None => tracing::info!("time source {} is no longer doubted", source.name),
+        }
+    }
+    if now.resyncs > before.map_or(0, |before| before.resyncs) {
+        tracing::warn!(resyncs = now.resyncs, "the clock was found wrong and dropped its samples");
+    }
+    match (before.is_none_or(|before| before.serving), now.serving, now.error_bound) {
+        (true, false, Some(bound)) => tracing::warn!(%bound, "the clock is too unsure to serve"),
+        (true, false, None) => tracing::warn!("the clock is not synchronised"),
+        (false, true, _) => tracing::info!("the clock is serving"),
+        _ => {}
+    }
+}
+
+/// A name may move, or not exist yet. Lookups block, so they stay off the sync thread.
+pub(super) fn resolve(shared: &Shared, options: &ClockOptions, bell: &Bell) {
+    loop {
+        bell.wait(None, Span::from_secs(1));
+        if bell.stopping() {
+            return;
+        }
+        let sources = {
+            let state = shared.lock();
+            state.client.diagnostics(state.counter()).sources
+        };
+        for (place, source) in sources.iter().enumerate() {
+            if source.doubt == Some(meridian_clock::Doubt::Silent)
+                && let Ok(address) = options.sources[place].address.resolve()
+            {
+                shared.lock().addresses[place] = Some(address);
+            }
+        }
+    }
+}

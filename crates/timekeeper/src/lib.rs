@@ -1,0 +1,19 @@
+//! The clock as running code: `meridian-clock`'s logic, given sockets, threads and a real counter.
+//!
+//! Time flows from the [`Reference`] to each [`MasterServer`] to each node's [`Clock`]. All three
+//! are configured with plain options; [`cluster`] fills those in from a cluster file.
+
+mod clock;
+pub mod cluster;
+mod control;
+mod os;
+mod reference;
+mod server;
+
+pub use clock::{Clock, ClockOptions, Reading, TimeSource};
+pub use control::{FaultPort, FaultTarget, send_fault};
+pub use meridian_clock::{Diagnostics, Doubt, Fault, Lie, SourceDiagnostics, ntp::Key};
+pub use os::counter::raw_counter;
+pub use os::{precise, run_until_terminated};
+pub use reference::{Reference, ReferenceOptions};
+pub use server::{MasterOptions, MasterServer};
