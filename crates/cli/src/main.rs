@@ -2,11 +2,12 @@
 
 mod clock;
 mod common;
-mod placement;
+mod operate;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use operate::{init, local, placement, release, resize, status};
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 #[global_allocator]
@@ -25,6 +26,24 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     // Running a cluster.
+    /// Start or restart a whole cluster on this host, a process for each part.
+    Up(local::UpArgs),
+    /// Stop a cluster on this host. Its data stays.
+    Down(local::DownArgs),
+    /// Write a cluster file and keys for real hosts.
+    Init(init::Args),
+    /// Show every node and master, and what keeps the cluster from being whole.
+    Status(status::Args),
+    /// Add nodes, and move their share of the replicas to them.
+    AddNode(resize::AddArgs),
+    /// Move every replica off some nodes, for good.
+    Drain(resize::DrainArgs),
+    /// Give all that a node holds to a new one.
+    Replace(resize::ReplaceArgs),
+    /// Measure the load, and pin the leaders of hot groups to nodes with room for them.
+    Rebalance(resize::RebalanceArgs),
+    /// Bring back groups that wait for a node that is gone for good. It can lose data.
+    Release(release::Args),
     /// Check a cluster file, and show where it places leaders and replicas.
     Placement(placement::Args),
     // Its processes.
@@ -44,6 +63,15 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         // Running a cluster.
+        Command::Up(args) => local::up(args),
+        Command::Down(args) => local::down(args),
+        Command::Init(args) => init::run(args),
+        Command::Status(args) => status::run(args),
+        Command::AddNode(args) => resize::add(args),
+        Command::Drain(args) => resize::drain(args),
+        Command::Replace(args) => resize::replace(args),
+        Command::Rebalance(args) => resize::rebalance(args),
+        Command::Release(args) => release::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
         Command::Reference(args) => clock::reference(args),

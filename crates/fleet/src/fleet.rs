@@ -7,14 +7,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
+use meridian_model::NodeId;
 use rustix::process::Signal;
 
-use crate::{Lifetime, Ports, Process, running, spawn};
+use crate::{Goal, Lifetime, Ports, Process, Surveyor, block_on, running, spawn};
 
 /// How long a process is given to obey SIGTERM.
 const GRACE: Duration = Duration::from_secs(10);
 /// A killed process can take long to go while it is waiting for the disk.
 const KILL_WAIT: Duration = Duration::from_secs(60);
+/// How long a cluster is given to recover. It allows for a machine that is very busy.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+const START_RETRIES: u32 = 3;
 /// Ports reserved beyond the founders', for nodes that are added later.
 const SPARE_PORTS: usize = 64;
 
@@ -180,6 +184,48 @@ impl Fleet {
         }
         self.children.push(child);
         self.reap();
+        Ok(())
+    }
+
+    /// Starts what is not running, and returns when the cluster serves.
+    pub fn up(&mut self) -> Result<Vec<String>> {
+        let mut started = self.start_missing()?;
+        let mut failures = 0;
+        Surveyor::new(&self.cluster)?.wait_for(Goal::Serving, PATIENCE, |_| {
+            // One that had only just been killed may have looked alive, or still have held its ports.
+            let Some(name) = self.missing().into_iter().next() else { return Ok(()) };
+            failures += 1;
+            ensure!(failures <= START_RETRIES, self.obituary(&name));
+            started.extend(self.start_missing()?);
+            Ok(())
+        })?;
+        // The cluster can serve without some of its masters.
+        if let Some(name) = self.missing().first() {
+            bail!(self.obituary(name));
+        }
+        started.sort();
+        started.dedup();
+        Ok(started)
+    }
+
+    /// Waits for `goal`, whichever processes are running.
+    pub fn wait_for(&self, goal: Goal) -> Result<()> {
+        Surveyor::new(&self.cluster)?.wait_for(goal, PATIENCE, |_| Ok(()))
+    }
+
+    /// Says that a process has stopped, and what it wrote last.
+    pub fn obituary(&self, name: &str) -> String {
+        let log = self.log_path(name);
+        format!("{name} has stopped; {} ends:\n{}", log.display(), self.last_words(name))
+    }
+
+    /// Drops all that the nodes `from` send to the nodes `to`, and the replies too if `both_ways`.
+    /// It replaces earlier cuts made at `from`, so an empty `to` heals. Clients still reach them all.
+    pub fn cut(&self, from: &[NodeId], to: &[NodeId], both_ways: bool) -> Result<()> {
+        let surveyor = Surveyor::new(&self.cluster)?;
+        for &node in from {
+            block_on(surveyor.client().cut_links(node, to, if both_ways { to } else { &[] }))?;
+        }
         Ok(())
     }
 

@@ -4,7 +4,9 @@
 mod fleet;
 mod ports;
 mod process;
+mod survey;
 
 pub use fleet::Fleet;
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
+pub use survey::{Goal, Survey, Surveyor, block_on};

@@ -1,0 +1,174 @@
+//! `meridian init`: a cluster file and keys for real hosts, from a list of them.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_cluster::{Address, ClusterFile, FILE_NAME, Master, Node, Reference};
+use serde_json::json;
+
+use super::shape::ShapeArgs;
+use crate::common::{Output, Usage};
+
+/// The processes of a host take their ports from the base upward: first the reference's, then a
+/// range for masters, then the nodes'. So with one of each, every host uses the same ones.
+const MASTERS_OFFSET: u16 = 1;
+const NODES_OFFSET: u16 = 100;
+
+const HOSTS_FORMAT: &str = "\
+The list of hosts has a line for each process, `KIND HOST [KEY=VALUE]...`. `#` starts a comment.
+
+  reference time0.example
+  master    time0.example  region=0
+  ntp       gps1.example   region=0 port=123        a real NTP server, in place of a master
+  node      db0.example    region=0 lanes=4 weight=4
+
+Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
+node lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
+node0, node1, ... in the order of the list.";
+
+#[derive(clap::Args)]
+#[command(after_help = HOSTS_FORMAT)]
+pub struct Args {
+    /// Where to write cluster.toml and secrets/.
+    #[arg(long)]
+    dir: PathBuf,
+    /// The list of hosts, or - for stdin.
+    #[arg(long, value_name = "FILE")]
+    hosts: PathBuf,
+    #[command(flatten)]
+    shape: ShapeArgs,
+    /// For the nodes whose lines do not say. About half a host's cores is right.
+    #[arg(long, default_value_t = 1)]
+    lanes: u16,
+    /// The folder for nodes' data folders, absolute or relative to the cluster file.
+    #[arg(long, default_value = "data")]
+    data_root: PathBuf,
+    /// On each host the reference takes this port, masters those from 1 above, nodes from 100 above.
+    #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=60_000))]
+    base_port: u16,
+    /// Obey `meridian fault`. Never for a cluster that holds real money.
+    #[arg(long)]
+    allow_faults: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Default)]
+struct Processes {
+    reference: Option<Reference>,
+    masters: Vec<Master>,
+    nodes: Vec<Node>,
+}
+
+/// The `KEY=VALUE` words of a line that have not been used yet.
+struct Keys<'a>(BTreeMap<&'a str, &'a str>);
+
+impl Keys<'_> {
+    fn take<T: FromStr>(&mut self, key: &str, default: T) -> Result<T> {
+        let Some(value) = self.0.remove(key) else { return Ok(default) };
+        value.parse().ok().with_context(|| format!("`{value}` is not a valid {key}"))
+    }
+
+    /// The first port of a process that needs `count`, after `earlier` of its kind on its host.
+    fn port(&mut self, first: u16, count: u16, earlier: usize) -> Result<u16> {
+        let port = self.take("port", usize::from(first) + usize::from(count) * earlier)?;
+        let fits = |port: &u16| port.checked_add(count).is_some();
+        u16::try_from(port).ok().filter(fits).with_context(|| format!("port {port} is too high"))
+    }
+}
+
+impl Processes {
+    fn add(&mut self, line: &str, args: &Args) -> Result<()> {
+        let words: Vec<_> = line.split_whitespace().take_while(|it| !it.starts_with('#')).collect();
+        let (kind, host, rest) = match words[..] {
+            [] => return Ok(()),
+            [kind, host, ref rest @ ..] => (kind, host, rest),
+            [_] => bail!("expected `KIND HOST [KEY=VALUE]...`"),
+        };
+        Address::from_str(&Address::new(host, 1).to_string())
+            .ok()
+            .with_context(|| format!("`{host}` is not a host's name or address"))?;
+        let pairs = rest.iter().map(|word| word.split_once('=').unwrap_or((word, "")));
+        let keys = &mut Keys(pairs.collect());
+        let machine = keys.take("machine", host.to_owned())?;
+        match kind {
+            "reference" => {
+                ensure!(self.reference.is_none(), "there can be only one reference");
+                let port = keys.port(args.base_port, 1, 0)?;
+                self.reference = Some(Reference { machine, ..Reference::on(host, port) });
+            }
+            "master" | "ntp" => {
+                let master = self.master(host, kind == "ntp", keys, args)?;
+                self.masters.push(Master { machine, ..master });
+            }
+            "node" => {
+                let node = self.node(host, keys, args)?;
+                self.nodes.push(Node { machine, ..node });
+            }
+            _ => bail!("`{kind}` is not one of reference, master, ntp and node"),
+        }
+        keys.0.keys().next().map_or(Ok(()), |key| bail!("a {kind} has no key `{key}`"))
+    }
+
+    fn master(&self, host: &str, external: bool, keys: &mut Keys, args: &Args) -> Result<Master> {
+        let name = keys.take("name", format!("master{}", self.masters.len()))?;
+        let region = keys.take("region", 0)?;
+        if external {
+            let master = Master::on(&name, region, host, keys.port(123, 1, 0)?);
+            return Ok(Master { external, control: None, bind: None, ..master });
+        }
+        let earlier = self.masters.iter().filter(|it| it.address.host == host).count();
+        let port = keys.port(args.base_port + MASTERS_OFFSET, Master::PORTS, earlier)?;
+        Ok(Master::on(&name, region, host, port))
+    }
+
+    fn node(&self, host: &str, keys: &mut Keys, args: &Args) -> Result<Node> {
+        let name = keys.take("name", format!("node{}", self.nodes.len()))?;
+        let earlier = self.nodes.iter().filter(|it| it.api.host == host).count();
+        let port = keys.port(args.base_port + NODES_OFFSET, Node::PORTS, earlier)?;
+        let lanes = keys.take("lanes", args.lanes)?;
+        Ok(Node {
+            lanes,
+            weight: keys.take("weight", lanes.into())?,
+            data_dir: keys.take("data", args.data_root.join(&name))?,
+            ..Node::on(&name, keys.take("region", 0)?, host, port)
+        })
+    }
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let path = args.dir.join(FILE_NAME);
+    ensure!(!path.exists(), "{} exists; a new cluster needs a new folder", path.display());
+    let list = match args.hosts.to_str() {
+        Some("-") => std::io::read_to_string(std::io::stdin()),
+        _ => std::fs::read_to_string(&args.hosts),
+    };
+    let list = list.with_context(|| format!("cannot read {}", args.hosts.display()))?;
+    let mut processes = Processes::default();
+    for (number, line) in (1..).zip(list.lines()) {
+        let faulty = |error| Usage(format!("line {number} of the list of hosts: {error:#}"));
+        processes.add(line, &args).map_err(faulty)?;
+    }
+    let Processes { reference, masters, nodes } = processes;
+    let last_region = nodes.iter().map(|node| node.region).max().unwrap_or(0);
+    let masters_in = |region| masters.iter().filter(|master| master.region == region).count();
+    let fewest = (0..=last_region).map(masters_in).min().unwrap_or(0);
+    let mut shape = args.shape.shape(u32::from(last_region) + 1, fewest as u32);
+    shape.settings.allow_faults = args.allow_faults;
+    let cluster = ClusterFile::found(&args.dir, shape, reference, masters, nodes);
+    cluster.create()?;
+    args.output.print(&json!({ "cluster": cluster.path, "id": cluster.id }), |_| {
+        format!(
+            "Wrote {}: {} nodes, {} shards in {} groups, safe with {} lying masters a region.\n\
+             Copy it and the keys to the hosts, run `meridian node --create` once for each node,\n\
+             then start every process. docs/deploy.md has the steps.",
+            cluster.path.display(),
+            cluster.nodes.len(),
+            cluster.shards,
+            cluster.groups,
+            cluster.settings.liars
+        )
+    })
+}

@@ -1,0 +1,163 @@
+//! `meridian up` and `down`: a whole cluster on this host.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout, default_lanes};
+use meridian_fleet::{Fleet, Lifetime, block_on};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::shape::{ShapeArgs, differs};
+use crate::common::{Output, Usage};
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The cluster's folder. If it holds a cluster, the processes that are not running are started.
+    #[arg(long)]
+    dir: PathBuf,
+    /// In all, dealt to the regions in turn. [default: 3]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2000))]
+    nodes: Option<u16>,
+    /// [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=64))]
+    regions: Option<u32>,
+    /// Time masters in each region. [default: 5]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=64))]
+    masters: Option<u16>,
+    /// Threads with an engine in each node. [default: from this host's cores]
+    #[arg(long)]
+    lanes: Option<u16>,
+    #[command(flatten)]
+    shape: ShapeArgs,
+    /// Simulate this round trip between nodes of different regions.
+    #[arg(long, value_name = "MS")]
+    wan_ms: Option<u32>,
+    /// The first of the consecutive ports to use. [default: a free run]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Return when the cluster serves, and leave it running.
+    #[arg(long)]
+    detach: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(clap::Args)]
+pub struct DownArgs {
+    /// The cluster's folder.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl UpArgs {
+    fn layout(&self) -> LocalLayout {
+        let default = LocalLayout::default();
+        let nodes = self.nodes.unwrap_or(default.nodes);
+        let masters = self.masters.unwrap_or(default.masters);
+        let mut shape = self.shape.shape(self.regions.unwrap_or(1), masters.into());
+        shape.settings.allow_faults = true;
+        shape.settings.simulated_wan_round_trip_ms = self.wan_ms.unwrap_or(0);
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let lanes = self.lanes.unwrap_or(default_lanes(cores, nodes.into()));
+        LocalLayout { shape, nodes, masters, lanes }
+    }
+
+    /// Repeating the flags that made a cluster is fine. Ignoring other ones would mislead.
+    fn check_against(&self, cluster: &ClusterFile) -> Result<()> {
+        let founders = cluster.nodes.iter().filter(|node| node.joined == 0).count() as u16;
+        let base_port = cluster.reference.as_ref().map_or(0, |it| it.address.port);
+        let own = [
+            ("--nodes", differs(self.nodes, founders)),
+            ("--regions", differs(self.regions, cluster.regions)),
+            ("--masters", differs(self.masters, cluster.masters_in(0).count() as u16)),
+            ("--lanes", differs(self.lanes, cluster.nodes[0].lanes)),
+            ("--wan-ms", differs(self.wan_ms, cluster.settings.simulated_wan_round_trip_ms)),
+            ("--base-port", differs(self.base_port, base_port)),
+        ];
+        let folder = self.dir.display();
+        let mut flags = own.into_iter().chain(self.shape.disagreements(cluster));
+        if let Some((flag, _)) = flags.find(|&(_, disagrees)| disagrees) {
+            let advice = "leave the flag out to restart it, or name another folder";
+            return Err(
+                Usage(format!("{folder} holds a cluster with another {flag}; {advice}")).into()
+            );
+        }
+        let advice = "start its processes there with `meridian node`, `master` and `reference`";
+        ensure!(cluster.is_local(), Usage(format!("{folder} is for other hosts; {advice}")));
+        Ok(())
+    }
+}
+
+pub fn up(args: UpArgs) -> Result<()> {
+    let binary = std::env::current_exe()?;
+    let lifetime = if args.detach { Lifetime::Detached } else { Lifetime::Tied };
+    let path = args.dir.join(FILE_NAME);
+    let mut fleet = if path.exists() {
+        let cluster = ClusterFile::load(path)?;
+        args.check_against(&cluster)?;
+        Fleet::of(&binary, cluster, lifetime)
+    } else {
+        Fleet::create(&binary, &args.dir, &args.layout(), args.base_port, lifetime)?
+    };
+    let from_rest = fleet.missing() == fleet.names();
+    let started = match fleet.up() {
+        Ok(started) => started,
+        // What was serving before is left alone.
+        Err(error) if from_rest => return fleet.kill_all().and(Err(error)),
+        Err(error) => return Err(error),
+    };
+    let cluster = fleet.cluster();
+    args.output.print(&json!({ "cluster": cluster.path, "started": started }), |_| {
+        format!(
+            "Serving {} shards on {} nodes ({} processes started).\n  \
+             export MERIDIAN_CLUSTER={}\n  console: http://{}/\n{}",
+            cluster.shards,
+            cluster.active_nodes().count(),
+            started.len(),
+            cluster.path.display(),
+            cluster.active_nodes().next().expect("a cluster has nodes").1.http,
+            match args.detach {
+                true => format!("Stop it with `meridian down --dir {}`.", args.dir.display()),
+                false => "Ctrl-C stops it. The data stays.".to_owned(),
+            }
+        )
+    })?;
+    if !args.detach {
+        block_on(attend(&fleet))?;
+        fleet.stop_all()?;
+    }
+    Ok(())
+}
+
+/// Reports processes that stop, until told to end or until none is left. They are not restarted:
+/// on a local cluster, whoever killed one wants to see the rest cope.
+async fn attend(fleet: &Fleet) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut reported = Vec::new();
+    while reported != fleet.names() {
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            () = tokio::time::sleep(Duration::from_secs(1)) => {}
+        }
+        let missing = fleet.missing();
+        for name in missing.iter().filter(|name| !reported.contains(*name)) {
+            eprintln!("{name} has stopped; see {}", fleet.log_path(name).display());
+        }
+        reported = missing;
+    }
+    Ok(())
+}
+
+pub fn down(args: DownArgs) -> Result<()> {
+    let cluster = ClusterFile::load(args.dir.join(FILE_NAME))?;
+    let stopped = Fleet::of(&std::env::current_exe()?, cluster, Lifetime::Detached).stop_all()?;
+    args.output.print(&json!({ "stopped": stopped }), |_| {
+        format!("Stopped {stopped} processes. The data stays in {}.", args.dir.display())
+    })
+}

@@ -1,0 +1,9 @@
+//! The operator's commands: making a cluster, running it on one host, watching it and changing it.
+
+pub mod init;
+pub mod local;
+pub mod placement;
+pub mod release;
+pub mod resize;
+mod shape;
+pub mod status;

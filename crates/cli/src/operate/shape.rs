@@ -1,0 +1,77 @@
+//! The flags that `up` and `init` share: the choices that a new cluster makes.
+
+use meridian_cluster::{ClusterFile, Settings, Shape, StoreKind};
+use meridian_model::{Admission, CommitWait};
+use serde::de::{DeserializeOwned, IntoDeserializer};
+
+#[derive(clap::Args)]
+pub struct ShapeArgs {
+    /// [default: 64]
+    #[arg(long)]
+    shards: Option<u32>,
+    /// Raft groups, which the shards share out. A multiple of the regions, or as many as the shards.
+    #[arg(long)]
+    groups: Option<u32>,
+    /// Copies of each group. [default: 3]
+    #[arg(long)]
+    replicas: Option<u32>,
+    /// How transfers on one wallet keep out of each other's way.
+    #[arg(long, value_name = "locks|escrow", value_parser = as_in_file::<Admission>)]
+    admission: Option<Admission>,
+    /// What holds postings and outcomes on disk.
+    #[arg(long, value_name = "fjall|runs", value_parser = as_in_file::<StoreKind>)]
+    store: Option<StoreKind>,
+    /// Whose clocks must have passed a timestamp before it is confirmed.
+    #[arg(long, value_name = "two-clocks|every-node", value_parser = as_in_file::<CommitWait>)]
+    commit_wait: Option<CommitWait>,
+    /// How many of a region's masters may lie. [default: 2, or as many as fewer masters allow]
+    #[arg(long)]
+    liars: Option<u32>,
+    /// Make no keys: nothing is encrypted, and anyone who reaches a port may move money.
+    #[arg(long)]
+    insecure: bool,
+}
+
+fn as_in_file<T: DeserializeOwned>(word: &str) -> Result<T, serde::de::value::Error> {
+    T::deserialize(word.into_deserializer())
+}
+
+impl ShapeArgs {
+    /// `masters` is the fewest that a region has.
+    pub fn shape(&self, regions: u32, masters: u32) -> Shape {
+        let (shape, settings) = (Shape::default(), Settings::default());
+        Shape {
+            regions,
+            shards: self.shards.unwrap_or(shape.shards),
+            groups: self.groups,
+            replicas: self.replicas.unwrap_or(shape.replicas),
+            secure: !self.insecure,
+            settings: Settings {
+                admission: self.admission.unwrap_or(settings.admission),
+                store: self.store.unwrap_or(settings.store),
+                commit_wait: self.commit_wait.unwrap_or(settings.commit_wait),
+                liars: self.liars.unwrap_or(settings.liars.min(masters.saturating_sub(1) / 2)),
+                insecure: self.insecure,
+                ..settings
+            },
+        }
+    }
+
+    /// Each flag, and whether it was given with a value that `cluster` does not have.
+    pub fn disagreements(&self, cluster: &ClusterFile) -> [(&'static str, bool); 8] {
+        [
+            ("--shards", differs(self.shards, cluster.shards)),
+            ("--groups", differs(self.groups, cluster.groups)),
+            ("--replicas", differs(self.replicas, cluster.replicas)),
+            ("--admission", differs(self.admission, cluster.settings.admission)),
+            ("--store", differs(self.store, cluster.settings.store)),
+            ("--commit-wait", differs(self.commit_wait, cluster.settings.commit_wait)),
+            ("--liars", differs(self.liars, cluster.settings.liars)),
+            ("--insecure", self.insecure && cluster.secrets.is_some()),
+        ]
+    }
+}
+
+pub fn differs<T: PartialEq>(flag: Option<T>, actual: T) -> bool {
+    flag.is_some_and(|flag| flag != actual)
+}

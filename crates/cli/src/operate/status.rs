@@ -1,0 +1,190 @@
+//! `meridian status`: every process, and whatever keeps the cluster from being as its file says.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use meridian_api::pb::group_status::Role;
+use meridian_fleet::{Goal, Survey, Surveyor, running};
+use serde::Serialize;
+
+use crate::common::{ClusterArg, Output, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// First wait until the cluster is in this state, and exit with 1 if it does not get there.
+    #[arg(long, value_enum, value_name = "STATE")]
+    wait: Option<State>,
+    /// How long to wait.
+    #[arg(long, default_value_t = 120, requires = "wait")]
+    timeout_s: u32,
+    /// Also show every replica of every group.
+    #[arg(long)]
+    groups: bool,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum State {
+    /// Every group has a leader.
+    Led,
+    /// Every node serves, too.
+    Serving,
+    /// Every replica votes, so any one node may now be stopped.
+    Whole,
+    /// Every leader is the preferred one.
+    Settled,
+}
+
+#[derive(Serialize)]
+struct Report {
+    epoch: u32,
+    nodes: Vec<NodeReport>,
+    masters: Vec<MasterReport>,
+    reference_pid: Option<u32>,
+    groups_without_leader: usize,
+    /// What keeps the cluster from being settled.
+    trouble: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    groups: Vec<String>,
+}
+
+#[derive(Default, Serialize)]
+struct NodeReport {
+    name: String,
+    region: u16,
+    /// Known if the node answers or is on this host.
+    pid: Option<u32>,
+    data_dir: PathBuf,
+    serving: bool,
+    not_serving_because: Option<String>,
+    retired: bool,
+    error_bound_us: Option<u64>,
+    /// The shards that it leads.
+    leaders: u32,
+    groups_led: u32,
+    replicas: usize,
+    held: usize,
+    cpu_seconds: f64,
+    resident_bytes: u64,
+    counters: std::collections::BTreeMap<String, u64>,
+}
+
+#[derive(Serialize)]
+struct MasterReport {
+    name: String,
+    region: u16,
+    /// Known if it is on this host.
+    pid: Option<u32>,
+    address: String,
+    doubted_by: usize,
+    /// What a node of its region makes of it: a doubting one, if there is any.
+    verdict: Option<String>,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let surveyor = Surveyor::new(&args.cluster.load()?)?;
+    let waited = args.wait.map_or(Ok(()), |state| {
+        let goal = match state {
+            State::Led => Goal::Led,
+            State::Serving => Goal::Serving,
+            State::Whole => Goal::Whole,
+            State::Settled => Goal::Settled,
+        };
+        surveyor.wait_for(goal, Duration::from_secs(args.timeout_s.into()), |_| Ok(()))
+    });
+    args.output.print(&report(&surveyor.survey(), args.groups), render)?;
+    waited
+}
+
+fn report(survey: &Survey, groups: bool) -> Report {
+    let cluster = survey.cluster;
+    let here = running(&cluster.path);
+    let pid = |name: &str| here.get(name).map(|process| process.pid);
+    let nodes = cluster.nodes.iter().zip(&survey.nodes).map(|(node, answer)| {
+        let known = NodeReport {
+            name: node.name.clone(),
+            region: node.region,
+            pid: pid(&node.name),
+            data_dir: cluster.locate(&node.data_dir),
+            retired: node.retired.is_some(),
+            ..NodeReport::default()
+        };
+        match answer {
+            Err(why) => NodeReport { not_serving_because: Some(why.clone()), ..known },
+            Ok(it) => NodeReport {
+                pid: Some(it.pid),
+                data_dir: it.data_dir.clone().into(),
+                serving: it.serving,
+                not_serving_because: (!it.serving).then(|| it.not_serving_because.clone()),
+                error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
+                leaders: it.shards_led,
+                groups_led: it.groups_led,
+                replicas: it.groups.len(),
+                held: it.groups.iter().filter(|replica| replica.role() == Role::Held).count(),
+                cpu_seconds: it.cpu_seconds,
+                resident_bytes: it.resident_bytes,
+                counters: it.counters.clone().into_iter().collect(),
+                ..known
+            },
+        }
+    });
+    let masters = cluster.masters.iter().map(|master| {
+        let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
+        let opinions = opinions.filter(|opinion| opinion.name == master.name);
+        MasterReport {
+            name: master.name.clone(),
+            region: master.region,
+            pid: pid(&master.name),
+            address: master.address.to_string(),
+            doubted_by: opinions.clone().filter(|opinion| opinion.doubted).count(),
+            verdict: opinions.max_by_key(|it| it.doubted).map(|it| it.verdict.clone()),
+        }
+    });
+    Report {
+        epoch: cluster.epoch,
+        nodes: nodes.filter(|node| !node.retired || node.pid.is_some()).collect(),
+        masters: masters.collect(),
+        reference_pid: pid("reference"),
+        groups_without_leader: survey.groups_short_of(Goal::Led).len(),
+        trouble: survey.shortfall(Goal::Settled),
+        groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
+    }
+}
+
+fn render(report: &Report) -> String {
+    fn or_dash(value: Option<impl ToString>) -> String {
+        value.map_or("-".to_owned(), |value| value.to_string())
+    }
+    let nodes = report.nodes.iter().map(|it| {
+        let state = it.not_serving_because.as_deref().unwrap_or("serving");
+        [
+            it.name.clone(),
+            it.region.to_string(),
+            or_dash(it.pid),
+            or_dash(it.error_bound_us.map(|us| format!("±{:.3} ms", us as f64 / 1e3))),
+            it.leaders.to_string(),
+            it.replicas.to_string(),
+            it.held.to_string(),
+            if it.retired { format!("retired; {state}") } else { state.to_owned() },
+        ]
+    });
+    let masters = report.masters.iter().map(|it| {
+        let verdict = or_dash(it.verdict.as_ref());
+        [it.name.clone(), it.region.to_string(), or_dash(it.pid), it.address.clone(), verdict]
+    });
+    let header = ["NODE", "REGION", "PID", "CLOCK", "SHARDS LED", "REPLICAS", "HELD", "STATE"];
+    let mut text = table(header, nodes) + "\n";
+    text += &(table(["MASTER", "REGION", "PID", "ADDRESS", "VERDICT"], masters) + "\n");
+    text.extend(report.groups.iter().map(|group| format!("{group}\n")));
+    if report.groups_without_leader > 0 {
+        text += &format!("{} groups have no leader.\n", report.groups_without_leader);
+    }
+    text + report
+        .trouble
+        .as_deref()
+        .unwrap_or("Every group is whole and led by its preferred node.")
+}

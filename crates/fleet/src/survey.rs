@@ -1,0 +1,183 @@
+//! Asking every node how it is, and judging the answers against the cluster file.
+
+use std::sync::LazyLock;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use futures_util::future::join_all;
+use meridian_api::pb::group_status::Role;
+use meridian_api::pb::{GroupStatus, NodeStatus};
+use meridian_client::{Client, Options};
+use meridian_cluster::ClusterFile;
+use meridian_model::{GroupId, NodeId, Topology};
+use tokio::runtime::Runtime;
+
+/// A node that takes longer than this to say how it is counts as silent.
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+const POLL_PERIOD: Duration = Duration::from_millis(100);
+
+/// Runs a client's call to its end from synchronous code.
+pub fn block_on<T>(call: impl Future<Output = T>) -> T {
+    static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(2).enable_all().build().expect("threads can be started")
+    });
+    RUNTIME.block_on(call)
+}
+
+/// What to wait for. Each includes the ones before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Goal {
+    /// Every group has a leader that serves.
+    Led,
+    /// Every active node serves, too.
+    Serving,
+    /// Every group votes on just the nodes that the file wants, and none of them is held or behind.
+    Whole,
+    /// Every leader is the preferred one.
+    Settled,
+}
+
+pub struct Surveyor {
+    cluster: ClusterFile,
+    topology: Topology,
+    client: Client,
+}
+
+pub struct Survey<'a> {
+    pub cluster: &'a ClusterFile,
+    pub topology: &'a Topology,
+    /// Indexed by [`NodeId`]: each one's answer, or why there is none.
+    pub nodes: Vec<Result<NodeStatus, String>>,
+}
+
+impl Surveyor {
+    pub fn new(cluster: &ClusterFile) -> Result<Self> {
+        let client = Client::new(cluster, Options { deadline: ANSWER_WAIT, ..Options::default() })?;
+        Ok(Self { cluster: cluster.clone(), topology: cluster.topology(), client })
+    }
+
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
+    pub fn survey(&self) -> Survey<'_> {
+        let ask = async |node: NodeId| {
+            let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
+            status.groups.sort_by_key(|replica| replica.group);
+            Ok(status)
+        };
+        let nodes = block_on(join_all((0..self.cluster.nodes.len() as NodeId).map(ask)));
+        Survey { cluster: &self.cluster, topology: &self.topology, nodes }
+    }
+
+    /// Surveys until `goal` is reached. `watch` sees each survey that falls short, and may give up.
+    pub fn wait_for(
+        &self,
+        goal: Goal,
+        patience: Duration,
+        mut watch: impl FnMut(&Survey) -> Result<()>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + patience;
+        loop {
+            let survey = self.survey();
+            let Some(shortfall) = survey.shortfall(goal) else { return Ok(()) };
+            watch(&survey)?;
+            if Instant::now() >= deadline {
+                bail!("after {} s, {shortfall}", patience.as_secs());
+            }
+            std::thread::sleep(POLL_PERIOD);
+        }
+    }
+}
+
+impl Survey<'_> {
+    pub fn name(&self, node: NodeId) -> &str {
+        &self.cluster.nodes[usize::from(node)].name
+    }
+
+    pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&GroupStatus> {
+        let groups = &self.nodes.get(usize::from(node))?.as_ref().ok()?.groups;
+        groups.binary_search_by_key(&group, |it| it.group).ok().map(|index| &groups[index])
+    }
+
+    /// The replicas of `group` that answered.
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &GroupStatus)> {
+        let placement = &self.topology.placement[group as usize];
+        let nodes = placement.wanted.iter().chain(&placement.former);
+        nodes.filter_map(move |&node| Some((node, self.replica(node, group)?)))
+    }
+
+    /// A leader that was cut off may not know that it has been replaced, so the last term counts.
+    pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
+        let newest = self.replicas(group).map(|(_, it)| it.term).max()?;
+        self.replicas(group).find(|(_, it)| it.role() == Role::Leader && it.term == newest)
+    }
+
+    pub fn group_reached(&self, group: GroupId, goal: Goal) -> bool {
+        let Some((leader, status)) = self.leader(group) else { return false };
+        let wanted = &self.topology.placement[group as usize].wanted;
+        let in_step = |&node: &NodeId| {
+            status.voters.contains(&node.into())
+                && self.replica(node, group).is_some_and(|replica| {
+                    matches!(replica.role(), Role::Follower | Role::Leader)
+                        && replica.term == status.term
+                })
+        };
+        let whole = || {
+            status.learners.is_empty()
+                && status.voters.len() == wanted.len()
+                && wanted.iter().all(in_step)
+        };
+        match goal {
+            Goal::Led | Goal::Serving => true,
+            Goal::Whole => whole(),
+            Goal::Settled => whole() && leader == wanted[0],
+        }
+    }
+
+    pub fn groups_short_of(&self, goal: Goal) -> Vec<GroupId> {
+        (0..self.cluster.groups).filter(|&group| !self.group_reached(group, goal)).collect()
+    }
+
+    /// The first thing that stands between the cluster and `goal`, in words.
+    pub fn shortfall(&self, goal: Goal) -> Option<String> {
+        let node_trouble = self.cluster.active_nodes().find_map(|(id, node)| {
+            let why = match &self.nodes[usize::from(id)] {
+                Err(why) => format!("does not answer: {why}"),
+                Ok(it) if !it.serving => format!("is not serving: {}", it.not_serving_because),
+                Ok(it) if goal >= Goal::Whole && it.epoch < self.cluster.epoch => {
+                    format!("still has epoch {} of the cluster file: copy the new one", it.epoch)
+                }
+                Ok(_) => return None,
+            };
+            Some(format!("{} {why}", node.name))
+        });
+        node_trouble.filter(|_| goal >= Goal::Serving).or_else(|| {
+            let short = self.groups_short_of(goal);
+            let lack = match goal {
+                Goal::Led | Goal::Serving => "have no leader",
+                Goal::Whole => "lack a replica or a leader",
+                Goal::Settled => "are not yet where the cluster file wants them",
+            };
+            let example = self.describe(*short.first()?);
+            Some(format!(
+                "{} of {} groups {lack}, such as {example}",
+                short.len(),
+                self.cluster.groups
+            ))
+        })
+    }
+
+    /// What each replica of `group` says of itself.
+    pub fn describe(&self, group: GroupId) -> String {
+        let wanted = &self.topology.placement[group as usize].wanted;
+        let absent = wanted.iter().filter(|&&node| self.replica(node, group).is_none());
+        let absent = absent.map(|&node| format!("{} absent", self.name(node)));
+        let present = self.replicas(group).map(|(node, it)| {
+            let role = it.role().as_str_name().trim_start_matches("ROLE_").to_lowercase();
+            format!("{} {role} in term {} at entry {}", self.name(node), it.term, it.last_index)
+        });
+        format!("group {group} ({})", present.chain(absent).collect::<Vec<_>>().join("; "))
+    }
+}
