@@ -1,5 +1,7 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
+mod bench;
+mod check;
 mod clock;
 mod common;
 mod operate;
@@ -58,6 +60,12 @@ enum Command {
     // The client API.
 
     // Measuring and checking.
+    /// Send open-loop load, measure it, and check every answer.
+    Bench(bench::Args),
+    /// Add up the reports of a run that was sent in parts.
+    BenchMerge(bench::MergeArgs),
+    /// Check recorded histories against the promises.
+    Check(check::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -81,6 +89,9 @@ fn run(command: Command) -> anyhow::Result<()> {
         // The client API.
 
         // Measuring and checking.
+        Command::Bench(args) => bench::run(args),
+        Command::BenchMerge(args) => bench::merge(args),
+        Command::Check(args) => check::run(args),
     }
 }
 

@@ -39,8 +39,8 @@ pub fn check(histories: &[History]) -> Result<Report, SetupMismatch> {
             }
         },
     );
-    report.take_violations(ordering);
-    report.take_violations(replaying);
+    report.absorb(ordering);
+    report.absorb(replaying);
     Ok(report)
 }
 

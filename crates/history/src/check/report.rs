@@ -85,7 +85,12 @@ impl Report {
         }
     }
 
-    pub(super) fn take_violations(&mut self, other: Self) {
+    /// Adds the findings of another check, of other lines or of other promises.
+    pub fn absorb(&mut self, other: Self) {
+        self.complete &= other.complete;
+        self.transfer_lines += other.transfer_lines;
+        self.reads += other.reads;
+        self.undecided += other.undecided;
         self.violations += other.violations;
         for (promise, count) in other.by_promise {
             *self.by_promise.entry(promise).or_default() += count;

@@ -1,0 +1,113 @@
+//! What to send and when: a generated workload or a trace, dealt out to several senders.
+
+mod population;
+mod workload;
+
+use meridian_history::{Op, Setup, Trace};
+use meridian_model::WalletId;
+use rustc_hash::FxHashSet;
+
+pub use self::workload::{Mix, Surge, Workload};
+
+pub enum Load {
+    Workload(Mix),
+    Trace(Trace),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Request {
+    /// When to send it, from the start of the load.
+    pub at_us: u64,
+    pub op: Op,
+    pub class: Class,
+}
+
+/// Which figures a request counts towards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Class {
+    Transfer,
+    /// A transfer of the most legs allowed, which has a latency target of its own.
+    Wide,
+    Read,
+    Audit,
+    /// Recorded and checked, but in no figure: a second copy, or part of the final read-back.
+    Uncounted,
+}
+
+/// One of `count` senders, over all processes.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Share {
+    pub index: u32,
+    pub count: u32,
+    pub regions: u32,
+    /// Generate only payers of this region.
+    pub region: Option<u16>,
+}
+
+pub(crate) type Requests<'a> = Box<dyn Iterator<Item = Request> + Send + 'a>;
+
+impl Load {
+    pub(crate) fn setup(&self) -> Setup {
+        match self {
+            Self::Workload(mix) => Setup::new(mix.wallets, mix.workload.opening_balance()),
+            Self::Trace(trace) => Setup::new(trace.setup.wallets, trace.setup.balance),
+        }
+    }
+
+    /// The microseconds of the load that the figures cover. The load ends with them.
+    pub(crate) fn window_us(&self, warmup_us: u64) -> std::ops::Range<u64> {
+        let end = match self {
+            Self::Workload(mix) => warmup_us + (mix.seconds * 1e6) as u64,
+            Self::Trace(trace) => trace.requests.last().map_or(0, |&(at_us, _)| at_us + 1),
+        };
+        warmup_us..end.max(warmup_us + 1)
+    }
+
+    /// At the busiest, for sizing threads and queues.
+    pub(crate) fn requests_per_s(&self) -> f64 {
+        match self {
+            Self::Workload(mix) => mix.requests_per_s(),
+            Self::Trace(trace) => {
+                let seconds = trace.requests.chunk_by(|a, b| a.0 / 1_000_000 == b.0 / 1_000_000);
+                seconds.map(<[_]>::len).max().unwrap_or(0) as f64
+            }
+        }
+    }
+
+    /// Why this load cannot be sent to a cluster of so many regions, if it cannot.
+    pub fn problem(&self, regions: u32) -> Option<String> {
+        match self {
+            Self::Workload(mix) => mix.problem(regions),
+            Self::Trace(_) => None,
+        }
+    }
+
+    /// The share's requests, in the order of their times.
+    pub(crate) fn requests(&self, share: Share, end_us: u64) -> Requests<'_> {
+        match self {
+            Self::Workload(mix) => Box::new(workload::Generator::new(mix, share, end_us)),
+            Self::Trace(trace) => {
+                let mine = |index: usize| index % share.count as usize == share.index as usize;
+                let mut seen = FxHashSet::default();
+                let repeats: Vec<bool> = (trace.requests.iter())
+                    .map(|(_, op)| op.identity().is_some_and(|identity| !seen.insert(identity)))
+                    .collect();
+                let all = trace.requests.iter().zip(repeats).enumerate();
+                let requests: Vec<_> = all.filter(|&(index, _)| mine(index)).collect();
+                Box::new(requests.into_iter().map(|(_, ((at_us, op), repeat))| {
+                    let class = match op {
+                        Op::Transfer { .. } if repeat => Class::Uncounted,
+                        Op::Transfer { .. } => Class::Transfer,
+                        Op::Read { .. } => Class::Read,
+                        Op::Audit => Class::Audit,
+                    };
+                    Request { at_us: *at_us, op: op.clone(), class }
+                }))
+            }
+        }
+    }
+}
+
+pub(crate) fn region_of(wallet: WalletId, regions: u32) -> u16 {
+    (wallet % u64::from(regions)) as u16
+}

@@ -1,0 +1,11 @@
+//! From answers and the servers' own accounts to figures.
+
+mod latency;
+mod report;
+mod tally;
+mod usage;
+
+pub(crate) use self::report::Measurements;
+pub use self::report::{PartReport, Report};
+pub(crate) use self::tally::Tally;
+pub(crate) use self::usage::{Usage, measure_usage};

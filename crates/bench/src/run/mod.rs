@@ -1,0 +1,215 @@
+//! A run from start to end: prepare the wallets, send the load, settle what is in doubt, and check.
+
+mod prepare;
+mod recorder;
+mod sender;
+mod settle;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use meridian_client::{Client, Options};
+use meridian_cluster::ClusterFile;
+use meridian_history::{History, Part};
+use meridian_time::{Monotonic, Span, Timestamp};
+use tokio::runtime::Runtime;
+
+use self::recorder::{Origin, Recorder, Touched};
+use self::sender::Sender;
+use crate::load::{Load, Share};
+use crate::measure::{Measurements, Report, Tally, Usage, measure_usage};
+use crate::now;
+
+/// What one sender and its pipeline carry with time to spare.
+const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
+/// Requests are held for this long an outage before any is shed, memory permitting.
+const BACKLOG_SECONDS: f64 = 10.0;
+const BACKLOG_MIN: usize = 1 << 16;
+const BACKLOG_MAX: usize = 1 << 20;
+/// Time for the threads to start before the first request is due.
+const LEAD_IN: Span = Span::from_millis(50);
+const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
+
+pub struct Config {
+    pub load: Load,
+    /// Sent and checked, but left out of the figures. A workload runs this much longer.
+    pub warmup: Duration,
+    /// How long one request is retried.
+    pub deadline: Duration,
+    /// How long to wait for a cluster that makes no progress, before and after the load.
+    pub patience: Duration,
+    /// Send only this share of the load.
+    pub part: Option<Part>,
+    /// Act as a client in this region, for its payers.
+    pub region: Option<u16>,
+    /// When the load starts, by the cluster's clock, because hosts' own clocks disagree.
+    pub start_at: Option<Timestamp>,
+    /// Sending threads. By default, as many as the rate needs. All parts must use the same number.
+    pub senders: Option<u32>,
+    /// See [`meridian_history::Setup::drift_ppm`].
+    pub drift_ppm: Option<u32>,
+}
+
+impl Config {
+    pub fn new(load: Load) -> Self {
+        Self {
+            load,
+            warmup: Duration::ZERO,
+            deadline: Options::default().deadline,
+            patience: Duration::from_secs(120),
+            part: None,
+            region: None,
+            start_at: None,
+            senders: None,
+            drift_ppm: None,
+        }
+    }
+
+    fn part(&self) -> Part {
+        self.part.unwrap_or(Part { index: 0, count: 1 })
+    }
+}
+
+pub struct Run {
+    pub report: Report,
+    pub history: History,
+}
+
+/// Opens the load's wallets and stops, so that the parts of a later run can all start soon.
+pub fn open_only(cluster: &ClusterFile, config: &Config) -> anyhow::Result<()> {
+    let bench = Bench::new(cluster, config)?;
+    bench.runtime.block_on(prepare::open(&bench.client, &config.load.setup(), config.patience))?;
+    Ok(())
+}
+
+/// Blocks until the run is over, telling its progress on stderr. Nothing else may move money in the
+/// load's wallets meanwhile, or the check will object to it.
+pub fn run(cluster: &ClusterFile, config: &Config) -> anyhow::Result<Run> {
+    let bench = Bench::new(cluster, config)?;
+    let mut history = History::new(config.load.setup());
+    history.setup.part = config.part;
+    history.setup.clock = config.part.map(|_| counter_name());
+    history.setup.drift_ppm = config.drift_ppm;
+    if config.part().index == 0 {
+        bench.runtime.block_on(prepare::prepare(&bench.client, &mut history, config.patience))?;
+    }
+
+    let (recorder, (usage, client_cores)) = bench.send_load()?;
+    let unsettled = settle::settle(&bench.client, &recorder, config.patience)?;
+    let (recorded, tally) = recorder.take();
+    history.absorb(recorded);
+
+    let checking = now();
+    let check = meridian_history::check(std::slice::from_ref(&history))?;
+    eprintln!("checked in {:.1?}", (now() - checking).to_duration());
+    let measurements = Measurements { tally, usage, client_cores, unsettled, check };
+    Ok(Run { report: Report::new(measurements, config.part.is_some()), history })
+}
+
+struct Bench<'a> {
+    cluster: &'a ClusterFile,
+    config: &'a Config,
+    client: Client,
+    runtime: Runtime,
+    senders: u32,
+    window_us: Range<u64>,
+}
+
+impl<'a> Bench<'a> {
+    fn new(cluster: &'a ClusterFile, config: &'a Config) -> anyhow::Result<Self> {
+        if let Some(problem) = config.load.problem(cluster.regions) {
+            anyhow::bail!(problem);
+        }
+        let rate = config.load.requests_per_s() / f64::from(config.part().count);
+        let senders = config.senders.unwrap_or((rate / REQUESTS_PER_SENDER_S).ceil() as u32).max(1);
+        let backlog = (rate * BACKLOG_SECONDS) as usize / senders as usize;
+        let options = Options {
+            region: config.region,
+            deadline: config.deadline,
+            backlog: backlog.clamp(BACKLOG_MIN, BACKLOG_MAX),
+            ..Options::default()
+        };
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let window_us = config.load.window_us(config.warmup.as_micros() as u64);
+        Ok(Self {
+            cluster,
+            config,
+            client: Client::new(cluster, options)?,
+            runtime,
+            senders,
+            window_us,
+        })
+    }
+
+    /// Returns when every request has been answered or given up.
+    fn send_load(&self) -> anyhow::Result<(Recorder, (Usage, f64))> {
+        let Self { cluster, config, client, runtime, senders, window_us } = self;
+        let (part, regions) = (config.part(), cluster.regions);
+        let shares = (0..*senders).map(|sender| {
+            let (index, count) = (sender * part.count + part.index, senders * part.count);
+            config
+                .load
+                .requests(Share { index, count, regions, region: config.region }, window_us.end)
+        });
+        let shares: Vec<_> = shares.collect();
+        let touched = Arc::new(Touched::new(config.load.setup().wallets));
+        let origin = self.choose_origin()?;
+        let recorder = |_| {
+            let tally = Tally { window_us: window_us.clone(), ..Tally::default() };
+            Recorder::new(origin, regions, tally, touched.clone())
+        };
+        let recorders: Vec<_> = shares.iter().map(recorder).collect();
+
+        let usage = std::thread::scope(|scope| {
+            for (requests, recorder) in shares.into_iter().zip(&recorders) {
+                let sender = Sender::new(client, runtime.handle(), recorder)?;
+                std::thread::Builder::new()
+                    .name("sender".into())
+                    .spawn_scoped(scope, || sender.send(requests))?;
+            }
+            let window = (origin.after_us(window_us.start), origin.after_us(window_us.end));
+            let progress = runtime.spawn(tell_progress(origin.counter, recorders.clone()));
+            let usage = runtime.block_on(measure_usage(cluster, client, window, part.index == 0));
+            progress.abort();
+            anyhow::Ok(usage)
+        })?;
+        Ok((recorders.into_iter().reduce(Recorder::merge).expect("there is a sender"), usage))
+    }
+
+    fn choose_origin(&self) -> anyhow::Result<Origin> {
+        let asking = prepare::persist(self.config.patience, || self.client.now());
+        let present =
+            self.runtime.block_on(asking).context("cannot ask the cluster for the time")?;
+        let wait = self.config.start_at.map_or(LEAD_IN, |start_at| start_at - present.earliest);
+        ensure!(
+            wait >= LEAD_IN,
+            "the start time has passed; open the wallets first, with --open-only"
+        );
+        Ok(Origin {
+            counter: now() + wait,
+            time: present.earliest + wait,
+            prepared: present.earliest,
+        })
+    }
+}
+
+async fn tell_progress(origin: Monotonic, recorders: Vec<Recorder>) {
+    tokio::time::sleep((origin - now()).to_duration()).await;
+    // Scripts wait for this line to time their faults.
+    eprintln!("load started");
+    for second in (1..).map(|period| period * PROGRESS_PERIOD.as_secs() as usize) {
+        tokio::time::sleep(PROGRESS_PERIOD).await;
+        let confirmed: u64 = recorders.iter().map(|each| each.confirmed_in(second - 1)).sum();
+        eprintln!("{second:4} s: {confirmed} confirmed in the last second");
+    }
+}
+
+/// Names this boot of this host. Machines cloned from a running one share its boot id.
+fn counter_name() -> String {
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    let boot = boot.unwrap_or_else(|_| std::process::id().to_string());
+    format!("{}/{}", rustix::system::uname().nodename().to_string_lossy(), boot.trim())
+}

@@ -1,0 +1,165 @@
+//! Turns requests into the client's items, and their results into records and figures.
+//!
+//! Each sender has a recorder of its own, so its lock is all but uncontended.
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use meridian_client::{Completion, Error, Item};
+use meridian_history::{Answer, History, Op, Record, Setup};
+use meridian_model::{Outcome, ReadAt, Transfer, Verdict, WalletId};
+use meridian_time::{Monotonic, Span, Timestamp};
+
+use crate::load::Request;
+use crate::measure::Tally;
+use crate::now;
+
+/// The start of the load.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub counter: Monotonic,
+    /// By the cluster's clock, a little early.
+    pub time: Timestamp,
+    /// A timestamp at which the wallets were open.
+    pub prepared: Timestamp,
+}
+
+impl Origin {
+    pub fn after_us(&self, micros: u64) -> Monotonic {
+        self.counter + span_us(micros)
+    }
+
+    pub fn micros_to(&self, counter: Monotonic) -> u64 {
+        (counter - self.counter).as_micros().max(0) as u64
+    }
+
+    /// `None` for an audit, which no pipeline carries, and for an invalid transfer.
+    pub fn item(&self, request: &Request) -> Option<Item> {
+        match &request.op {
+            Op::Transfer { id, owner, legs } => {
+                Transfer::new(*id, *owner, legs.clone(), None, Box::default())
+                    .ok()
+                    .map(Item::Transfer)
+            }
+            Op::Read { wallets, ago_us } => {
+                let past =
+                    |ago| (self.time + span_us(request.at_us) - span_us(ago)).max(self.prepared);
+                let at = ago_us.map_or(ReadAt::Strong, |ago| ReadAt::Timestamp(past(ago)));
+                Some(Item::Read { wallets: wallets.clone(), at })
+            }
+            Op::Audit => None,
+        }
+    }
+}
+
+fn span_us(micros: u64) -> Span {
+    Span::from_micros(i64::try_from(micros).unwrap_or(i64::MAX))
+}
+
+/// A request, and the counter's reading from before it was sent.
+pub(super) type Sent = (Request, Monotonic);
+
+#[derive(Clone)]
+pub(super) struct Recorder {
+    pub origin: Origin,
+    pub touched: Arc<Touched>,
+    regions: u32,
+    state: Arc<Mutex<State>>,
+}
+
+struct State {
+    history: History,
+    tally: Tally,
+    unknown: Vec<Op>,
+}
+
+impl Recorder {
+    pub fn new(origin: Origin, regions: u32, tally: Tally, touched: Arc<Touched>) -> Self {
+        let state = State { history: History::new(Setup::default()), tally, unknown: Vec::new() };
+        Self { origin, touched, regions, state: Arc::new(Mutex::new(state)) }
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics under this lock")
+    }
+
+    /// Records answers that have all arrived by now.
+    pub fn record(&self, answered: impl IntoIterator<Item = (Sent, Answer)>) {
+        let (end, mut state) = (now(), self.state());
+        for ((Request { at_us, op, class }, start), answer) in answered {
+            let record = Record { at_us, op, start, end, answer };
+            let times_us = (self.origin.micros_to(start), self.origin.micros_to(end));
+            state.tally.add(&record, class, self.regions, times_us);
+            state.history.push(&record);
+            record.op.legs().iter().for_each(|leg| self.touched.add(leg.wallet));
+            if record.answer == Answer::Unknown {
+                state.unknown.push(record.op);
+            }
+        }
+    }
+
+    pub fn confirmed_in(&self, second: usize) -> u64 {
+        self.state().tally.seconds.get(second).map_or(0, |second| second.confirmed)
+    }
+
+    /// The transfers that have ended as `unknown` since the last call.
+    pub fn take_unknown(&self) -> Vec<Op> {
+        std::mem::take(&mut self.state().unknown)
+    }
+
+    pub fn take(&self) -> (History, Tally) {
+        let State { history, tally, .. } = &mut *self.state();
+        (std::mem::replace(history, History::new(Setup::default())), std::mem::take(tally))
+    }
+
+    pub fn merge(self, other: Self) -> Self {
+        let (history, tally) = other.take();
+        let mut state = self.state();
+        state.history.absorb(history);
+        state.tally.merge(&tally);
+        state.unknown.extend(other.take_unknown());
+        drop(state);
+        self
+    }
+}
+
+pub(super) fn answer_of(Completion { tag, result, .. }: Completion<Sent>) -> (Sent, Answer) {
+    let answer = match result {
+        Ok(meridian_client::Answer::Transfer(Outcome { verdict, timestamp })) => match verdict {
+            Verdict::Confirmed => Answer::Confirmed(timestamp),
+            Verdict::Declined { .. } => Answer::Declined(timestamp),
+        },
+        Ok(meridian_client::Answer::Read(read)) => Answer::Balances(read.timestamp, read.balances),
+        Err(Error::Conflict) => Answer::Conflict,
+        Err(Error::Unknown(_)) => Answer::Unknown,
+        Err(Error::Invalid(_) | Error::Denied(_) | Error::Refused(_)) => Answer::Refused,
+    };
+    (tag, answer)
+}
+
+/// A bit for each of the load's wallets: whether any transfer named it.
+pub(super) struct Touched {
+    wallets: u64,
+    words: Vec<AtomicU64>,
+}
+
+impl Touched {
+    pub fn new(wallets: u64) -> Self {
+        Self { wallets, words: (0..=wallets / 64).map(|_| AtomicU64::new(0)).collect() }
+    }
+
+    fn has(&self, wallet: WalletId) -> bool {
+        self.words[wallet as usize / 64].load(Relaxed) >> (wallet % 64) & 1 == 1
+    }
+
+    fn add(&self, wallet: WalletId) {
+        // Looking first keeps the hot wallets' words shared between the cores.
+        if (1..=self.wallets).contains(&wallet) && !self.has(wallet) {
+            self.words[wallet as usize / 64].fetch_or(1 << (wallet % 64), Relaxed);
+        }
+    }
+
+    pub fn wallets(&self) -> impl Iterator<Item = WalletId> {
+        (1..=self.wallets).filter(|&wallet| self.has(wallet))
+    }
+}

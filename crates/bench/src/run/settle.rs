@@ -1,0 +1,81 @@
+//! After the load: learn the outcome of every transfer left `unknown`, then read back every wallet
+//! that a transfer named. Without this a lost or doubled transfer would go unseen unless some read
+//! happened to follow it.
+
+use std::sync::mpsc;
+use std::time::{Duration, Instant};
+
+use meridian_client::{Client, Error};
+use meridian_history::Op;
+
+use super::recorder::{Recorder, answer_of};
+use crate::load::{Class, Request};
+use crate::now;
+
+const WALLETS_PER_READ: usize = 1_000;
+/// These are closed loops, which leave a cluster that was just overloaded room to recover.
+const RESENDS_AT_ONCE: usize = 2_048;
+const READS_AT_ONCE: usize = 32;
+
+/// Returns how many requests were still unanswered when the cluster had been silent for `patience`.
+pub(super) fn settle(
+    client: &Client,
+    recorder: &Recorder,
+    patience: Duration,
+) -> anyhow::Result<u64> {
+    let unknown = recorder.take_unknown();
+    if !unknown.is_empty() {
+        eprintln!("resending {} transfers whose outcome is unknown", unknown.len());
+    }
+    let unsettled = until_answered(client, recorder, unknown, RESENDS_AT_ONCE, patience)?;
+
+    let wallets: Vec<_> = recorder.touched.wallets().collect();
+    eprintln!("reading back {} wallets", wallets.len());
+    let read = |some: &[_]| Op::Read { wallets: some.iter().copied().collect(), ago_us: None };
+    let reads = wallets.chunks(WALLETS_PER_READ).map(read).collect();
+    Ok(unsettled + until_answered(client, recorder, reads, READS_AT_ONCE, patience)?)
+}
+
+fn until_answered(
+    client: &Client,
+    recorder: &Recorder,
+    mut waiting: Vec<Op>,
+    at_once: usize,
+    patience: Duration,
+) -> anyhow::Result<u64> {
+    // Holds at most `at_once` completions.
+    let (completed, completions) = mpsc::channel();
+    let pipeline = client.pipeline(move |done| drop(completed.send(std::mem::take(done))))?;
+    let (mut under_way, mut last_answer) = (0, Instant::now());
+    loop {
+        let room = if last_answer.elapsed() < patience { at_once - under_way } else { 0 };
+        let start = now();
+        let next = waiting.drain(waiting.len().saturating_sub(room)..).map(|op| {
+            let at_us = recorder.origin.micros_to(start);
+            let request = Request { at_us, op, class: Class::Uncounted };
+            let item = recorder.origin.item(&request).expect("it was sent before, or is a read");
+            ((request, start), item)
+        });
+        let mut batch: Vec<_> = next.collect();
+        under_way += batch.len();
+        pipeline.submit(&mut batch);
+        assert!(batch.is_empty(), "the backlog holds more than is ever under way here");
+        if under_way == 0 {
+            return Ok(waiting.len() as u64);
+        }
+        let done = completions.recv()?;
+        under_way -= done.len();
+        for completion in &done {
+            let (request, _) = &completion.tag;
+            match completion.result {
+                Ok(_) | Err(Error::Conflict) => last_answer = Instant::now(),
+                // A trace may name a wallet that does not exist. Any other has to be readable.
+                Err(Error::Invalid(_)) if request.op.identity().is_some() => {}
+                Err(Error::Invalid(ref invalid)) => anyhow::bail!("cannot read back: {invalid}"),
+                Err(Error::Denied(ref why)) => anyhow::bail!("access denied: {why}"),
+                Err(Error::Refused(_) | Error::Unknown(_)) => waiting.push(request.op.clone()),
+            }
+        }
+        recorder.record(done.into_iter().map(answer_of));
+    }
+}

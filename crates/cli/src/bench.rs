@@ -1,0 +1,167 @@
+//! `meridian bench` and `meridian bench-merge`.
+
+use std::fs::File;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use meridian_bench::{Config, Load, Mix, PartReport, Report, Run, Surge, Workload};
+use meridian_history::{Part, Trace};
+use meridian_time::Timestamp;
+
+use crate::common::{ClusterArg, Output, Usage};
+
+const EXTRAS: &str = "Additions to a workload (times are seconds from the start of the load)";
+const PARTS: &str = "Several processes";
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// peak, hot-credit, hot-debit, uniform, merchant (a fifth to one wallet) or contended (few
+    /// wallets near zero, with conflicts, past reads and audits).
+    #[arg(long, required_unless_present = "trace", requires_all = ["wallets", "rate", "seconds"])]
+    workload: Option<Workload>,
+    /// Wallets 1 to N are opened, unless they exist.
+    #[arg(long, value_name = "N")]
+    wallets: Option<u64>,
+    /// Distinct transfers a second, over all parts.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// How long the measured load lasts.
+    #[arg(long)]
+    seconds: Option<f64>,
+    /// Fixes wallets, amounts and times. Transfer ids are new on every run.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// Send the requests of this file instead of a workload.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["workload", "wallets", "rate", "seconds", "audit_at", "wide_every", "surge"])]
+    trace: Option<PathBuf>,
+    /// Save every request and answer: as JSON Lines, or a quarter the size if FILE ends in .packed.
+    #[arg(long, value_name = "FILE")]
+    history: Option<PathBuf>,
+    /// Seconds of load before the measured ones. They are checked, but in no figure.
+    #[arg(long, value_parser = seconds, default_value = "0")]
+    warmup: Duration,
+    /// Seconds for which a request is retried before it counts as missed.
+    #[arg(long, value_parser = seconds, default_value = "10")]
+    deadline: Duration,
+    /// Seconds to wait for a silent cluster, before and after the load.
+    #[arg(long, value_parser = seconds, default_value = "120")]
+    patience: Duration,
+    /// Sending threads [default: one for each 300,000 requests a second].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
+    senders: Option<u32>,
+    /// Trust this host's counter to drift no more than this from the reference, and so also check
+    /// timestamps against the time that passed between them.
+    #[arg(long, value_name = "PPM")]
+    drift_ppm: Option<u32>,
+    #[command(flatten)]
+    output: Output,
+
+    /// One audit of the whole ledger, timed.
+    #[arg(long, value_name = "S", help_heading = EXTRAS)]
+    audit_at: Option<f64>,
+    /// A transfer of 1,000 legs this often, timed apart from the others.
+    #[arg(long, value_name = "S", help_heading = EXTRAS)]
+    wide_every: Option<f64>,
+    /// Multiply the rate for a while.
+    #[arg(long, value_name = "AT,SECONDS,FACTOR", help_heading = EXTRAS)]
+    surge: Option<Surge>,
+
+    /// Send part I, from 0, of N. Part 0 opens the wallets. Merge the reports with `bench-merge`.
+    #[arg(long, value_name = "I/N", requires = "start_at", help_heading = PARTS)]
+    part: Option<Part>,
+    /// When the load starts: a timestamp of the cluster's clock, as `meridian now --json` gives.
+    #[arg(long, value_name = "NANOS", help_heading = PARTS)]
+    start_at: Option<i64>,
+    /// Be a client in this region, and send only its payers' transfers.
+    #[arg(long, help_heading = PARTS)]
+    region: Option<u16>,
+    /// Open the wallets and stop.
+    #[arg(long, help_heading = PARTS)]
+    open_only: bool,
+}
+
+fn seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+impl Args {
+    fn load(&self) -> Result<Load, Usage> {
+        match (self, &self.trace) {
+            (_, Some(path)) => Trace::load(path).map(Load::Trace).map_err(|e| Usage(e.to_string())),
+            (
+                &Self {
+                    workload: Some(workload),
+                    wallets: Some(wallets),
+                    rate: Some(rate),
+                    seconds: Some(seconds),
+                    ..
+                },
+                _,
+            ) => {
+                let &Self { seed, audit_at, wide_every, surge, .. } = self;
+                let mix =
+                    Mix { workload, wallets, rate, seconds, seed, audit_at, wide_every, surge };
+                Ok(Load::Workload(mix))
+            }
+            _ => unreachable!("the parser requires a trace or a whole workload"),
+        }
+    }
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let (cluster, load) = (args.cluster.load()?, args.load()?);
+    if let Some(problem) = load.problem(cluster.regions) {
+        return Err(Usage(problem).into());
+    }
+    let Args { warmup, deadline, patience, part, region, senders, drift_ppm, .. } = args;
+    let start_at = args.start_at.map(Timestamp::from_nanos);
+    let config =
+        Config { load, warmup, deadline, patience, part, region, start_at, senders, drift_ppm };
+    if args.open_only {
+        return meridian_bench::open_only(&cluster, &config);
+    }
+    if let Some(path) = &args.history {
+        // Better to learn this now than after the run.
+        File::create(path).map_err(|error| Usage(format!("{}: {error}", path.display())))?;
+    }
+    let Run { report, history } = meridian_bench::run(&cluster, &config)?;
+    let saved = args.history.map(|path| history.save(&path)).transpose();
+    conclude(&report, args.output)?;
+    Ok(saved.map(drop)?)
+}
+
+/// Missing a rate or a latency is a result. Only a wrong or unverified answer is a failure.
+fn conclude(report: &Report, output: Output) -> anyhow::Result<()> {
+    output.print(report, Report::to_string)?;
+    ensure!(report.violations == 0, "a promise was broken");
+    ensure!(report.unsettled == 0, "{} final resends and reads got no answer", report.unsettled);
+    Ok(())
+}
+
+#[derive(clap::Args)]
+pub struct MergeArgs {
+    /// The JSON report of every part.
+    #[arg(required = true, value_name = "REPORT")]
+    reports: Vec<PathBuf>,
+    /// The history of every part. Balances can be checked only with all of them.
+    #[arg(long, num_args = 1.., value_name = "FILE")]
+    histories: Vec<PathBuf>,
+    #[command(flatten)]
+    output: Output,
+}
+
+pub fn merge(args: MergeArgs) -> anyhow::Result<()> {
+    let read = |path: &PathBuf| {
+        let part = || anyhow::Ok(serde_json::from_slice::<PartReport>(&std::fs::read(path)?)?);
+        part().with_context(|| {
+            Usage(format!("{} is not a report of `bench --part --json`", path.display()))
+        })
+    };
+    let parts = args.reports.iter().map(read).collect::<Result<_, _>>()?;
+    let check = (!args.histories.is_empty()).then(|| crate::check::check_files(&args.histories));
+    let report = Report::merge(parts, check.transpose()?).expect("the parser requires a report");
+    conclude(&report, args.output)
+}
