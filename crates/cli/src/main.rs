@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod clock;
 mod common;
+mod node;
 mod operate;
 
 use std::process::ExitCode;
@@ -53,6 +54,8 @@ enum Command {
     Reference(clock::ReferenceArgs),
     /// Run one time master: an NTP server whose answers carry an honest error bound.
     Master(clock::MasterArgs),
+    /// Run one node: its clock, its shards' replicas and the API.
+    Node(node::Args),
     /// Break the clock of a running master or node, or heal it.
     Fault(clock::FaultArgs),
     /// Tell the time from a region's masters, and say which of them are doubted and why.
@@ -84,6 +87,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         // Its processes.
         Command::Reference(args) => clock::reference(args),
         Command::Master(args) => clock::master(args),
+        Command::Node(args) => node::run(args),
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.

@@ -1,0 +1,52 @@
+//! `meridian node`.
+
+use std::time::Duration;
+
+use meridian_node::Options;
+
+use crate::common::ClusterArg;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// Which node of the cluster file to be.
+    #[arg(long)]
+    name: String,
+    /// Format the data folder for a new cluster, and exit. Never use it for a node that lost its
+    /// disk: start that one plainly, and its peers refill it.
+    #[arg(long)]
+    create: bool,
+    /// Listen beyond loopback although the cluster has no keys.
+    #[arg(long)]
+    insecure: bool,
+    /// Under load, let work gather this long between a lane's turns. More saves CPU and adds latency.
+    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    lane_pace_us: u32,
+    /// The same for the threads that read and write sockets.
+    #[arg(long, env = "MERIDIAN_SOCKET_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    socket_pace_us: u32,
+    /// Threads for clients' connections [default: one for every four lanes].
+    #[arg(long, env = "MERIDIAN_API_THREADS")]
+    api_threads: Option<usize>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let cluster = args.cluster.load()?;
+    if args.create {
+        return meridian_node::create(&cluster, &args.name);
+    }
+    // In every build, a broken promise stops the process and not just one of its threads.
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::abort();
+    }));
+    let options = Options {
+        insecure: args.insecure,
+        lane_pace: Duration::from_micros(args.lane_pace_us.into()),
+        socket_pace: Duration::from_micros(args.socket_pace_us.into()),
+        api_threads: args.api_threads,
+    };
+    match meridian_node::run(cluster, &args.name, options)? {}
+}

@@ -1,0 +1,194 @@
+//! Remembers who waits for each reply, at no cost per request beyond two array look-ups.
+//!
+//! A ticket is a submission's slot and the request's place in it. Replies for one client stream
+//! are handed over together at the end of the turn, however many submissions they came from.
+
+use std::time::Instant;
+
+use meridian_engine::{Input, Ticket};
+use meridian_model::{Reply, Request};
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use tokio::sync::{mpsc, oneshot};
+
+use super::latency::Latencies;
+
+/// Replies, each with its client's tag.
+pub type Tagged = Vec<(u64, Reply)>;
+
+/// The way back to one client stream. The stream bounds it, by limiting its unanswered requests.
+#[derive(Clone)]
+pub struct Outlet {
+    /// Unique in this process.
+    pub id: u64,
+    pub replies: mpsc::UnboundedSender<Tagged>,
+}
+
+/// Requests of one caller for one lane.
+pub struct Submission {
+    caller: Caller,
+    requests: Vec<Request>,
+    /// The work it is, in units of an ordinary transfer.
+    pub weight: usize,
+    arrived: Instant,
+}
+
+enum Caller {
+    One(oneshot::Sender<Reply>),
+    Stream { outlet: Outlet, tags: Vec<u64> },
+}
+
+fn weight(request: &Request) -> usize {
+    1 + match request {
+        Request::Transfer(transfer) => transfer.legs.len() / 4,
+        Request::Balances { wallets, .. } => wallets.len() / 4,
+        Request::Open { wallets, .. } => wallets.len() / 64,
+        Request::Scan { limit, .. } => *limit as usize / 16,
+        Request::Now | Request::Lookup(_) => 0,
+    }
+}
+
+impl Submission {
+    pub fn one(request: Request) -> (Self, oneshot::Receiver<Reply>) {
+        let (sender, receiver) = oneshot::channel();
+        (Self::new(Caller::One(sender), vec![request]), receiver)
+    }
+
+    pub fn batch(outlet: Outlet, tags: Vec<u64>, requests: Vec<Request>) -> Self {
+        assert!(tags.len() == requests.len() && !tags.is_empty());
+        Self::new(Caller::Stream { outlet, tags }, requests)
+    }
+
+    fn new(caller: Caller, requests: Vec<Request>) -> Self {
+        Self {
+            caller,
+            weight: requests.iter().map(weight).sum(),
+            requests,
+            arrived: Instant::now(),
+        }
+    }
+
+    /// Gives every request the same reply, and returns how many there were.
+    pub fn answer_all(self, reply: Reply) -> usize {
+        // Here and below, a caller who has gone away needs no reply.
+        match self.caller {
+            Caller::One(sender) => drop(sender.send(reply)),
+            Caller::Stream { outlet, tags } => {
+                let _ =
+                    outlet.replies.send(tags.into_iter().map(|tag| (tag, reply.clone())).collect());
+            }
+        }
+        self.requests.len()
+    }
+}
+
+#[derive(Default)]
+pub struct Callers {
+    waiting: Slab<Waiting>,
+    streams: Slab<Stream>,
+    stream_slots: FxHashMap<u64, usize>,
+    /// The streams that have replies from this turn.
+    answered: Vec<usize>,
+    pub latencies: Latencies,
+}
+
+struct Waiting {
+    arrived: Instant,
+    reply_to: ReplyTo,
+}
+
+enum ReplyTo {
+    One(oneshot::Sender<Reply>),
+    Stream { slot: usize, tags: Vec<u64>, unanswered: usize },
+}
+
+struct Stream {
+    outlet: Outlet,
+    unanswered: usize,
+    replies: Tagged,
+}
+
+impl Callers {
+    pub fn admit<B>(&mut self, submission: Submission) -> impl Iterator<Item = Input<B>> + use<B> {
+        let reply_to = match submission.caller {
+            Caller::One(sender) => ReplyTo::One(sender),
+            Caller::Stream { outlet, tags } => {
+                let slot = *self.stream_slots.entry(outlet.id).or_insert_with(|| {
+                    self.streams.insert(Stream { outlet, unanswered: 0, replies: Vec::new() })
+                });
+                self.streams[slot].unanswered += tags.len();
+                ReplyTo::Stream { slot, unanswered: tags.len(), tags }
+            }
+        };
+        let key = self.waiting.insert(Waiting { arrived: submission.arrived, reply_to });
+        let tickets = (key as Ticket) << 32..;
+        submission
+            .requests
+            .into_iter()
+            .zip(tickets)
+            .map(|(request, ticket)| Input::Request { ticket, request })
+    }
+
+    pub fn reply(&mut self, ticket: Ticket, reply: Reply, now: Instant) {
+        let key = (ticket >> 32) as usize;
+        let waiting = &mut self.waiting[key];
+        self.latencies.record(&reply, now - waiting.arrived);
+        if let ReplyTo::Stream { slot, tags, unanswered } = &mut waiting.reply_to {
+            let stream = &mut self.streams[*slot];
+            if stream.replies.is_empty() {
+                stream.replies.reserve(stream.unanswered.min(64));
+                self.answered.push(*slot);
+            }
+            stream.replies.push((tags[ticket as u32 as usize], reply));
+            *unanswered -= 1;
+            if *unanswered == 0 {
+                self.waiting.remove(key);
+            }
+        } else if let ReplyTo::One(sender) = self.waiting.remove(key).reply_to {
+            let _ = sender.send(reply);
+        }
+    }
+
+    pub fn end_turn(&mut self) {
+        for slot in self.answered.drain(..) {
+            let stream = &mut self.streams[slot];
+            stream.unanswered -= stream.replies.len();
+            let _ = stream.outlet.replies.send(std::mem::take(&mut stream.replies));
+            if stream.unanswered == 0 {
+                self.stream_slots.remove(&self.streams.remove(slot).outlet.id);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replies_find_their_tags_and_a_turn_makes_one_message_a_stream() {
+        let (replies, mut received) = mpsc::unbounded_channel();
+        let outlet = Outlet { id: 9, replies };
+        let (single, mut answer) = Submission::one(Request::Now);
+        let batch =
+            |tags: [u64; 2]| Submission::batch(outlet.clone(), tags.into(), vec![Request::Now; 2]);
+        let mut callers = Callers::default();
+        let tickets: Vec<Ticket> = [batch([10, 11]), single, batch([12, u64::MAX])]
+            .into_iter()
+            .flat_map(|submission| callers.admit::<()>(submission))
+            .map(|input| match input {
+                Input::Request { ticket, .. } => ticket,
+                _ => unreachable!(),
+            })
+            .collect();
+
+        for (turn, tags) in [(&[4, 2, 0][..], [u64::MAX, 10]), (&[1, 3][..], [11, 12])] {
+            turn.iter().for_each(|&at| callers.reply(tickets[at], Reply::Conflict, Instant::now()));
+            callers.end_turn();
+            assert_eq!(received.try_recv().unwrap(), tags.map(|tag| (tag, Reply::Conflict)));
+        }
+        assert_eq!(answer.try_recv(), Ok(Reply::Conflict));
+        assert!(callers.waiting.is_empty() && callers.streams.is_empty());
+        assert!(callers.stream_slots.is_empty());
+    }
+}

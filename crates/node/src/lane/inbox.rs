@@ -1,0 +1,192 @@
+//! What waits for a lane's next turn.
+//!
+//! Requests and frames are bounded separately, and a turn takes every frame but only so many
+//! requests, so clients can never crowd out replication. Adding to an inbox makes a system call
+//! only if its lane is parked, which under load it hardly ever is.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use bytes::Bytes;
+use meridian_engine::Input;
+use meridian_model::Endpoint;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use super::callers::Submission;
+
+/// In units of [`Submission::weight`]: about a turn's worth, which takes a few milliseconds.
+const WEIGHT_PER_TURN: usize = 2_048;
+/// A request behind more than this would be too late anyway.
+const WEIGHT_MAX: usize = 16 * WEIGHT_PER_TURN;
+const FRAME_BYTES_MAX: usize = 128 << 20;
+
+pub struct Inbox<B> {
+    state: Mutex<State<B>>,
+    filled: Condvar,
+}
+
+struct State<B> {
+    inputs: Vec<Input<B>>,
+    frame_bytes: usize,
+    submissions: VecDeque<Submission>,
+    weight: usize,
+    status_wanted: bool,
+    parked: bool,
+}
+
+/// One turn's worth. The lane keeps it, so that its vectors are reused.
+pub struct Mail<B> {
+    pub inputs: Vec<Input<B>>,
+    pub submissions: Vec<Submission>,
+    pub status_wanted: bool,
+}
+
+impl<B> Default for Mail<B> {
+    fn default() -> Self {
+        Self { inputs: Vec::new(), submissions: Vec::new(), status_wanted: false }
+    }
+}
+
+impl<B> Default for Inbox<B> {
+    fn default() -> Self {
+        let state = State {
+            inputs: Vec::new(),
+            frame_bytes: 0,
+            submissions: VecDeque::new(),
+            weight: 0,
+            status_wanted: false,
+            parked: false,
+        };
+        Self { state: Mutex::new(state), filled: Condvar::new() }
+    }
+}
+
+impl<B> Inbox<B> {
+    /// Gives the submission back if the lane has too many waiting.
+    pub fn submit(&self, submission: Submission) -> Result<(), Submission> {
+        let mut state = self.state.lock();
+        if state.weight >= WEIGHT_MAX {
+            return Err(submission);
+        }
+        state.weight += submission.weight;
+        state.submissions.push_back(submission);
+        self.wake(state);
+        Ok(())
+    }
+
+    /// Returns false, and drops the frame, if the lane has too many waiting.
+    pub fn frame(&self, from: Endpoint, frame: Bytes) -> bool {
+        let mut state = self.state.lock();
+        if state.frame_bytes >= FRAME_BYTES_MAX {
+            return false;
+        }
+        state.frame_bytes += frame.len() + size_of::<Input<B>>();
+        state.inputs.push(Input::Frame { from, frame });
+        self.wake(state);
+        true
+    }
+
+    /// For inputs that must not be lost. They are bounded by what the engine or an operator asked for.
+    pub fn tell(&self, input: Input<B>) {
+        let mut state = self.state.lock();
+        state.inputs.push(input);
+        self.wake(state);
+    }
+
+    pub fn want_status(&self) {
+        let mut state = self.state.lock();
+        state.status_wanted = true;
+        self.wake(state);
+    }
+
+    fn wake(&self, mut state: MutexGuard<State<B>>) {
+        let parked = std::mem::take(&mut state.parked);
+        drop(state);
+        if parked {
+            self.filled.notify_one();
+        }
+    }
+
+    /// Fills the emptied `mail`, after waiting until there is some or `deadline` has come.
+    pub fn collect(&self, deadline: Instant, mail: &mut Mail<B>) {
+        let mut state = self.state.lock();
+        let empty = state.inputs.is_empty() && state.submissions.is_empty() && !state.status_wanted;
+        if empty && Instant::now() < deadline {
+            state.parked = true;
+            self.filled.wait_until(&mut state, deadline);
+            state.parked = false;
+        }
+        std::mem::swap(&mut state.inputs, &mut mail.inputs);
+        state.frame_bytes = 0;
+        mail.status_wanted = std::mem::take(&mut state.status_wanted);
+        let mut taken = 0;
+        while taken < WEIGHT_PER_TURN
+            && let Some(submission) = state.submissions.pop_front()
+        {
+            taken += submission.weight;
+            mail.submissions.push(submission);
+        }
+        state.weight -= taken;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use meridian_model::Request;
+
+    use super::*;
+
+    const PEER: Endpoint = Endpoint { node: 1, lane: 0 };
+
+    #[test]
+    fn a_flood_of_requests_is_refused_and_does_not_hold_up_frames() {
+        let inbox = Inbox::<()>::default();
+        let taken =
+            (0..2 * WEIGHT_MAX).filter(|_| inbox.submit(Submission::one(Request::Now).0).is_ok());
+        assert_eq!(taken.count(), WEIGHT_MAX);
+        assert!(inbox.frame(PEER, Bytes::from_static(b"heartbeat")));
+        inbox.tell(Input::Persisted { batch: 1 });
+
+        let mut mail = Mail::default();
+        inbox.collect(Instant::now(), &mut mail);
+        assert_eq!((mail.inputs.len(), mail.submissions.len()), (2, WEIGHT_PER_TURN));
+        assert!(inbox.submit(Submission::one(Request::Now).0).is_ok());
+    }
+
+    #[test]
+    fn a_flood_of_frames_is_dropped_but_the_log_is_still_heard() {
+        let inbox = Inbox::<()>::default();
+        let frame = Bytes::from(vec![0; FRAME_BYTES_MAX / 4]);
+        assert_eq!((0..9).filter(|_| inbox.frame(PEER, frame.clone())).count(), 4);
+        inbox.tell(Input::Persisted { batch: 1 });
+
+        let mut mail = Mail::default();
+        inbox.collect(Instant::now(), &mut mail);
+        assert!(matches!(mail.inputs.last(), Some(Input::Persisted { batch: 1 })));
+        assert!(inbox.frame(PEER, frame));
+    }
+
+    #[test]
+    fn no_wake_up_is_lost() {
+        let (here, there) = (Inbox::<()>::default(), Inbox::<()>::default());
+        let never = Instant::now() + Duration::from_secs(3_600);
+        let rally = |own: &Inbox<()>, other: &Inbox<()>| {
+            for batch in 0..2_000 {
+                let mut mail = Mail::default();
+                own.collect(never, &mut mail);
+                if mail.inputs.is_empty() {
+                    own.collect(never, &mut mail);
+                }
+                assert_eq!(mail.inputs.len(), 1);
+                other.tell(Input::Persisted { batch });
+            }
+        };
+        here.tell(Input::Persisted { batch: 0 });
+        std::thread::scope(|scope| {
+            scope.spawn(|| rally(&here, &there));
+            rally(&there, &here);
+        });
+    }
+}

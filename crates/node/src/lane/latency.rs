@@ -1,0 +1,58 @@
+//! How long requests spend in this node, from their arrival to their reply.
+
+use std::time::Duration;
+
+use meridian_api::pb;
+use meridian_model::Reply;
+
+/// The buckets' upper bounds. One more bucket takes the rest.
+pub const BOUNDS_MICROS: [u64; 20] = [
+    250, 500, 1_000, 1_500, 2_000, 3_000, 4_000, 5_000, 7_500, 10_000, 15_000, 25_000, 50_000,
+    75_000, 100_000, 150_000, 250_000, 500_000, 1_000_000, 2_500_000,
+];
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Histogram {
+    pub counts: [u64; BOUNDS_MICROS.len() + 1],
+    pub sum_micros: u64,
+}
+
+impl Histogram {
+    fn record(&mut self, latency: Duration) {
+        let micros = latency.as_micros() as u64;
+        self.counts[BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += 1;
+        self.sum_micros += micros;
+    }
+
+    fn add(&mut self, other: &Self) {
+        self.counts.iter_mut().zip(other.counts).for_each(|(count, more)| *count += more);
+        self.sum_micros += other.sum_micros;
+    }
+}
+
+impl From<Histogram> for pb::Latency {
+    fn from(Histogram { counts, sum_micros }: Histogram) -> Self {
+        Self { bounds_micros: BOUNDS_MICROS.into(), counts: counts.into(), sum_micros }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Latencies {
+    pub transfers: Histogram,
+    pub reads: Histogram,
+}
+
+impl Latencies {
+    pub fn record(&mut self, reply: &Reply, latency: Duration) {
+        match reply {
+            Reply::Transfer(_) => self.transfers.record(latency),
+            Reply::Balances { .. } => self.reads.record(latency),
+            _ => {}
+        }
+    }
+
+    pub fn add(&mut self, other: &Self) {
+        self.transfers.add(&other.transfers);
+        self.reads.add(&other.reads);
+    }
+}

@@ -1,0 +1,128 @@
+//! Lanes: the threads that drive the engines, and the way to them.
+//!
+//! A lane shares nothing with the others. Requests, frames and the log's reports go into its
+//! [`inbox`]; [`driver`] turns its engine over them; [`callers`] carries the replies back.
+
+mod callers;
+mod driver;
+mod inbox;
+mod latency;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use meridian_engine::{Input, Status};
+use meridian_model::{Endpoint, GroupId, NodeId, Refusal, Reply, Request, Topology};
+use meridian_store::Book;
+use meridian_time::Span;
+use tokio::sync::watch;
+
+use callers::Callers;
+pub use callers::{Outlet, Submission, Tagged};
+pub use driver::Driver;
+use inbox::Inbox;
+pub use latency::{BOUNDS_MICROS, Histogram, Latencies};
+
+/// The hint is about how long a full inbox takes to drain.
+pub const OVERLOADED: Refusal = Refusal::Overloaded { retry_after: Span::from_millis(50) };
+
+/// What a lane tells of itself when asked.
+#[derive(Clone, Debug)]
+pub struct Report {
+    pub status: Status,
+    pub latencies: Latencies,
+    pub turns: u64,
+    /// The time spent in turns.
+    pub busy: Duration,
+}
+
+#[derive(Default)]
+struct Lane {
+    inbox: Inbox<Book>,
+    /// Absent until the engine has replayed its log.
+    report: watch::Sender<Option<Arc<Report>>>,
+}
+
+pub struct Lanes {
+    me: NodeId,
+    /// As it was at the start: nothing that picks one of our own lanes ever changes.
+    topology: Arc<Topology>,
+    lanes: Vec<Lane>,
+    /// Requests refused before they reached an engine.
+    pub shed: AtomicU64,
+}
+
+impl Lanes {
+    pub fn new(me: NodeId, topology: Arc<Topology>) -> Self {
+        let lanes = (0..topology.nodes[usize::from(me)].lanes).map(|_| Lane::default()).collect();
+        Self { me, topology, lanes, shed: AtomicU64::new(0) }
+    }
+
+    pub fn count(&self) -> usize {
+        self.lanes.len()
+    }
+
+    pub fn have_started(&self) -> bool {
+        self.lanes.iter().all(|lane| lane.report.borrow().is_some())
+    }
+
+    pub fn of_group(&self, group: GroupId) -> usize {
+        self.topology.endpoint(self.me, group).lane.into()
+    }
+
+    /// Any lane would do, but this one saves a hop whenever this node leads the group.
+    pub fn of_request(&self, request: &Request) -> usize {
+        let wallet = match request {
+            Request::Transfer(transfer) => Some(transfer.identity.owner),
+            Request::Balances { wallets, .. } => wallets.first().copied(),
+            Request::Open { wallets, .. } => wallets.first().copied(),
+            Request::Lookup(identity) => Some(identity.owner),
+            Request::Scan { group, .. } => return self.of_group(*group),
+            Request::Now => None,
+        };
+        wallet.map_or(0, |wallet| self.of_group(self.topology.sharding.group_of(wallet)))
+    }
+
+    /// Every request gets a reply, which is a refusal at once if the lane is full.
+    pub fn submit(&self, lane: usize, submission: Submission) {
+        if let Err(submission) = self.lanes[lane].inbox.submit(submission) {
+            let shed = submission.answer_all(Reply::Failed(OVERLOADED.into()));
+            self.shed.fetch_add(shed as u64, Relaxed);
+        }
+    }
+
+    pub async fn ask(&self, request: Request) -> Reply {
+        let lane = self.of_request(&request);
+        let (submission, reply) = Submission::one(request);
+        self.submit(lane, submission);
+        reply.await.expect("a lane answers every request")
+    }
+
+    /// Returns false if the frame was dropped.
+    pub fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
+        self.lanes.get(usize::from(lane)).is_some_and(|lane| lane.inbox.frame(from, frame))
+    }
+
+    pub fn tell(&self, lane: usize, input: Input<Book>) {
+        self.lanes[lane].inbox.tell(input);
+    }
+
+    /// A lane that does not answer in time gives its previous report, if it has one.
+    pub async fn reports(&self, patience: Duration) -> Vec<Option<Arc<Report>>> {
+        let deadline = tokio::time::Instant::now() + patience;
+        let asked = self.lanes.iter().map(|lane| {
+            let report = lane.report.subscribe();
+            lane.inbox.want_status();
+            report
+        });
+        let mut reports = Vec::new();
+        for mut report in asked.collect::<Vec<_>>() {
+            let _ = tokio::time::timeout_at(deadline, report.changed()).await;
+            reports.push(report.borrow().clone());
+        }
+        reports
+    }
+}

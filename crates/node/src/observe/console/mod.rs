@@ -1,0 +1,184 @@
+//! The read-only console: three static files, and the overview of the cluster that they draw.
+//!
+//! Any node serves it. It asks the others for their status only while a browser is looking, and
+//! sends running totals: the page keeps the history and works out the rates.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use meridian_api::pb::{self, group_status::Role};
+use meridian_client::{Client, Options};
+use meridian_cluster::ClusterFile;
+use meridian_model::{NodeId, Topology};
+use meridian_time::ERROR_BOUND_MAX;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tokio::sync::Mutex;
+
+use crate::Node;
+use crate::lane::BOUNDS_MICROS;
+
+pub const PAGE: &str = include_str!("index.html");
+pub const STYLE: &str = include_str!("console.css");
+pub const SCRIPT: &str = include_str!("console.js");
+
+/// However many browsers look, the cluster is asked no more often than this.
+const FRESH: Duration = Duration::from_millis(500);
+/// A node that takes longer is shown as not answering.
+const PATIENCE: Duration = Duration::from_millis(900);
+
+#[derive(Default)]
+pub struct Console(Mutex<Option<Watch>>);
+
+struct Watch {
+    cluster: ClusterFile,
+    topology: Topology,
+    client: Client,
+    began: Instant,
+    last: Option<(Instant, Bytes)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+enum Health {
+    /// Led from its home region, and every wanted replica is in step.
+    Healthy,
+    /// Serving, but short of a replica or led from abroad.
+    Degraded,
+    Leaderless,
+}
+
+impl Console {
+    pub async fn overview(&self, node: &Node) -> anyhow::Result<Bytes> {
+        let cluster = node.cluster.load_full();
+        let mut watch = self.0.lock().await;
+        let watch = match &mut *watch {
+            Some(watch) if watch.cluster == *cluster => watch,
+            stale => stale.insert(Watch::new(&cluster)?),
+        };
+        if let Some((_, overview)) = watch.last.as_ref().filter(|(at, _)| at.elapsed() < FRESH) {
+            return Ok(overview.clone());
+        }
+        let overview = Bytes::from(watch.overview(node.id).await.to_string());
+        watch.last = Some((Instant::now(), overview.clone()));
+        Ok(overview)
+    }
+}
+
+impl Watch {
+    fn new(cluster: &ClusterFile) -> anyhow::Result<Self> {
+        let options = Options { role: meridian_cluster::Role::Auditor, ..Options::default() };
+        let (client, topology) = (Client::new(cluster, options)?, cluster.topology());
+        Ok(Self { cluster: cluster.clone(), topology, client, began: Instant::now(), last: None })
+    }
+
+    async fn overview(&self, me: NodeId) -> Value {
+        let at_ms = self.began.elapsed().as_millis() as u64;
+        let ask = async |id| tokio::time::timeout(PATIENCE, self.client.status(id, true)).await;
+        let statuses = join_all((0..self.cluster.nodes.len() as NodeId).map(ask)).await;
+        let statuses: Vec<_> = statuses.into_iter().map(|status| status.ok()?.ok()).collect();
+        let nodes = || self.cluster.nodes.iter().zip(&statuses);
+        let shown = nodes().filter(|(node, status)| node.retired.is_none() || status.is_some());
+
+        // Each region's masters, as this node sees them or else as one that lives there does.
+        let clock_of = |region: u32| {
+            let candidates = nodes().nth(me.into()).into_iter().chain(nodes());
+            let mut local = candidates.filter(|(node, _)| u32::from(node.region) == region);
+            Some(clock_view(region, local.find_map(|(_, status)| status.as_ref())?))
+        };
+        let sharding = self.topology.sharding;
+        let groups = (0..).zip(health(&self.topology, &statuses)).map(|(group, health)| {
+            json!([sharding.home_region(group), sharding.shards_in(group), health])
+        });
+        json!({
+            "at_ms": at_ms,
+            "served_by": self.cluster.nodes[usize::from(me)].name,
+            "epoch": self.cluster.epoch,
+            "regions": sharding.regions,
+            "limit_us": ERROR_BOUND_MAX.as_micros(),
+            "latency_bounds_us": BOUNDS_MICROS,
+            "nodes": shown.map(|(node, status)| node_view(node, status)).collect::<Vec<_>>(),
+            "clocks": (0..sharding.regions).filter_map(clock_of).collect::<Vec<_>>(),
+            "groups": groups.collect::<Vec<_>>(),
+        })
+    }
+}
+
+fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> Value {
+    let Some(status) = status else {
+        return json!({ "name": node.name, "region": node.region, "trouble": "does not answer" });
+    };
+    let counter = |name| status.counters.get(name).copied().unwrap_or(0);
+    let counts = |latency: &Option<pb::Latency>| latency.as_ref().map(|it| it.counts.clone());
+    json!({
+        "name": node.name,
+        "region": node.region,
+        "trouble": (!status.serving).then_some(&status.not_serving_because),
+        "pid": status.pid,
+        "error_bound_us": status.error_bound_nanos.map(|nanos| nanos as f64 / 1e3),
+        "shards_led": status.shards_led,
+        "resident_bytes": status.resident_bytes,
+        "totals": {
+            "cpu_seconds": status.cpu_seconds,
+            "confirmed": counter("confirmed"),
+            "declined": counter("declined"),
+            "reads": counter("reads"),
+            "refused": counter("refused") + counter("requests_shed"),
+            "transfer_nanos": counter("transfer_nanos"),
+            "commit_wait_nanos": counter("commit_wait_nanos"),
+        },
+        "latency": {
+            "transfer": counts(&status.transfer_latency),
+            "read": counts(&status.read_latency),
+        },
+    })
+}
+
+/// Intervals go out as microseconds from the agreed middle: a browser cannot hold a timestamp.
+fn clock_view(region: u32, status: &pb::NodeStatus) -> Value {
+    let ends = |interval: Option<pb::Interval>| {
+        let middle = status.clock.map(|agreed| agreed.earliest.midpoint(agreed.latest))?;
+        let ends = interval.map(|interval| [interval.earliest, interval.latest])?;
+        Some(ends.map(|end| end.saturating_sub(middle) as f64 / 1e3))
+    };
+    let masters = status.masters.iter().map(|master| {
+        let (interval, doubt) = (ends(master.interval), master.doubted.then_some(&master.verdict));
+        json!({ "name": master.name, "interval_us": interval, "doubt": doubt })
+    });
+    json!({
+        "region": region,
+        "seen_by": status.name,
+        "agreed_us": ends(status.clock),
+        "masters": masters.collect::<Vec<_>>(),
+    })
+}
+
+/// By group. `statuses` is by node.
+fn health(topology: &Topology, statuses: &[Option<pb::NodeStatus>]) -> Vec<Health> {
+    let mut replicas = vec![Vec::new(); topology.placement.len()];
+    for (node, status) in (0..).zip(statuses) {
+        for replica in status.iter().flat_map(|status| &status.groups) {
+            if let Some(group) = replicas.get_mut(replica.group as usize) {
+                group.push((node, replica));
+            }
+        }
+    }
+    let judge = |(group, replicas): (u32, Vec<(NodeId, &pb::GroupStatus)>)| {
+        let leaders = replicas.iter().filter(|(_, replica)| replica.role() == Role::Leader);
+        let Some(&(leader, _)) = leaders.max_by_key(|(_, replica)| replica.term) else {
+            return Health::Leaderless;
+        };
+        let in_step = |wanted: &NodeId| {
+            let follows = |replica: &pb::GroupStatus| {
+                replica.role() == Role::Follower && replica.leader == Some(leader.into())
+            };
+            *wanted == leader || replicas.iter().any(|(node, it)| node == wanted && follows(it))
+        };
+        let at_home =
+            topology.nodes[usize::from(leader)].region == topology.sharding.home_region(group);
+        let whole = topology.placement[group as usize].wanted.iter().all(in_step);
+        if at_home && whole { Health::Healthy } else { Health::Degraded }
+    };
+    (0..).zip(replicas).map(judge).collect()
+}

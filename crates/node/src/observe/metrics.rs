@@ -1,0 +1,161 @@
+//! `/metrics`, in Prometheus's text format. The figures are gathered at each scrape, so the hot
+//! path updates no shared registry.
+
+use std::fmt::{Display, Write};
+
+use meridian_engine::Role;
+use meridian_time::{ERROR_BOUND_MAX, Span};
+
+use super::Survey;
+use super::status::{cpu_seconds, resident_bytes};
+use crate::Node;
+use crate::lane::{BOUNDS_MICROS, Histogram};
+
+const ROLES: [(&str, Role); 6] = [
+    ("held", Role::Held),
+    ("catching-up", Role::CatchingUp),
+    ("learner", Role::Learner),
+    ("follower", Role::Follower),
+    ("elected", Role::Elected),
+    ("leader", Role::Leader),
+];
+
+pub async fn render(node: &Node) -> String {
+    let (survey, serving) = tokio::join!(node.survey(), node.serving());
+    let mut page = Page::default();
+    page.gauge(
+        "serving",
+        "1 if the node gives timestamps and takes commits.",
+        u8::from(serving.is_ok()),
+    );
+    page.gauge(
+        "cluster_epoch",
+        "The version of the cluster file followed.",
+        node.cluster.load().epoch,
+    );
+    page.gauge(
+        "peers_connected",
+        "Open connections to other nodes.",
+        node.transport.connected_peers(),
+    );
+    clock(&mut page, node);
+    replicas(&mut page, node, &survey);
+    requests(&mut page, &survey);
+    for (name, count) in survey.counters().into_iter().chain(node.own_counters(&survey)) {
+        let (name, value) = match name.strip_suffix("_nanos") {
+            Some(name) => (format!("{name}_seconds"), count as f64 / 1e9),
+            None => (name.to_owned(), count as f64),
+        };
+        let help = format!("Running total of {}.", name.replace('_', " "));
+        page.family(&format!("meridian_{name}_total"), "counter", &help).sample("", value);
+    }
+    page.family("process_cpu_seconds_total", "counter", "User and system time.")
+        .sample("", cpu_seconds());
+    page.family("process_resident_memory_bytes", "gauge", "Resident memory.")
+        .sample("", resident_bytes());
+    page.text
+}
+
+fn seconds(span: Span) -> f64 {
+    span.as_nanos() as f64 / 1e9
+}
+
+fn clock(page: &mut Page, node: &Node) {
+    let clock = node.clock.diagnostics();
+    let bound = clock.error_bound.map_or_else(|| "+Inf".into(), |bound| seconds(bound).to_string());
+    page.gauge("clock_error_bound_seconds", "Half the width of the clock's interval.", bound);
+    page.gauge(
+        "clock_error_limit_seconds",
+        "The bound past which it refuses.",
+        seconds(ERROR_BOUND_MAX),
+    );
+    page.gauge("clock_liars_tolerated", "How many masters may lie without harm.", clock.liars);
+    page.family("meridian_clock_resyncs_total", "counter", "Times the clock dropped its samples.")
+        .sample("", clock.resyncs);
+
+    let masters =
+        || clock.sources.iter().map(|source| (format!("{{master=\"{}\"}}", source.name), source));
+    page.family("meridian_master_doubted", "gauge", "1 if the clock doubts this time master.");
+    for (label, source) in masters() {
+        page.sample(&label, u8::from(source.doubt.is_some()));
+    }
+    page.family(
+        "meridian_master_offset_seconds",
+        "gauge",
+        "The master's time less the agreed time.",
+    );
+    for (label, offset) in masters().filter_map(|(label, source)| Some((label, source.offset?))) {
+        page.sample(&label, seconds(offset));
+    }
+    page.family("meridian_master_error_bound_seconds", "gauge", "Half the width of its interval.");
+    for (label, bound) in masters().filter_map(|(label, source)| Some((label, source.error_bound?)))
+    {
+        page.sample(&label, seconds(bound));
+    }
+}
+
+fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
+    page.family("meridian_replicas", "gauge", "This node's replicas of Raft groups, by role.");
+    for (name, role) in ROLES {
+        let count = survey.groups().filter(|group| group.role == role).count();
+        page.sample(&format!("{{role=\"{name}\"}}"), count);
+    }
+    let sharding = node.cluster.load().sharding();
+    let led = || survey.groups().filter(|group| group.role == Role::Leader);
+    let shards: u32 = led().map(|group| sharding.shards_in(group.group)).sum();
+    let wallets: u64 = led().map(|group| u64::from(group.wallets)).sum();
+    let prepares: usize = led().map(|group| group.open_prepares).sum();
+    page.gauge("cluster_shards", "The shards of the whole cluster.", sharding.shards);
+    page.gauge("shards_led", "The shards that this node leads and serves.", shards);
+    page.gauge("wallets_led", "The wallets in them.", wallets);
+    page.gauge("open_prepares", "Their undecided transfers.", prepares);
+    page.gauge("lanes", "Threads that run an engine.", survey.reports.len());
+}
+
+fn requests(page: &mut Page, survey: &Survey) {
+    page.gauge(
+        "requests_under_way",
+        "Client requests not yet answered.",
+        survey.requests_under_way(),
+    );
+    let help = "From a request's arrival at this node to its answer, commit-wait included.";
+    page.family("meridian_request_duration_seconds", "histogram", help);
+    let latencies = survey.latencies();
+    page.histogram("transfer", &latencies.transfers);
+    page.histogram("read", &latencies.reads);
+}
+
+#[derive(Default)]
+struct Page {
+    text: String,
+    /// The family that samples are being added to.
+    name: String,
+}
+
+impl Page {
+    fn family(&mut self, name: &str, kind: &str, help: &str) -> &mut Self {
+        let _ = writeln!(self.text, "# HELP {name} {help}\n# TYPE {name} {kind}");
+        name.clone_into(&mut self.name);
+        self
+    }
+
+    /// `rest` is what follows the family's name: a suffix, labels, both or neither.
+    fn sample(&mut self, rest: &str, value: impl Display) {
+        let _ = writeln!(self.text, "{}{rest} {value}", self.name);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+        self.family(&format!("meridian_{name}"), "gauge", help).sample("", value);
+    }
+
+    fn histogram(&mut self, kind: &str, histogram: &Histogram) {
+        let bounds = BOUNDS_MICROS.iter().map(|&micros| (micros as f64 / 1e6).to_string());
+        let mut below = 0;
+        for (bound, count) in bounds.chain(["+Inf".into()]).zip(histogram.counts) {
+            below += count;
+            self.sample(&format!("_bucket{{kind=\"{kind}\",le=\"{bound}\"}}"), below);
+        }
+        self.sample(&format!("_sum{{kind=\"{kind}\"}}"), histogram.sum_micros as f64 / 1e6);
+        self.sample(&format!("_count{{kind=\"{kind}\"}}"), below);
+    }
+}

@@ -1,0 +1,203 @@
+//! Gathers the lanes', the clock's and the process's state into one view.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use meridian_api::pb;
+use meridian_engine::{GroupStatus, Role};
+use meridian_model::{Failure, NodeId, Refusal, Reply, Request};
+use meridian_time::{Interval, Span};
+use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
+
+use crate::Node;
+use crate::lane::{Latencies, Report};
+
+/// How long a stuck lane, or a silent witness, may hold up the answer.
+const PATIENCE: Duration = Duration::from_millis(500);
+/// Many clients ask for routes, and they share a survey this fresh.
+const RECENT: Duration = Duration::from_millis(100);
+
+/// The reports of all the lanes that have started.
+#[derive(Clone)]
+pub struct Survey {
+    pub reports: Vec<Option<Arc<Report>>>,
+    taken: Instant,
+}
+
+impl Survey {
+    fn lanes(&self) -> impl Iterator<Item = &Report> {
+        self.reports.iter().flatten().map(|report| &**report)
+    }
+
+    pub fn groups(&self) -> impl Iterator<Item = &GroupStatus> {
+        self.lanes().flat_map(|lane| &lane.status.groups)
+    }
+
+    pub fn requests_under_way(&self) -> usize {
+        self.lanes().map(|lane| lane.status.requests_under_way).sum()
+    }
+
+    pub fn counters(&self) -> BTreeMap<&'static str, u64> {
+        let mut sums = BTreeMap::new();
+        for &(name, count) in self.lanes().flat_map(|lane| &lane.status.counters) {
+            *sums.entry(name).or_default() += count;
+        }
+        sums
+    }
+
+    pub fn latencies(&self) -> Latencies {
+        let mut sum = Latencies::default();
+        self.lanes().for_each(|lane| sum.add(&lane.latencies));
+        sum
+    }
+}
+
+impl Node {
+    pub(crate) async fn survey(&self) -> Survey {
+        Survey { reports: self.lanes.reports(PATIENCE).await, taken: Instant::now() }
+    }
+
+    pub(crate) async fn recent_survey(&self) -> Survey {
+        let mut last = self.last_survey.lock().await;
+        match &*last {
+            Some(survey) if survey.taken.elapsed() < RECENT => survey.clone(),
+            _ => last.insert(self.survey().await).clone(),
+        }
+    }
+
+    /// What the node can tell without asking another.
+    pub(crate) fn readiness(&self) -> Result<(), String> {
+        if !self.lanes.have_started() {
+            return Err("it is replaying its log".into());
+        }
+        self.clock.read().interval.map(drop).map_err(|refusal| refusal.to_string())
+    }
+
+    /// The surest way to know whether the node gives timestamps is to ask it for one.
+    pub(super) async fn serving(&self) -> Result<(), String> {
+        self.readiness()?;
+        match tokio::time::timeout(PATIENCE, self.lanes.ask(Request::Now)).await {
+            Ok(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))) => Ok(()),
+            Ok(Reply::Failed(failure)) => Err(failure.to_string()),
+            Ok(_) => Ok(()),
+            Err(_) => Err(Refusal::NoWitness.to_string()),
+        }
+    }
+
+    /// The daemon's own running totals, beside those of the engines.
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 16] {
+        let (peers, store) = (&self.transport.counters, self.store.stats());
+        [
+            ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
+            ("lane_busy_nanos", survey.lanes().map(|lane| lane.busy.as_nanos() as u64).sum()),
+            ("requests_shed", self.lanes.shed.load(Relaxed)),
+            ("tokens_refused", self.access.refused()),
+            ("peer_connections", peers.connections.load(Relaxed)),
+            ("peer_callers_refused", peers.callers_refused.load(Relaxed)),
+            ("peer_writes", peers.writes.load(Relaxed)),
+            ("peer_sent_bytes", peers.bytes_sent.load(Relaxed)),
+            ("peer_received_bytes", peers.bytes_received.load(Relaxed)),
+            ("peer_frames_dropped", peers.frames_dropped.load(Relaxed)),
+            ("log_syncs", store.log_syncs),
+            ("log_sync_nanos", store.log_sync_nanos),
+            ("log_written_bytes", store.log_bytes_written),
+            ("book_checkpoints", store.checkpoints),
+            ("book_merges", store.merges),
+            ("book_written_bytes", store.book_bytes_written),
+        ]
+    }
+
+    pub(crate) async fn status(&self, with_groups: bool) -> pb::NodeStatus {
+        let (survey, serving) = tokio::join!(self.survey(), self.serving());
+        let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
+        let node = &cluster.nodes[usize::from(self.id)];
+        let led = || survey.groups().filter(|group| group.role == Role::Leader);
+        let counters = survey.counters().into_iter().chain(self.own_counters(&survey));
+        let address = |name: &str| cluster.master(name).map(|master| master.address.to_string());
+        let master = |source: &SourceDiagnostics| pb::MasterStatus {
+            address: address(&source.name).unwrap_or_default(),
+            ..master_status(source, &clock)
+        };
+        pb::NodeStatus {
+            name: node.name.clone(),
+            pid: std::process::id(),
+            data_dir: cluster.locate(&node.data_dir).display().to_string(),
+            serving: serving.is_ok(),
+            not_serving_because: serving.err().unwrap_or_default(),
+            error_bound_nanos: clock.error_bound.map(Span::as_nanos),
+            epoch: cluster.epoch,
+            shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
+            groups_led: led().count() as u32,
+            groups: survey.groups().filter(|_| with_groups).map(group_status).collect(),
+            counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
+            requests_under_way: survey.requests_under_way() as u64,
+            cpu_seconds: cpu_seconds(),
+            resident_bytes: resident_bytes(),
+            clock: clock.agreed.map(Into::into),
+            masters: clock.sources.iter().map(master).collect(),
+            transfer_latency: Some(survey.latencies().transfers.into()),
+            read_latency: Some(survey.latencies().reads.into()),
+        }
+    }
+}
+
+fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterStatus {
+    let interval = || {
+        let agreed = clock.agreed?;
+        let middle = agreed.earliest + agreed.error_bound() + source.offset?;
+        Some(Interval {
+            earliest: middle - source.error_bound?,
+            latest: middle + source.error_bound?,
+        })
+    };
+    pb::MasterStatus {
+        name: source.name.clone(),
+        address: String::new(),
+        interval: interval().map(Into::into),
+        doubted: source.doubt.is_some(),
+        verdict: source.doubt.map_or_else(|| "agrees".into(), |doubt| doubt.to_string()),
+        round_trip_nanos: source.round_trip.map(Span::as_nanos),
+        last_heard_nanos_ago: source.last_answer_ago.map(Span::as_nanos),
+    }
+}
+
+fn group_status(group: &GroupStatus) -> pb::GroupStatus {
+    use pb::group_status::Role as Wire;
+    let role = match group.role {
+        Role::Held => Wire::Held,
+        Role::CatchingUp => Wire::CatchingUp,
+        Role::Learner => Wire::Learner,
+        Role::Follower => Wire::Follower,
+        Role::Elected => Wire::Elected,
+        Role::Leader => Wire::Leader,
+    };
+    let widen = |nodes: &[NodeId]| nodes.iter().map(|&node| node.into()).collect();
+    pb::GroupStatus {
+        group: group.group,
+        role: role.into(),
+        leader: group.leader.map(Into::into),
+        term: group.term,
+        last_index: group.last_index,
+        applied_index: group.applied_index,
+        voters: widen(&group.voters),
+        learners: widen(&group.learners),
+        waiting_for: widen(&group.waiting_for),
+        wallets: group.wallets,
+        open_prepares: group.open_prepares as u64,
+        records: group.records,
+    }
+}
+
+pub fn cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// Zero where there is no `/proc`.
+pub fn resident_bytes() -> u64 {
+    let text = std::fs::read_to_string("/proc/self/statm").unwrap_or_default();
+    let pages = text.split(' ').nth(1).and_then(|pages| pages.parse().ok()).unwrap_or(0);
+    pages * rustix::param::page_size() as u64
+}

@@ -1,0 +1,83 @@
+//! Bounds how often a thread wakes, without delaying it when there is little to do.
+//!
+//! Waking a thread costs as much as serving dozens of requests, and every turn of a lane ends in
+//! packets and wake-ups elsewhere. So a busy thread sleeps out the rest of its period while work
+//! gathers, and nobody needs to wake it. A token bucket tells busy from idle: a thread that has
+//! been quiet may take [`BURST`] turns at once, which is enough to see a lone transfer through.
+
+use std::time::{Duration, Instant};
+
+use meridian_timekeeper::precise::tighten_timers;
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Handle};
+
+/// Turns that a rested thread takes without waiting.
+const BURST: u32 = 16;
+
+pub struct Pacer {
+    period: Duration,
+    /// When the turns taken so far will have been paid for.
+    paid_until: Instant,
+}
+
+impl Pacer {
+    pub fn new(period: Duration) -> Self {
+        Self { period, paid_until: Instant::now() }
+    }
+
+    /// Counts a turn that ended at `now`, and returns how long to rest before the next.
+    pub fn count_turn(&mut self, now: Instant) -> Duration {
+        self.paid_until = self.paid_until.max(now) + self.period;
+        (self.paid_until - now).saturating_sub(self.period * BURST)
+    }
+
+    pub fn rest(&mut self) {
+        std::thread::sleep(self.count_turn(Instant::now()));
+    }
+}
+
+/// Starts a thread that runs tasks, and polls its sockets at most once a `period` when busy.
+pub fn spawn_runtime(name: String, period: Duration) -> std::io::Result<Handle> {
+    let pacer = Mutex::new(Pacer::new(period));
+    let runtime = Builder::new_current_thread()
+        .enable_all()
+        .on_thread_park(move || pacer.lock().rest())
+        .build()?;
+    let handle = runtime.handle().clone();
+    std::thread::Builder::new().name(name).spawn(move || {
+        tighten_timers();
+        runtime.block_on(std::future::pending::<()>());
+    })?;
+    Ok(handle)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PERIOD: Duration = Duration::from_micros(500);
+
+    #[test]
+    fn a_busy_thread_turns_once_a_period_and_a_rested_one_at_once() {
+        let mut pacer = Pacer::new(PERIOD);
+        let start = Instant::now();
+        let mut now = start;
+        for _ in 0..BURST + 1_000 {
+            now += pacer.count_turn(now);
+        }
+        assert_eq!(now - start, PERIOD * 1_000);
+
+        now += PERIOD * BURST;
+        for _ in 0..BURST {
+            assert_eq!(pacer.count_turn(now), Duration::ZERO);
+        }
+        assert_eq!(pacer.count_turn(now), PERIOD);
+    }
+
+    #[test]
+    fn slow_turns_never_rest() {
+        let mut pacer = Pacer::new(PERIOD);
+        let start = Instant::now();
+        assert!((0..100).all(|turn| pacer.count_turn(start + PERIOD * turn).is_zero()));
+    }
+}

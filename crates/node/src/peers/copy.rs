@@ -1,0 +1,111 @@
+//! Copies a checkpoint between nodes, on a connection and a thread of its own, so that gigabytes
+//! of history never stand in front of a heartbeat.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::{GroupId, NodeId};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::sync::Semaphore;
+
+use super::Transport;
+use super::handshake;
+use super::wire::Purpose;
+use crate::socket::Connection;
+
+/// More at once would take the disk from the log, and transfers would feel it.
+const FETCHES_MAX: usize = 3;
+const EXPORTS_MAX: usize = 8;
+/// How long a copy may make no progress.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+const BUFFER_BYTES: usize = 256 << 10;
+
+pub struct Permits {
+    fetches: Semaphore,
+    exports: Arc<Semaphore>,
+}
+
+impl Default for Permits {
+    fn default() -> Self {
+        Self { fetches: Semaphore::new(FETCHES_MAX), exports: Semaphore::new(EXPORTS_MAX).into() }
+    }
+}
+
+impl Transport {
+    /// Has `import` read the newest checkpoint of `group` from a peer, then tells `done`, always.
+    /// Fetches wait their turn; the engine asks for at most one for each of its groups.
+    pub fn fetch<T: Send + 'static>(
+        self: &Arc<Self>,
+        group: GroupId,
+        from: NodeId,
+        import: impl FnOnce(&mut dyn Read) -> io::Result<T> + Send + 'static,
+        done: impl FnOnce(io::Result<T>) + Send + 'static,
+    ) {
+        let this = self.clone();
+        let fetch = async move {
+            let _turn = this.copies.fetches.acquire().await;
+            let peers = this.peers();
+            let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
+            let socket = handshake::connect(peer).await?;
+            let connection = this.credentials.greet(socket, peer, Purpose::Copy(group)).await?;
+            let stream = Blocking { transport: this.clone(), peer: from, connection };
+            let read = move || import(&mut BufReader::with_capacity(BUFFER_BYTES, stream));
+            tokio::task::spawn_blocking(read).await?
+        };
+        self.runtime.spawn(async move { done(fetch.await) });
+    }
+
+    pub(super) fn serve_copy(self: &Arc<Self>, to: NodeId, group: GroupId, connection: Connection) {
+        // Hanging up makes the caller's fetch fail, and it asks again later.
+        let Ok(turn) = self.copies.exports.clone().try_acquire_owned() else { return };
+        let this = self.clone();
+        let stream = Blocking { transport: this.clone(), peer: to, connection };
+        self.runtime.spawn_blocking(move || {
+            if let Err(error) = this.export(group, stream) {
+                tracing::warn!(group, to, %error, "could not send a checkpoint");
+            }
+            drop(turn);
+        });
+    }
+
+    fn export(&self, group: GroupId, mut stream: Blocking) -> io::Result<()> {
+        stream.wait(handshake::welcome)?;
+        let mut out = BufWriter::with_capacity(BUFFER_BYTES, stream);
+        self.receiver.export(group, &mut out)?;
+        out.into_inner()?.wait(async |connection| connection.shutdown().await)
+    }
+}
+
+/// A connection for code that blocks.
+struct Blocking {
+    transport: Arc<Transport>,
+    peer: NodeId,
+    connection: Connection,
+}
+
+impl Blocking {
+    fn wait<T>(&mut self, io: impl AsyncFnOnce(&mut Connection) -> io::Result<T>) -> io::Result<T> {
+        if self.transport.is_cut(self.peer) {
+            return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the link is cut"));
+        }
+        let io = io(&mut self.connection);
+        self.transport.runtime.block_on(async { tokio::time::timeout(STALL_TIMEOUT, io).await? })
+    }
+}
+
+impl Read for Blocking {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.wait(async |connection| connection.read(buffer).await)
+    }
+}
+
+impl Write for Blocking {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.wait(async |connection| connection.write(bytes).await)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.wait(async |connection| connection.flush().await)
+    }
+}

@@ -1,0 +1,117 @@
+//! Opens connections between nodes, and makes each end sure of who is at the other.
+//!
+//! With keys, the cluster's authority must have signed a certificate for the very node that the
+//! greeting names. Without, the greeting is believed, which still catches two clusters that are mixed up.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Buf;
+use meridian_cluster::PeerTls;
+use meridian_model::NodeId;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use super::Peer;
+use super::wire::{HELLO_BYTES, Hello, Purpose, WELCOME};
+use crate::socket::{Connection, buffered};
+
+/// Shorter than TCP's second retry, so that a healed partition is noticed within about a second.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_200);
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Credentials {
+    /// A digest of the cluster's id.
+    cluster: u128,
+    pub me: NodeId,
+    tls: Option<PeerTls>,
+}
+
+pub async fn connect(peer: &Peer) -> io::Result<TcpStream> {
+    let socket = TcpStream::connect((peer.address.host.as_str(), peer.address.port));
+    let socket = tokio::time::timeout(CONNECT_TIMEOUT, socket).await??;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+pub async fn welcome(connection: &mut Connection) -> io::Result<()> {
+    connection.write_all(&[WELCOME]).await?;
+    connection.flush().await
+}
+
+impl Credentials {
+    pub fn new(cluster_id: &str, me: NodeId, tls: Option<PeerTls>) -> Self {
+        let digest = ring::digest::digest(&ring::digest::SHA256, cluster_id.as_bytes());
+        Self { cluster: digest.as_ref().get_u128_le(), me, tls }
+    }
+
+    /// The caller's side. It ends once the peer has welcomed us.
+    pub async fn greet(
+        &self,
+        socket: TcpStream,
+        peer: &Peer,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
+        let exchange = async {
+            let mut connection: Connection = match &self.tls {
+                None => Box::new(socket),
+                Some(tls) => {
+                    let socket = buffered(socket);
+                    let connector = TlsConnector::from(tls.client.clone());
+                    Box::new(connector.connect(PeerTls::server_name(peer.id), socket).await?)
+                }
+            };
+            let hello = Hello { cluster: self.cluster, from: self.me, to: peer.id, purpose };
+            connection.write_all(&hello.encode()).await?;
+            connection.flush().await?;
+            match connection.read_u8().await {
+                Ok(WELCOME) => Ok(connection),
+                Ok(_) => Err(refusal("what answers there is not a node".into())),
+                Err(error) => Err(refusal(format!("the peer did not welcome us: {error}"))),
+            }
+        };
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, exchange).await?
+    }
+
+    /// The listener's side, up to but not including the welcome.
+    pub async fn receive(
+        &self,
+        socket: TcpStream,
+        nodes: usize,
+    ) -> io::Result<(Hello, Connection)> {
+        socket.set_nodelay(true)?;
+        let (mut connection, certified): (Connection, _) = match &self.tls {
+            None => (Box::new(socket), None),
+            Some(tls) => {
+                let socket = buffered(socket);
+                let stream = TlsAcceptor::from(tls.server.clone()).accept(socket).await?;
+                let certified = stream.get_ref().1.peer_certificates().and_then(PeerTls::identify);
+                let certified =
+                    certified.ok_or_else(|| refusal("not a node's certificate".into()))?;
+                (Box::new(stream), Some(certified))
+            }
+        };
+        let mut bytes = [0; HELLO_BYTES];
+        connection.read_exact(&mut bytes).await?;
+        let hello = Hello::decode(&bytes).map_err(io::Error::other)?;
+        if hello.cluster != self.cluster {
+            return Err(refusal("the caller belongs to another cluster".into()));
+        }
+        if hello.to != self.me || hello.from == self.me {
+            return Err(refusal(format!("node {} is calling node {}", hello.from, hello.to)));
+        }
+        if usize::from(hello.from) >= nodes {
+            return Err(refusal(format!("node {} is not in our cluster file", hello.from)));
+        }
+        if certified.is_some_and(|certified| certified != hello.from) {
+            return Err(refusal(format!("the certificate is not that of node {}", hello.from)));
+        }
+        Ok((hello, connection))
+    }
+}
+
+fn refusal(why: String) -> io::Error {
+    io::Error::new(io::ErrorKind::PermissionDenied, why)
+}

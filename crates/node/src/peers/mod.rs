@@ -1,0 +1,204 @@
+//! Carries frames between the lanes of different nodes.
+//!
+//! Frames to one peer may be lost but keep their order. Sending never blocks a lane: it appends to
+//! a bounded queue, and one paced thread does all the encrypting, writing and reading, so that the
+//! frames of all lanes for a peer share a packet.
+
+mod copy;
+mod delay;
+mod handshake;
+mod link;
+mod wire;
+
+use std::io;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use meridian_cluster::Address;
+use meridian_model::{Endpoint, GroupId, NodeId};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+use delay::DelayLine;
+pub use handshake::Credentials;
+use handshake::HANDSHAKE_TIMEOUT;
+use link::Link;
+use wire::{FRAME_BYTES_MAX, Frame, Purpose};
+
+/// Enough for every node of a large cluster to call at once.
+const HANDSHAKES_MAX: usize = 1_024;
+
+/// What the cluster file says of another node.
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub id: NodeId,
+    pub name: String,
+    pub address: Address,
+    /// Simulated distance, added to each frame that we send it.
+    pub delay: Duration,
+}
+
+/// The node, as the transport sees it.
+pub trait Receiver: Send + Sync + 'static {
+    /// Must not block. Returns false if the frame was dropped.
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool;
+    /// Writes out the newest checkpoint of `group`. It is called on a thread of its own.
+    fn export(&self, group: GroupId, out: &mut dyn io::Write) -> io::Result<()>;
+}
+
+#[derive(Default)]
+pub struct Counters {
+    pub connections: AtomicU64,
+    pub callers_refused: AtomicU64,
+    pub writes: AtomicU64,
+    pub bytes_sent: AtomicU64,
+    pub bytes_received: AtomicU64,
+    pub frames_dropped: AtomicU64,
+}
+
+#[derive(Default)]
+struct Slot {
+    link: OnceLock<Arc<Link>>,
+    cut_to: AtomicBool,
+    cut_from: AtomicBool,
+}
+
+pub struct Transport {
+    credentials: Credentials,
+    /// Indexed by [`NodeId`]. It only ever grows.
+    peers: ArcSwap<Vec<Peer>>,
+    /// One for every possible [`NodeId`], so that sending takes no lock to find its link.
+    slots: Box<[Slot]>,
+    receiver: Box<dyn Receiver>,
+    wan: OnceLock<Arc<DelayLine<(NodeId, Frame)>>>,
+    copies: copy::Permits,
+    runtime: Handle,
+    started: tokio::time::Instant,
+    pub counters: Counters,
+}
+
+impl Transport {
+    pub fn start(
+        runtime: Handle,
+        listener: std::net::TcpListener,
+        credentials: Credentials,
+        peers: Vec<Peer>,
+        receiver: impl Receiver,
+    ) -> io::Result<Arc<Self>> {
+        let _context = runtime.enter();
+        let listener = crate::socket::adopt(listener)?;
+        let transport = Arc::new(Self {
+            credentials,
+            peers: ArcSwap::from_pointee(peers),
+            slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
+            receiver: Box::new(receiver),
+            wan: OnceLock::new(),
+            copies: copy::Permits::default(),
+            runtime: runtime.clone(),
+            started: tokio::time::Instant::now(),
+            counters: Counters::default(),
+        });
+        runtime.spawn(transport.clone().listen(listener));
+        Ok(transport)
+    }
+
+    pub fn set_peers(&self, peers: Vec<Peer>) {
+        assert!(peers.len() >= self.peers().len(), "nodes are retired, never removed");
+        self.peers.store(Arc::new(peers));
+    }
+
+    fn peers(&self) -> Arc<Vec<Peer>> {
+        self.peers.load_full()
+    }
+
+    /// An injected fault: frames to some nodes and from some are dropped, until the next call.
+    pub fn cut(&self, to: &[NodeId], from: &[NodeId]) {
+        for peer in self.peers().iter() {
+            self.slot(peer.id).cut_to.store(to.contains(&peer.id), Relaxed);
+            self.slot(peer.id).cut_from.store(from.contains(&peer.id), Relaxed);
+        }
+    }
+
+    pub fn connected_peers(&self) -> usize {
+        let links = self.slots[..self.peers().len()].iter().filter_map(|slot| slot.link.get());
+        links.filter(|link| link.connected.load(Relaxed)).count()
+    }
+
+    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes) {
+        let frame = Frame { from_lane, to_lane: to.lane, payload };
+        let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay);
+        let cut = self.slot(to.node).cut_to.load(Relaxed);
+        let taken = match delay {
+            None => false,
+            Some(_) if cut || frame.payload.len() > FRAME_BYTES_MAX => false,
+            Some(Duration::ZERO) => self.link(to.node).queue(&frame),
+            Some(delay) => self.wan().hold((to.node, frame), delay),
+        };
+        self.count_drop(taken);
+    }
+
+    fn arrived(&self, node: NodeId, frame: Frame) {
+        let from = Endpoint { node, lane: frame.from_lane };
+        let cut = self.slot(node).cut_from.load(Relaxed);
+        self.count_drop(!cut && self.receiver.frame(from, frame.to_lane, frame.payload));
+    }
+
+    fn count_drop(&self, taken: bool) {
+        if !taken {
+            self.counters.frames_dropped.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn slot(&self, node: NodeId) -> &Slot {
+        &self.slots[usize::from(node)]
+    }
+
+    fn is_cut(&self, node: NodeId) -> bool {
+        self.slot(node).cut_to.load(Relaxed) || self.slot(node).cut_from.load(Relaxed)
+    }
+
+    fn link(self: &Arc<Self>, node: NodeId) -> &Link {
+        self.slot(node).link.get_or_init(|| Link::start(self, node))
+    }
+
+    fn wan(self: &Arc<Self>) -> &DelayLine<(NodeId, Frame)> {
+        self.wan.get_or_init(|| {
+            let this = self.clone();
+            DelayLine::start(move |(node, frame)| this.count_drop(this.link(node).queue(&frame)))
+        })
+    }
+
+    async fn listen(self: Arc<Self>, listener: TcpListener) {
+        let handshakes = Arc::new(Semaphore::new(HANDSHAKES_MAX));
+        loop {
+            let permit = handshakes.clone().acquire_owned().await;
+            let (socket, address) = crate::socket::accept(&listener).await;
+            let this = self.clone();
+            tokio::spawn(async move {
+                if let Err(error) = this.answer(socket).await {
+                    // A stranger must not be able to fill the log.
+                    let refused = this.counters.callers_refused.fetch_add(1, Relaxed) + 1;
+                    if refused <= 16 || refused.is_power_of_two() {
+                        tracing::warn!(%address, %error, refused, "refused a caller on the peer port");
+                    }
+                }
+                drop(permit);
+            });
+        }
+    }
+
+    async fn answer(self: &Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let greeting = self.credentials.receive(socket, self.peers().len());
+        let (hello, connection) = tokio::time::timeout(HANDSHAKE_TIMEOUT, greeting).await??;
+        match hello.purpose {
+            Purpose::Frames => self.link(hello.from).offer(self.credentials.me, connection),
+            Purpose::Copy(group) => self.serve_copy(hello.from, group, connection),
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,200 @@
+//! The bytes on a connection between two nodes: a greeting, its answer, and then frames.
+//!
+//! A frame is its length (4 bytes), its sender's and its receiver's lane (2 bytes each) and the
+//! engine's payload, all little-endian. An empty one is a sign of life and goes to no lane.
+
+use bytes::{Buf, Bytes, BytesMut};
+use meridian_model::{GroupId, NodeId};
+
+pub const FRAME_BYTES_MAX: usize = 64 << 20;
+const HEADER_BYTES: usize = 8;
+/// Read at a time, unless a longer frame is arriving.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// The protocol's name and version.
+const MAGIC: [u8; 8] = *b"MRDNPEE1";
+pub const HELLO_BYTES: usize = 33;
+/// The one byte that accepts a [`Hello`]. A refusal closes the connection instead.
+pub const WELCOME: u8 = 1;
+pub const SIGN_OF_LIFE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("the caller does not speak this version of the peer protocol")]
+    Protocol,
+    #[error("a frame of {0} bytes is over the limit")]
+    TooLong(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    Frames,
+    /// The caller wants the newest checkpoint of this group.
+    Copy(GroupId),
+}
+
+/// What the calling side says first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub cluster: u128,
+    pub from: NodeId,
+    pub to: NodeId,
+    pub purpose: Purpose,
+}
+
+impl Hello {
+    pub fn encode(&self) -> Vec<u8> {
+        let (kind, group) = match self.purpose {
+            Purpose::Frames => (0, 0),
+            Purpose::Copy(group) => (1, group),
+        };
+        let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
+        [&MAGIC[..], &self.cluster.to_le_bytes(), &from, &to, &[kind], &group.to_le_bytes()]
+            .concat()
+    }
+
+    pub fn decode(bytes: &[u8; HELLO_BYTES]) -> Result<Self, Malformed> {
+        let mut rest = bytes.strip_prefix(&MAGIC).ok_or(Malformed::Protocol)?;
+        let (cluster, from, to) = (rest.get_u128_le(), rest.get_u16_le(), rest.get_u16_le());
+        let purpose = match (rest.get_u8(), rest.get_u32_le()) {
+            (0, 0) => Purpose::Frames,
+            (1, group) => Purpose::Copy(group),
+            _ => return Err(Malformed::Protocol),
+        };
+        Ok(Self { cluster, from, to, purpose })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Frame {
+    pub from_lane: u16,
+    pub to_lane: u16,
+    pub payload: Bytes,
+}
+
+impl Frame {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        assert!(self.payload.len() <= FRAME_BYTES_MAX, "a frame that no peer would accept");
+        out.extend_from_slice(&(self.payload.len() as u32).to_le_bytes());
+        out.extend_from_slice(&self.from_lane.to_le_bytes());
+        out.extend_from_slice(&self.to_lane.to_le_bytes());
+        out.extend_from_slice(&self.payload);
+    }
+}
+
+/// Cuts a stream into frames without copying them.
+#[derive(Default)]
+pub struct Decoder {
+    buffer: BytesMut,
+}
+
+impl Decoder {
+    /// Where the stream's next bytes go. Memory follows what has arrived, not what a header claims.
+    pub fn space(&mut self) -> &mut BytesMut {
+        if self.buffer.capacity() - self.buffer.len() < CHUNK_BYTES / 4 {
+            self.buffer.reserve(CHUNK_BYTES.max(self.buffer.len()));
+        }
+        &mut self.buffer
+    }
+
+    pub fn next_frame(&mut self) -> Result<Option<Frame>, Malformed> {
+        while let Some(mut header) = self.buffer.get(..HEADER_BYTES) {
+            let length = header.get_u32_le() as usize;
+            let (from_lane, to_lane) = (header.get_u16_le(), header.get_u16_le());
+            if length > FRAME_BYTES_MAX {
+                return Err(Malformed::TooLong(length));
+            }
+            if self.buffer.len() < HEADER_BYTES + length {
+                break;
+            }
+            self.buffer.advance(HEADER_BYTES);
+            if length > 0 {
+                let payload = self.buffer.split_to(length).freeze();
+                return Ok(Some(Frame { from_lane, to_lane, payload }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    fn random_stream(rng: &mut SmallRng) -> (Vec<Frame>, Vec<u8>) {
+        let (mut frames, mut stream) = (Vec::new(), Vec::new());
+        for _ in 0..rng.random_range(1..20) {
+            let longest = if rng.random_ratio(1, 50) { 3 * CHUNK_BYTES } else { 100 };
+            let mut payload = vec![0; rng.random_range(1..longest)];
+            rng.fill(&mut payload[..]);
+            let frame =
+                Frame { from_lane: rng.random(), to_lane: rng.random(), payload: payload.into() };
+            frame.encode(&mut stream);
+            frames.push(frame);
+            if rng.random_ratio(1, 5) {
+                stream.extend_from_slice(&SIGN_OF_LIFE);
+            }
+        }
+        (frames, stream)
+    }
+
+    fn decode_in_pieces(mut stream: &[u8], rng: &mut SmallRng) -> Result<Vec<Frame>, Malformed> {
+        let (mut decoder, mut frames) = (Decoder::default(), Vec::new());
+        let allowed = 4 * (stream.len() + CHUNK_BYTES);
+        while !stream.is_empty() {
+            let (piece, rest) = stream.split_at(rng.random_range(1..=stream.len()));
+            stream = rest;
+            decoder.space().extend_from_slice(piece);
+            while let Some(frame) = decoder.next_frame()? {
+                frames.push(frame);
+            }
+            assert!(decoder.space().capacity() <= allowed, "a header alone claimed memory");
+        }
+        Ok(frames)
+    }
+
+    #[test]
+    fn frames_survive_being_cut_anywhere() {
+        for seed in 0..2_000 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let (frames, stream) = random_stream(rng);
+            assert_eq!(decode_in_pieces(&stream, rng), Ok(frames), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn damaged_streams_decode_alike_however_they_are_cut() {
+        let mut refused = 0;
+        for seed in 0..20_000 {
+            let rng = &mut SmallRng::seed_from_u64(seed);
+            let (_, mut stream) = random_stream(rng);
+            for _ in 0..rng.random_range(1..10) {
+                let at = rng.random_range(0..stream.len());
+                stream[at] = rng.random();
+            }
+            let first = decode_in_pieces(&stream, rng);
+            assert_eq!(first, decode_in_pieces(&stream, rng), "seed {seed}");
+            refused += u32::from(first.is_err());
+        }
+        assert!(refused > 1_000, "the damage hardly ever reached a header");
+    }
+
+    #[test]
+    fn a_damaged_hello_is_refused_or_means_what_it_says() {
+        let rng = &mut SmallRng::seed_from_u64(0);
+        for _ in 0..50_000 {
+            let purpose = if rng.random() { Purpose::Frames } else { Purpose::Copy(rng.random()) };
+            let hello =
+                Hello { cluster: rng.random(), from: rng.random(), to: rng.random(), purpose };
+            let mut bytes: [u8; HELLO_BYTES] = hello.encode().try_into().unwrap();
+            assert_eq!(Hello::decode(&bytes), Ok(hello));
+            bytes[rng.random_range(0..HELLO_BYTES)] = rng.random();
+            if let Ok(other) = Hello::decode(&bytes) {
+                assert_eq!(other.encode(), bytes);
+            }
+        }
+    }
+}

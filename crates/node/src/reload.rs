@@ -1,0 +1,70 @@
+//! Follows the cluster file, which is how nodes are added, drained and rebalanced.
+//!
+//! A file that is faulty, or that does not continue the one we follow, is reported and ignored:
+//! an operator's slip must not stop a running node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_cluster::ClusterFile;
+use meridian_engine::Input;
+use meridian_model::NodeId;
+
+use crate::Node;
+use crate::peers::Peer;
+
+const PERIOD: Duration = Duration::from_millis(500);
+
+pub fn peers(cluster: &ClusterFile, me: NodeId) -> Vec<Peer> {
+    let region = cluster.nodes[usize::from(me)].region;
+    let crossing = Duration::from_millis(cluster.settings.simulated_wan_round_trip_ms.into()) / 2;
+    let peer = |(id, node): (NodeId, &meridian_cluster::Node)| Peer {
+        id,
+        name: node.name.clone(),
+        address: node.peer.clone(),
+        delay: if node.region == region { Duration::ZERO } else { crossing },
+    };
+    (0..).zip(&cluster.nodes).map(peer).collect()
+}
+
+impl Node {
+    pub(crate) fn follow_cluster_file(&self) -> ! {
+        let path = self.cluster.load().path.clone();
+        // The text is compared, because a file's times and size can survive a change.
+        let mut seen = None;
+        loop {
+            let text = std::fs::read_to_string(&path).map_err(|error| error.kind());
+            if seen.as_ref() != Some(&text) {
+                let followed = match &text {
+                    Ok(text) => ClusterFile::parse(text, &path).and_then(|next| self.follow(next)),
+                    Err(kind) => {
+                        let (path, cause) = (path.clone(), (*kind).into());
+                        Err(meridian_cluster::Error::Io { action: "read", path, cause })
+                    }
+                };
+                if let Err(error) = followed {
+                    tracing::error!(%error, "keeping the previous cluster file");
+                }
+                seen = Some(text);
+            }
+            std::thread::sleep(PERIOD);
+        }
+    }
+
+    fn follow(&self, next: ClusterFile) -> meridian_cluster::Result<()> {
+        let current = self.cluster.load_full();
+        if next == *current {
+            return Ok(());
+        }
+        current.check_successor(&next)?;
+        // The transport first, so that it knows every node that an engine may send to.
+        self.transport.set_peers(peers(&next, self.id));
+        let topology = Arc::new(next.topology());
+        for lane in 0..self.lanes.count() {
+            self.lanes.tell(lane, Input::Topology(topology.clone()));
+        }
+        tracing::info!(epoch = next.epoch, "following the changed cluster file");
+        self.cluster.store(Arc::new(next));
+        Ok(())
+    }
+}

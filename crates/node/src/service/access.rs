@@ -1,0 +1,63 @@
+//! Who may make which call.
+//!
+//! Every call passes [`Access`] before its message is even decoded, which refuses strangers and
+//! notes the role. Handlers that need more than an auditor's then call [`require`].
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use meridian_cluster::{Role, Tokens};
+use tonic::service::Interceptor;
+use tonic::{Request, Status};
+
+#[derive(Clone)]
+pub struct Access {
+    /// `None` on a cluster without keys, where everyone is an operator.
+    tokens: Option<Arc<Tokens>>,
+    refused: Arc<AtomicU64>,
+}
+
+impl Access {
+    pub fn new(tokens: Option<Tokens>) -> Self {
+        Self { tokens: tokens.map(Arc::new), refused: Arc::default() }
+    }
+
+    pub fn role_of(&self, token: Option<&[u8]>) -> Result<Role, &'static str> {
+        let role = match (&self.tokens, token) {
+            (None, _) => Ok(Role::Operator),
+            (Some(_), None) => {
+                Err("this cluster wants a token: send `authorization: Bearer TOKEN`")
+            }
+            (Some(tokens), Some(token)) => {
+                tokens.role_of(token).ok_or("the token is not one of this cluster's")
+            }
+        };
+        if role.is_err() {
+            self.refused.fetch_add(1, Relaxed);
+        }
+        role
+    }
+
+    pub fn refused(&self) -> u64 {
+        self.refused.load(Relaxed)
+    }
+}
+
+impl Interceptor for Access {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        let token = meridian_api::token_of(request.metadata()).map(str::as_bytes);
+        let role = self.role_of(token).map_err(Status::unauthenticated)?;
+        request.extensions_mut().insert(role);
+        Ok(request)
+    }
+}
+
+pub fn require<T>(request: &Request<T>, needed: Role) -> Result<(), Status> {
+    let held = *request.extensions().get::<Role>().expect("every service is behind `Access`");
+    if held < needed {
+        let why = format!("this takes the {needed}'s token, and yours is the {held}'s");
+        return Err(Status::permission_denied(why));
+    }
+    Ok(())
+}

@@ -1,0 +1,65 @@
+//! The `Admin` service, which concerns only this node.
+
+use std::sync::Arc;
+
+use meridian_api::pb;
+use meridian_cluster::Role;
+use meridian_engine::{Input, Role as ReplicaRole};
+use meridian_model::NodeId;
+use tonic::{Request, Response, Status};
+
+use super::access::require;
+use crate::Node;
+
+pub struct Admin(pub Arc<Node>);
+
+#[tonic::async_trait]
+impl pb::admin_server::Admin for Admin {
+    async fn status(
+        &self,
+        call: Request<pb::StatusRequest>,
+    ) -> Result<Response<pb::NodeStatus>, Status> {
+        Ok(Response::new(self.0.status(call.get_ref().groups).await))
+    }
+
+    async fn release(
+        &self,
+        call: Request<pb::ReleaseRequest>,
+    ) -> Result<Response<pb::ReleaseReply>, Status> {
+        require(&call, Role::Operator)?;
+        let pb::ReleaseRequest { groups, all_held } = call.into_inner();
+        let survey = self.0.survey().await;
+        let held = survey.groups().filter(|group| group.role == ReplicaRole::Held);
+        let released: Vec<_> = held
+            .map(|held| held.group)
+            .filter(|group| all_held || groups.contains(group))
+            .collect();
+        for &group in &released {
+            tracing::warn!(group, "the operator released a held replica");
+            self.0.lanes.tell(self.0.lanes.of_group(group), Input::Release { group });
+        }
+        Ok(Response::new(pb::ReleaseReply { released }))
+    }
+
+    async fn cut_links(
+        &self,
+        call: Request<pb::CutLinksRequest>,
+    ) -> Result<Response<pb::CutLinksReply>, Status> {
+        require(&call, Role::Operator)?;
+        let cluster = self.0.cluster.load();
+        if !cluster.settings.allow_faults {
+            return Err(Status::failed_precondition(
+                "the cluster file does not set `allow_faults`",
+            ));
+        }
+        let known = |&node: &u32| match NodeId::try_from(node) {
+            Ok(id) if usize::from(id) < cluster.nodes.len() => Ok(id),
+            _ => Err(Status::invalid_argument(format!("the cluster has no node {node}"))),
+        };
+        let to: Vec<_> = call.get_ref().drop_to.iter().map(known).collect::<Result<_, _>>()?;
+        let from: Vec<_> = call.get_ref().drop_from.iter().map(known).collect::<Result<_, _>>()?;
+        tracing::warn!(?to, ?from, "an injected fault: dropping frames");
+        self.0.transport.cut(&to, &from);
+        Ok(Response::new(pb::CutLinksReply {}))
+    }
+}

@@ -1,0 +1,136 @@
+//! The batched stream that carries nearly all transfers and reads.
+//!
+//! It is one future however many requests are under way: it deals each batch to the lanes, and
+//! packs whatever replies have come back since it last ran into one message. A client that stops
+//! reading answers stops it, and HTTP/2 flow control then stops that client's batches.
+
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll};
+
+use futures_util::{Stream, StreamExt};
+use meridian_api::{AnswersBuilder, pb};
+use meridian_model::{Reply, Request};
+use tokio::sync::mpsc;
+use tonic::{Status, Streaming};
+
+use crate::lane::{Lanes, OVERLOADED, Outlet, Submission, Tagged};
+
+/// Bounds the replies that can pile up for one stream.
+const UNANSWERED_MAX: usize = 1 << 18;
+
+pub struct Exchange {
+    lanes: Arc<Lanes>,
+    /// `None` once the client has finished sending.
+    batches: Option<Streaming<pb::Batch>>,
+    may_transfer: Result<(), Status>,
+    outlet: Outlet,
+    replies: mpsc::UnboundedReceiver<Tagged>,
+    /// Replies taken from the channel that did not fit in the last message.
+    unpacked: std::vec::IntoIter<(u64, Reply)>,
+    unanswered: usize,
+    pinged: bool,
+}
+
+impl Exchange {
+    pub fn new(
+        lanes: Arc<Lanes>,
+        batches: Streaming<pb::Batch>,
+        may_transfer: Result<(), Status>,
+    ) -> Self {
+        static STREAMS: AtomicU64 = AtomicU64::new(0);
+        let (sender, replies) = mpsc::unbounded_channel();
+        Self {
+            lanes,
+            batches: Some(batches),
+            may_transfer,
+            outlet: Outlet { id: STREAMS.fetch_add(1, Relaxed), replies: sender },
+            replies,
+            unpacked: Vec::new().into_iter(),
+            unanswered: 0,
+            pinged: false,
+        }
+    }
+
+    fn deal(&mut self, batch: pb::Batch) -> Result<(), Status> {
+        if batch.has_transfers() {
+            self.may_transfer.clone()?;
+        }
+        self.pinged |= batch.ping;
+        let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
+        let share = (items / self.lanes.count() * 5 / 4 + 4).min(items);
+        let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
+        let mut failed = Tagged::new();
+        batch.for_each_request(|tag, request| match request {
+            Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
+            Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
+            Ok(request) => {
+                let (tags, requests) = &mut hands[self.lanes.of_request(&request)];
+                if tags.is_empty() {
+                    tags.reserve(share);
+                    requests.reserve(share);
+                }
+                tags.push(tag);
+                requests.push(request);
+            }
+        })?;
+        self.unanswered += items;
+        for (lane, (tags, requests)) in hands.into_iter().enumerate() {
+            if !tags.is_empty() {
+                self.lanes.submit(lane, Submission::batch(self.outlet.clone(), tags, requests));
+            }
+        }
+        if full {
+            self.lanes.shed.fetch_add(failed.len() as u64, Relaxed);
+        }
+        if !failed.is_empty() {
+            self.outlet.replies.send(failed).expect("we hold the receiver");
+        }
+        Ok(())
+    }
+
+    fn pack(&mut self, context: &mut Context) -> AnswersBuilder {
+        let mut answers = AnswersBuilder::default();
+        while !answers.is_full() {
+            if let Some((tag, reply)) = self.unpacked.next() {
+                answers.push(tag, reply);
+                self.unanswered -= 1;
+            } else if let Poll::Ready(Some(replies)) = self.replies.poll_recv(context) {
+                self.unpacked = replies.into_iter();
+            } else {
+                break;
+            }
+        }
+        answers
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Result<pb::Answers, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
+        while let Some(batches) = &mut self.batches
+            && let Poll::Ready(batch) = batches.poll_next_unpin(context)
+        {
+            match batch {
+                Some(batch) => self.deal(batch?)?,
+                None => self.batches = None,
+            }
+            if self.unanswered >= UNANSWERED_MAX {
+                // Answer some before reading on, but do read on: silence looks like death.
+                context.waker().wake_by_ref();
+                break;
+            }
+        }
+        let mut answers = self.pack(context);
+        if std::mem::take(&mut self.pinged) || !answers.is_empty() {
+            Poll::Ready(Some(Ok(answers.take())))
+        } else if self.batches.is_none() && self.unanswered == 0 {
+            Poll::Ready(None)
+        } else {
+            Poll::Pending
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! The `Ledger` service. Calls of one request go straight to a lane.
+
+use std::sync::Arc;
+
+use meridian_api::{Period, pb, status_of};
+use meridian_cluster::Role;
+use meridian_model::{ReadAt, Reply, Request};
+use tonic::{Response, Status, Streaming};
+
+use super::access::require;
+use super::exchange::Exchange;
+use super::long::{LongReads, Parts};
+use super::open::open_wallets;
+use crate::Node;
+
+type Call<T> = tonic::Request<T>;
+type Answer<T> = Result<Response<T>, Status>;
+
+pub struct Ledger {
+    node: Arc<Node>,
+    long_reads: LongReads,
+}
+
+impl Ledger {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self { long_reads: LongReads::new(node.lanes.clone(), &node.cluster.load()), node }
+    }
+}
+
+/// For a reply that is not the one hoped for.
+pub fn failure(reply: Reply) -> Status {
+    match reply {
+        Reply::Failed(failure) => status_of(failure),
+        other => panic!("the engine answered another kind of request with {other:?}"),
+    }
+}
+
+#[tonic::async_trait]
+impl pb::ledger_server::Ledger for Ledger {
+    type ExchangeStream = Exchange;
+    type StatementStream = Parts<pb::StatementPart>;
+    type JournalStream = Parts<pb::JournalPart>;
+    type AuditStream = Parts<pb::AuditPart>;
+
+    async fn now(&self, _: Call<pb::NowRequest>) -> Answer<pb::Interval> {
+        match self.node.lanes.ask(Request::Now).await {
+            Reply::Now(interval) => Ok(Response::new(interval.into())),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn open_wallets(
+        &self,
+        call: Call<pb::OpenWalletsRequest>,
+    ) -> Answer<pb::OpenWalletsReply> {
+        require(&call, Role::Operator)?;
+        let sharding = self.node.cluster.load().sharding();
+        open_wallets(&self.node.lanes, sharding, call.into_inner()).await.map(Response::new)
+    }
+
+    async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
+        require(&call, Role::Payer)?;
+        match self.node.lanes.ask(Request::Transfer(call.into_inner().try_into()?)).await {
+            Reply::Transfer(outcome) => Ok(Response::new(outcome.into())),
+            Reply::Conflict => Ok(Response::new(pb::TransferReply::CONFLICT)),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
+        match self.node.lanes.ask(Request::Lookup(call.into_inner().try_into()?)).await {
+            Reply::Lookup(found) => Ok(Response::new(found.into())),
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
+        match self.node.lanes.ask(call.into_inner().try_into()?).await {
+            Reply::Balances { timestamp, balances } => {
+                Ok(Response::new(pb::BalancesReply::new(timestamp, balances)))
+            }
+            other => Err(failure(other)),
+        }
+    }
+
+    async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {
+        let may_transfer = require(&call, Role::Payer);
+        Ok(Response::new(Exchange::new(self.node.lanes.clone(), call.into_inner(), may_transfer)))
+    }
+
+    async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+        let mut routes = pb::RoutesReply::default();
+        for group in self.node.recent_survey().await.groups() {
+            if let Some(leader) = group.leader {
+                routes.groups.push(group.group);
+                routes.leaders.push(leader.into());
+                routes.terms.push(group.term);
+            }
+        }
+        Ok(Response::new(routes))
+    }
+
+    async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
+        let pb::StatementRequest { wallet, period } = call.into_inner();
+        let Period { after, until } = period.unwrap_or_default().try_into()?;
+        let read = self.long_reads.begin(until).await?;
+        Ok(Response::new(read.stream(move |read, out| read.statement(wallet, after, out))))
+    }
+
+    async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
+        let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
+        let read = self.long_reads.begin(until).await?;
+        Ok(Response::new(read.stream(move |read, out| read.journal(after, out))))
+    }
+
+    async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
+        let pb::AuditRequest { at, every_balance } = call.into_inner();
+        let read = self.long_reads.begin(ReadAt::try_from(at.unwrap_or_default())?).await?;
+        Ok(Response::new(read.stream(move |read, out| read.audit(every_balance, out))))
+    }
+}

@@ -1,0 +1,223 @@
+//! Statement, Journal and Audit: one timestamp, then pages from the groups at that timestamp.
+//!
+//! Pages are small and few are under way at once, so transfers pass between them. Memory is
+//! bounded because a client that reads slowly slows the paging. The part with `end` is sent only
+//! after every page has arrived; any failure ends the stream with an error instead.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use meridian_api::{journal_parts, pb, status_of};
+use meridian_cluster::ClusterFile;
+use meridian_model::*;
+use meridian_time::Timestamp;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::Status;
+
+use super::ledger::failure;
+use super::merge::Merge;
+use crate::lane::{Lanes, OVERLOADED};
+
+const READS_MAX: usize = 32;
+/// A page is read within one turn of a lane, which it must not lengthen by much.
+const PAGE_ROWS: u32 = 1_024;
+/// Over all groups, while they are merged.
+const JOURNAL_ROWS_HELD: u32 = 128 << 10;
+/// How long one page is retried: an audit of a minute should outlive a change of leader.
+const PATIENCE: Duration = Duration::from_secs(8);
+/// A client that takes nothing for this long loses its place among the [`READS_MAX`].
+const READER_STALL: Duration = Duration::from_secs(60);
+
+pub type Parts<T> = ReceiverStream<Result<T, Status>>;
+
+pub struct Out<T>(mpsc::Sender<Result<T, Status>>);
+
+impl<T> Out<T> {
+    async fn send(&self, part: T) -> Result<(), Status> {
+        let sent = self.0.send_timeout(Ok(part), READER_STALL).await;
+        sent.map_err(|_| Status::deadline_exceeded("the client stopped reading"))
+    }
+}
+
+/// For requests that are safe to repeat. It never says "refused" after an unknown outcome.
+pub async fn ask_patiently(lanes: &Lanes, request: Request) -> Reply {
+    let deadline = Instant::now() + PATIENCE;
+    let mut unknown = false;
+    loop {
+        let reply = lanes.ask(request.clone()).await;
+        match &reply {
+            Reply::Failed(Failure::Unknown) => unknown = true,
+            // Another node's clock may be better, and the client knows how to try one.
+            Reply::Failed(Failure::Refused(Refusal::Clock(_))) if !unknown => return reply,
+            Reply::Failed(Failure::Refused(_)) => {}
+            _ => return reply,
+        }
+        if Instant::now() > deadline {
+            return if unknown { Reply::Failed(Failure::Unknown) } else { reply };
+        }
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub async fn pick_timestamp(lanes: &Lanes, at: ReadAt) -> Result<Timestamp, Status> {
+    match lanes.ask(Request::Balances { wallets: Few::default(), at }).await {
+        Reply::Balances { timestamp, .. } => Ok(timestamp),
+        other => Err(failure(other)),
+    }
+}
+
+pub struct LongReads {
+    lanes: Arc<Lanes>,
+    sharding: Sharding,
+    pages_at_once: usize,
+    places: Arc<Semaphore>,
+}
+
+impl LongReads {
+    pub fn new(lanes: Arc<Lanes>, cluster: &ClusterFile) -> Self {
+        // Across regions a page spends nearly all its time in flight, so more are needed.
+        let per_node = if cluster.regions > 1 { 16 } else { 3 };
+        let pages_at_once = (per_node * cluster.nodes.len()).min(96);
+        let places = Arc::new(Semaphore::new(READS_MAX));
+        Self { lanes, sharding: cluster.sharding(), pages_at_once, places }
+    }
+
+    pub async fn begin(&self, at: ReadAt) -> Result<LongRead, Status> {
+        let place = self.places.clone().try_acquire_owned().map_err(|_| status_of(OVERLOADED))?;
+        Ok(LongRead {
+            at: pick_timestamp(&self.lanes, at).await?,
+            lanes: self.lanes.clone(),
+            sharding: self.sharding,
+            pages_at_once: self.pages_at_once,
+            _place: place,
+        })
+    }
+}
+
+pub struct LongRead {
+    lanes: Arc<Lanes>,
+    sharding: Sharding,
+    pages_at_once: usize,
+    at: Timestamp,
+    _place: OwnedSemaphorePermit,
+}
+
+impl LongRead {
+    /// Runs `read` until it ends or the client goes away.
+    pub fn stream<T, F>(self, read: impl FnOnce(Self, Out<T>) -> F) -> Parts<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<(), Status>> + Send + 'static,
+    {
+        let (sender, receiver) = mpsc::channel(4);
+        let read = read(self, Out(sender.clone()));
+        tokio::spawn(async move {
+            tokio::select! {
+                ended = read => if let Err(status) = ended {
+                    let _ = sender.send(Err(status)).await;
+                },
+                () = sender.closed() => {}
+            }
+        });
+        ReceiverStream::new(receiver)
+    }
+
+    async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
+        match ask_patiently(&self.lanes, Request::Scan { group, at: self.at, scan, limit }).await {
+            Reply::Page(page) => Ok(page),
+            other => Err(failure(other)),
+        }
+    }
+
+    /// Every page of one group's scan.
+    fn pages(&self, group: GroupId, first: Scan) -> stream::BoxStream<'_, Result<Rows, Status>> {
+        let step = move |next: Option<Scan>| async move {
+            let Some(scan) = next else { return Ok(None) };
+            let page = self.page(group, scan, PAGE_ROWS).await?;
+            Ok(Some((page.rows, page.next)))
+        };
+        stream::try_unfold(Some(first), step).boxed()
+    }
+
+    pub async fn statement(
+        self,
+        wallet: WalletId,
+        after: Position,
+        out: Out<pb::StatementPart>,
+    ) -> Result<(), Status> {
+        let (timestamp, mut rows) = (self.at.as_nanos(), 0);
+        let mut pages =
+            self.pages(self.sharding.group_of(wallet), Scan::Statement { wallet, after });
+        while let Some(page) = pages.try_next().await? {
+            let Rows::Statement(lines) = page else { panic!("a statement's page has other rows") };
+            rows += lines.len() as u64;
+            let lines = lines.into_iter().map(Into::into).collect();
+            out.send(pb::StatementPart { timestamp, lines, end: None }).await?;
+        }
+        out.send(pb::StatementPart { timestamp, lines: Vec::new(), end: Some(pb::End { rows }) })
+            .await
+    }
+
+    pub async fn journal(self, after: Position, out: Out<pb::JournalPart>) -> Result<(), Status> {
+        let limit = (JOURNAL_ROWS_HELD / self.sharding.groups).clamp(16, PAGE_ROWS);
+        let mut merge = Merge::new(self.sharding.groups, after, limit as usize / 2);
+        let (this, mut rows) = (&self, 0);
+        while !merge.is_finished() {
+            let pages = stream::iter(merge.running_low()).map(|(group, after)| async move {
+                this.page(group, Scan::Journal { after }, limit).await.map(|page| (group, page))
+            });
+            let mut pages = pages.buffer_unordered(self.pages_at_once);
+            while let Some((group, page)) = pages.try_next().await? {
+                merge.add(group, page);
+            }
+            for commits in merge.take_settled().chunks(PAGE_ROWS as usize) {
+                rows += commits.len() as u64;
+                for part in journal_parts(self.at, commits) {
+                    out.send(part).await?;
+                }
+            }
+        }
+        let end = Some(pb::End { rows });
+        out.send(pb::JournalPart { timestamp: self.at.as_nanos(), commits: Vec::new(), end }).await
+    }
+
+    pub async fn audit(self, every_balance: bool, out: Out<pb::AuditPart>) -> Result<(), Status> {
+        let (mut totals, mut rows) = (BTreeMap::<Currency, Total>::new(), 0);
+        // Only the totals know the opening balances, so a listing takes both scans.
+        let scans = [Scan::Totals { from: 0 }, Scan::Balances { from: 0 }];
+        for scan in scans.into_iter().take(1 + usize::from(every_balance)) {
+            let pages = stream::iter(0..self.sharding.groups).map(|group| self.pages(group, scan));
+            let mut pages = pages.flatten_unordered(self.pages_at_once);
+            while let Some(page) = pages.try_next().await? {
+                match page {
+                    Rows::Totals(more) => more.into_iter().for_each(|more| add(&mut totals, more)),
+                    Rows::Balances(balances) => {
+                        rows += balances.len() as u64;
+                        out.send(pb::AuditPart::listing(self.at, &balances)).await?;
+                    }
+                    _ => panic!("an audit's page has other rows"),
+                }
+            }
+        }
+        out.send(pb::AuditPart {
+            timestamp: self.at.as_nanos(),
+            balances: Vec::new(),
+            totals: totals.into_values().map(Into::into).collect(),
+            end: Some(pb::End { rows }),
+        })
+        .await
+    }
+}
+
+fn add(totals: &mut BTreeMap<Currency, Total>, more: Total) {
+    let merge = |total: &mut Total| {
+        total.wallets += more.wallets;
+        total.balance += more.balance;
+        total.opening_balance += more.opening_balance;
+    };
+    totals.entry(more.currency).and_modify(merge).or_insert(more);
+}

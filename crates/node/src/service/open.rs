@@ -1,0 +1,67 @@
+//! Opens up to a million wallets in one call, as many small requests of one group each.
+
+use futures_util::{StreamExt, stream};
+use meridian_api::{BadRequest, pb, status_of};
+use meridian_model::{Failure, OPEN_WALLETS_MAX, Reply, Request, Sharding};
+use tonic::Status;
+
+use super::ledger::failure;
+use super::long::{ask_patiently, pick_timestamp};
+use crate::lane::Lanes;
+
+/// Keeps every leader busy, while a lane's share is still only a few milliseconds of work.
+const WALLETS_UNDER_WAY: usize = 128 << 10;
+const REQUESTS_UNDER_WAY_MAX: usize = 256;
+
+pub async fn open_wallets(
+    lanes: &Lanes,
+    sharding: Sharding,
+    call: pb::OpenWalletsRequest,
+) -> Result<pb::OpenWalletsReply, Status> {
+    // Sorting a million wallets here would hold up this thread's transfers.
+    let split = tokio::task::spawn_blocking(move || split(sharding, call));
+    let (wallets, requests) = split.await.expect("splitting does not panic")?;
+    if requests.is_empty() {
+        let timestamp = pick_timestamp(lanes, meridian_model::ReadAt::Strong).await?.as_nanos();
+        return Ok(pb::OpenWalletsReply { timestamp, created: 0 });
+    }
+    let count = requests.len();
+    let at_once = (WALLETS_UNDER_WAY * count / wallets).min(REQUESTS_UNDER_WAY_MAX);
+    let replies = stream::iter(requests).map(|request| ask_patiently(lanes, request));
+    let mut replies = replies.buffer_unordered(at_once);
+    let mut opened = pb::OpenWalletsReply::default();
+    while let Some(reply) = replies.next().await {
+        match reply {
+            Reply::Opened { timestamp, created } => {
+                opened.timestamp = opened.timestamp.max(timestamp.as_nanos());
+                opened.created += u64::from(created);
+            }
+            // "Refused" promises that nothing changed, which the other requests may belie.
+            Reply::Failed(Failure::Refused(_)) if count > 1 => {
+                return Err(status_of(Failure::Unknown));
+            }
+            other => return Err(failure(other)),
+        }
+    }
+    Ok(opened)
+}
+
+/// The number of wallets, and their requests, ordered so that neighbours go to different groups.
+fn split(
+    sharding: Sharding,
+    call: pb::OpenWalletsRequest,
+) -> Result<(usize, Vec<Request>), BadRequest> {
+    let (terms, wallets) = call.into_wallets()?;
+    let mut by_group = vec![Vec::new(); sharding.groups as usize];
+    let mut requests = Vec::new();
+    for &wallet in &wallets {
+        let group = &mut by_group[sharding.group_of(wallet) as usize];
+        group.push(wallet);
+        if group.len() == OPEN_WALLETS_MAX {
+            requests.push(Request::Open { terms, wallets: std::mem::take(group) });
+        }
+    }
+    let rest = by_group.into_iter().filter(|wallets| !wallets.is_empty());
+    requests.extend(rest.map(|wallets| Request::Open { terms, wallets }));
+    Ok((wallets.len(), requests))
+}

@@ -1,0 +1,162 @@
+//! Formats a node's data folder, and puts a node together.
+
+use std::convert::Infallible;
+use std::io;
+use std::net::TcpListener;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use meridian_cluster::{Address, ClusterFile, StoreKind};
+use meridian_engine::{Config, Engine, Limits, Stored};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_store::{Book, Disk, Kind, Label, Store};
+use ring::rand::SystemRandom;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::lane::{Driver, Lanes};
+use crate::pace::spawn_runtime;
+use crate::peers::{Credentials, Receiver, Transport};
+use crate::service::Access;
+use crate::{Node, Options, observe, reload, service, socket};
+
+/// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
+const RETAINED_BYTES: u64 = 2 << 30;
+const UNSAVED_BYTES: u64 = 512 << 20;
+
+fn label(cluster: &ClusterFile, node: NodeId) -> Label {
+    let kind = match cluster.settings.store {
+        StoreKind::Fjall => Kind::Fjall,
+        StoreKind::Runs => Kind::Runs,
+    };
+    Label { cluster: cluster.id.clone(), node, kind }
+}
+
+/// Gives a founder of a new cluster its replicas. It must never be done twice for a node: one that
+/// has lost its disk starts without, and is taken in again by its peers.
+pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
+    let (id, node) = cluster.node(name)?;
+    anyhow::ensure!(
+        node.joined == 0,
+        "{name} joined the cluster after it was founded: start it without --create"
+    );
+    let founding = Engine::<Disk>::founding_writes(&cluster.topology(), id);
+    Ok(Store::create(&cluster.locate(&node.data_dir), &label(cluster, id), founding)?)
+}
+
+/// Returns only if the node cannot start.
+pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result<Infallible> {
+    raise_file_limit();
+    let (id, entry) = cluster.node(name)?;
+    let entry = entry.clone();
+    let resolve = |address: &Address| cluster.listen_address(address, entry.bind, options.insecure);
+    let addresses = [resolve(&entry.api)?, resolve(&entry.peer)?, resolve(&entry.http)?];
+    let secrets = cluster.secrets();
+    let secrets = secrets.as_ref();
+    let access = Access::new(secrets.map(|secrets| secrets.tokens()).transpose()?);
+    let api_tls = secrets.map(|secrets| secrets.api_server_tls(name).map(Arc::new)).transpose()?;
+    let peer_tls = secrets.map(|secrets| secrets.peer_tls(name)).transpose()?;
+
+    // The folder before the ports: it has the clearer message for a node that is already running.
+    let limits = limits(entry.lanes);
+    let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
+    let folder = cluster.locate(&entry.data_dir);
+    let store_options = meridian_store::Options { log_bytes, ..Default::default() };
+    let (store, stored) = Store::open(&folder, &label(&cluster, id), store_options)?;
+    let [api, peer, http] = addresses.map(|address| {
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
+    });
+    let (api, peer, http) = (api?, peer?, http?);
+    let (clock, _fault_port) =
+        meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
+
+    let topology = Arc::new(cluster.topology());
+    let lanes = Arc::new(Lanes::new(id, topology.clone()));
+    let transport = Transport::start(
+        spawn_runtime("peers".into(), options.socket_pace)?,
+        peer,
+        Credentials::new(&cluster.id, id, peer_tls),
+        reload::peers(&cluster, id),
+        Inbound { lanes: lanes.clone(), store: store.clone() },
+    )?;
+    tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
+    let (cluster, last_survey) = (ArcSwap::from_pointee(cluster), Default::default());
+    let node = Arc::new(Node { id, cluster, lanes, transport, clock, store, access, last_survey });
+    start_lanes(&node, &topology, stored, options.lane_pace)?;
+
+    let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);
+    let api_threads =
+        (0..api_threads).map(|n| spawn_runtime(format!("api-{n}"), options.socket_pace));
+    let side = spawn_runtime("http".into(), Duration::ZERO)?;
+    service::start(&node, api, api_tls.clone(), &side, api_threads.collect::<Result<_, _>>()?)?;
+    let _context = side.enter();
+    tokio::spawn(observe::http::listen(node.clone(), socket::adopt(http)?, api_tls));
+    node.follow_cluster_file()
+}
+
+fn limits(lanes: u16) -> Limits {
+    let (lanes, most) = (u64::from(lanes), Limits::default());
+    Limits {
+        retained_bytes: most.retained_bytes.min(RETAINED_BYTES / lanes),
+        unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES / lanes),
+        ..most
+    }
+}
+
+fn start_lanes(
+    node: &Node,
+    topology: &Arc<Topology>,
+    mut stored: Vec<Stored<Book>>,
+    pace: Duration,
+) -> anyhow::Result<()> {
+    let (settings, lanes) = (node.cluster.load().settings, node.lanes.count() as u16);
+    for lane in 0..lanes {
+        let me = Endpoint { node: node.id, lane };
+        let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
+        let seed = ring::rand::generate(&SystemRandom::new()).ok().context("no randomness")?;
+        let config = Config {
+            me,
+            topology: topology.clone(),
+            commit_wait: settings.commit_wait,
+            admission: settings.admission,
+            limits: limits(lanes),
+            seed: u64::from_le_bytes(seed.expose()),
+        };
+        let driver = Driver {
+            me,
+            lanes: node.lanes.clone(),
+            transport: node.transport.clone(),
+            store: node.store.clone(),
+            clock: node.clock.clone(),
+            pace,
+        };
+        driver.spawn(config, own.collect())?;
+    }
+    Ok(())
+}
+
+/// Books and connections need far more than the customary 1,024 descriptors.
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+}
+
+/// Where the transport delivers.
+struct Inbound {
+    lanes: Arc<Lanes>,
+    store: Store,
+}
+
+impl Receiver for Inbound {
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
+        self.lanes.frame(from, lane, frame)
+    }
+
+    fn export(&self, group: GroupId, out: &mut dyn io::Write) -> io::Result<()> {
+        self.store.send_copy(group, out)
+    }
+}
