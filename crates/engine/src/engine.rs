@@ -1,42 +1,242 @@
-use meridian_time::Span;
+//! One turn of a lane: inputs are handed to their parts, and then the parts run until they are quiet.
 
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_time::{Monotonic, Span};
+
+use crate::front::Front;
+use crate::group::{self, Groups};
+use crate::lane::Lane;
 use crate::ports::*;
+use crate::replica::FOUNDING;
+use crate::timing;
+use crate::wire::{self, Header, Message, ReplicaId};
 
 /// One lane of a node.
-pub struct Engine<D: Disk>(std::marker::PhantomData<D>);
+pub struct Engine<D: Disk> {
+    lane: Lane,
+    front: Front,
+    groups: Groups<D>,
+    tick_at: Monotonic,
+    sweep_at: Monotonic,
+    /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
+    busy: bool,
+}
 
 impl<D: Disk> Engine<D> {
     /// The log writes that create a new cluster's replicas on `node`. They are made once, when its
     /// data folder is formatted, and never because a disk is found empty.
-    pub fn founding_writes(
-        _: &meridian_model::Topology,
-        _node: meridian_model::NodeId,
-    ) -> LogBatch {
-        unimplemented!()
+    pub fn founding_writes(topology: &Topology, node: NodeId) -> LogBatch {
+        let replica = ReplicaId::new(FOUNDING.index, node).0;
+        let state = ReplicaState { replica, term: FOUNDING.term, vote: 0, commit: FOUNDING.index };
+        let founded =
+            (0..).zip(&topology.placement).filter(|(_, place)| place.founders.contains(&node));
+        let writes = founded.map(|(group, _)| (group, LogWrite::State(state))).collect();
+        LogBatch { number: 0, writes, sync: true }
     }
 
     /// `stored` holds the replicas for which `topology.endpoint` names this lane.
-    pub fn new(_config: Config, _disk: D, _stored: Vec<Stored<D::Book>>) -> Self {
-        unimplemented!()
+    pub fn new(config: Config, disk: D, stored: Vec<Stored<D::Book>>) -> Self {
+        let mut lane = Lane::new(config);
+        let front = Front::new(&mut lane);
+        let groups = Groups::new(&mut lane, disk, stored);
+        Self {
+            lane,
+            front,
+            groups,
+            tick_at: Monotonic::ZERO,
+            sweep_at: Monotonic::ZERO,
+            busy: false,
+        }
     }
 
     #[cfg(feature = "sabotage")]
-    pub fn remove_safeguard(&mut self, _safeguard: Safeguard) {
-        unimplemented!()
+    pub fn remove_safeguard(&mut self, safeguard: Safeguard) {
+        self.lane.removed = Some(safeguard);
     }
 
     /// Takes in a batch of inputs and gives out what follows from them. Returns how long the driver
     /// may wait before the next turn if no input comes. Larger batches are cheaper.
     pub fn turn(
         &mut self,
-        _reading: Reading,
-        _inputs: impl IntoIterator<Item = Input<D::Book>>,
-        _effects: &mut Vec<Effect>,
+        reading: Reading,
+        inputs: impl IntoIterator<Item = Input<D::Book>>,
+        effects: &mut Vec<Effect>,
     ) -> Span {
-        unimplemented!()
+        self.lane.begin_turn(reading);
+        inputs.into_iter().for_each(|input| self.take(input));
+        self.run_timers();
+        self.settle();
+        let front_wait = self.front.consult_witnesses(&mut self.lane);
+        self.groups.note_writers(&self.lane);
+        self.lane.end_turn(effects);
+
+        self.busy |= self.front.under_way() > 0;
+        if self.groups.any_stirred() || !self.lane.loopback.is_empty() || self.lane.routes.found {
+            return Span::ZERO;
+        }
+        let timer = if self.busy { self.sweep_at.min(self.tick_at) } else { self.tick_at };
+        front_wait.min(timer - self.lane.now).max(Span::ZERO)
     }
 
     pub fn status(&self) -> Status {
-        unimplemented!()
+        Status {
+            groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),
+            requests_under_way: self.front.under_way(),
+            counters: self.lane.counters.list(),
+        }
+    }
+
+    fn take(&mut self, input: Input<D::Book>) {
+        let lane = &mut self.lane;
+        match input {
+            Input::Request { ticket, request } => self.front.accept(lane, ticket, request),
+            Input::Frame { from, frame } => self.take_frame(from, &frame),
+            Input::Persisted { batch } => self.groups.persisted(lane, batch),
+            Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
+            Input::Topology(topology) if topology.epoch > lane.config.topology.epoch => {
+                assert_eq!(topology.sharding, lane.config.topology.sharding, "sharding is fixed");
+                lane.config.topology = topology;
+                self.front.topology_changed(lane);
+            }
+            Input::Topology(_) => {}
+            Input::Release { group } => {
+                if let Some(group) = self.groups.stir(group) {
+                    group.replica.release(lane);
+                }
+            }
+        }
+    }
+
+    fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
+        let lane = &mut self.lane;
+        let Some((header, messages)) = Header::split(frame) else {
+            lane.counters.frames_malformed += 1;
+            return;
+        };
+        if let Ok(own) = lane.clock
+            && lane.is_other_machine(from.node)
+        {
+            lane.gate.hear(header.earliest, own);
+        }
+        let fresh = lane.links.receive(from, &header, lane.now);
+        for message in wire::decode_each::<Message>(messages) {
+            match message {
+                Ok(Message::Replica { .. }) if !fresh => {
+                    self.lane.counters.frames_fenced += 1;
+                    self.lane.links.greet(from, self.lane.now);
+                }
+                Ok(Message::Hello { challenge }) => {
+                    self.lane.send(from, Message::Welcome { challenge });
+                    if !fresh {
+                        self.lane.links.greet(from, self.lane.now);
+                    }
+                }
+                Ok(Message::Welcome { challenge }) => self.welcomed(from, &header, challenge),
+                Ok(message) if message.fits(self.lane.config.topology.sharding.groups) => {
+                    self.deliver(from, message)
+                }
+                Ok(_) | Err(_) => {
+                    self.lane.counters.frames_malformed += 1;
+                    return;
+                }
+            }
+        }
+    }
+
+    fn welcomed(&mut self, from: Endpoint, header: &Header, challenge: u64) {
+        let lane = &mut self.lane;
+        if lane.links.welcomed(from, header, challenge) {
+            lane.counters.peer_restarts += 1;
+            self.groups.each(|group| {
+                if lane.endpoint(from.node, group.replica.group) == Some(from) {
+                    group.replica.peer_restarted(from.node);
+                }
+                false
+            });
+        }
+    }
+
+    #[inline]
+    fn deliver(&mut self, from: Endpoint, message: Message) {
+        let lane = &mut self.lane;
+        match message {
+            Message::Hello { .. } | Message::Welcome { .. } => {
+                unreachable!("they come only in frames")
+            }
+            // This turn's reading was taken after the question arrived.
+            Message::Witness { round, asker } => {
+                lane.send(from, Message::Witnessed { round, asker, reading: lane.clock.ok() });
+            }
+            Message::Witnessed { reading: None, .. } => {}
+            Message::Witnessed { round, asker, reading: Some(reading) } => {
+                self.front.witnessed(lane, from, round, asker, reading);
+            }
+            Message::Leading { group } => lane.routes.learn(group, from),
+            Message::NotLeading { group } => lane.doubt(group, from),
+            Message::Answer { group, call, after, answer } => {
+                self.front.answered(lane, from, group, call, after, answer);
+            }
+            Message::Ledger { group: id, message } => {
+                self.busy = true;
+                match self.groups.stir(id) {
+                    Some(group) => group.receive(lane, from, message),
+                    None => group::turn_away(lane, from, id, &message),
+                }
+            }
+            Message::Replica { group, message } => self.groups.receive(lane, from, group, message),
+        }
+    }
+
+    fn run_timers(&mut self) {
+        let lane = &mut self.lane;
+        if lane.now >= self.tick_at {
+            self.tick_at = lane.now + timing::TICK;
+            self.groups.tick(lane);
+        }
+        if std::mem::take(&mut lane.routes.found) || lane.now >= self.sweep_at {
+            self.sweep_at = lane.now + timing::SWEEP;
+            self.front.sweep(lane);
+            let mut busy = false;
+            self.groups.each(|group| {
+                let needed = group.needs_sweeping();
+                if needed {
+                    group.sweep(lane);
+                }
+                busy |= needed;
+                needed
+            });
+            self.busy = busy;
+        }
+    }
+
+    /// Applies first and proposes last, so that all that a turn causes in a group shares one entry.
+    fn settle(&mut self) {
+        self.groups.each_stirred(|group| group.advance(&mut self.lane));
+        loop {
+            while let Some(message) = self.lane.loopback.pop_front() {
+                self.deliver(self.lane.config.me, message);
+            }
+            for (group, serial) in self.front.open_gate(&mut self.lane) {
+                self.unlock(group, serial);
+            }
+            self.groups.each_stirred(|group| group.wake(&mut self.lane));
+            if self.lane.loopback.is_empty() {
+                break;
+            }
+        }
+        self.groups.each_stirred(|group| {
+            group.propose(&mut self.lane);
+            group.advance(&mut self.lane);
+            // What that applied may have left more to do, and there may be no input to prompt it.
+            group.wake(&mut self.lane);
+            group.propose(&mut self.lane);
+        });
+        self.groups.calm();
+    }
+
+    fn unlock(&mut self, group: GroupId, serial: Serial) {
+        if let Some(group) = self.groups.stir(group) {
+            group.unlock(&mut self.lane, serial);
+        }
     }
 }

@@ -1,7 +1,40 @@
-//! A node's logic, free of I/O.
+//! A node's logic, free of I/O: readings of the clock, requests and frames go into an [`Engine`],
+//! and effects come out. The daemon and the simulator drive this same code.
+//!
+//! From the top down, each part using only those below it:
+//!
+//! | part | its job |
+//! |---|---|
+//! | `engine` | one turn: hands each input to its part and gathers the effects |
+//! | `front` | a client's request: stamp it, ask the groups, hold the reply at the gate |
+//! | `group` | one group's replica, ledger and leader, kept in step |
+//! | `leader` | admission, one-round commit and its recovery, leases and reads |
+//! | `replica` | Raft: the log, elections, membership, and rejoining after a restart |
+//! | `ledger` | the state machine that every replica runs |
+//! | `lane` | what all of these share: time, links, routes, the gate |
+//! | `wire`, `ports` | what peers and the driver see |
 
 mod engine;
+mod front;
+mod group;
+mod lane;
+mod leader;
+mod ledger;
 pub mod ports;
+mod replica;
+mod timing;
+mod wire;
 
 pub use engine::Engine;
 pub use ports::*;
+
+/// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
+#[cfg(feature = "sabotage")]
+pub fn decode_all(bytes: &[u8]) {
+    use borsh::BorshDeserialize;
+    if let Some((_, messages)) = wire::Header::split(bytes) {
+        wire::decode_each::<wire::Message>(messages).take_while(Result::is_ok).for_each(drop);
+    }
+    wire::decode_each::<ledger::Record>(bytes).take_while(Result::is_ok).for_each(drop);
+    drop(<(replica::Base, ledger::State)>::try_from_slice(bytes));
+}

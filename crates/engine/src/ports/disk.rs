@@ -139,7 +139,7 @@ pub struct Stored<B> {
 }
 
 /// The calls that a lane makes on its node's disk directly. All are rare or served from cache.
-pub trait Disk {
+pub trait Disk: Send + 'static {
     type Book: Book;
 
     /// Persisted entries from `low` up to but not including `high`: at least one, and then as

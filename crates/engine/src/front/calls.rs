@@ -1,0 +1,177 @@
+//! The requests under way on a lane, and how each is split into questions for groups.
+
+use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding};
+use meridian_time::{Monotonic, Timestamp};
+
+use crate::lane::Sent;
+use crate::ports::Ticket;
+use crate::wire::{CallId, Query};
+
+/// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
+const SLOT_BITS: u32 = 20;
+pub const CALLS_MAX: usize = 1 << SLOT_BITS;
+
+pub struct Call {
+    pub id: CallId,
+    pub ticket: Ticket,
+    pub request: Request,
+    pub arrived: Monotonic,
+    /// The witnessed stamp, or for a read the timestamp that it reads at.
+    pub stamp: Timestamp,
+    pub stage: Stage,
+}
+
+pub enum Stage {
+    Stamping,
+    /// At the gate until the timestamp that it reads at has passed.
+    Early,
+    Asking(Asking),
+    /// At the gate. A `Now` has no reply yet, because it is read as it leaves.
+    Leaving {
+        reply: Option<Reply>,
+        since: Monotonic,
+    },
+}
+
+pub struct Asking {
+    /// Sorted by group.
+    pub parts: Few<Part>,
+    pub unanswered: usize,
+    /// For a read of balances: each wallet's group and place in the request, sorted.
+    places: Few<(GroupId, u16)>,
+    pub balances: Few<i64>,
+}
+
+/// The question for one group.
+pub struct Part {
+    pub group: GroupId,
+    pub answered: bool,
+    /// Try a nearby replica before the leader.
+    pub nearby: bool,
+    pub sent: Option<Sent>,
+    pub not_before: Monotonic,
+    pub tries: u8,
+}
+
+impl Asking {
+    pub fn new(request: &Request, sharding: Sharding) -> Self {
+        let mut places = Few::default();
+        let mut groups = Few::default();
+        let mut nearby = false;
+        match request {
+            Request::Now => {}
+            Request::Open { wallets, .. } => {
+                groups.extend(wallets.first().map(|&w| sharding.group_of(w)))
+            }
+            Request::Transfer(transfer) => groups.push(sharding.group_of(transfer.identity.owner)),
+            Request::Lookup(identity) => groups.push(sharding.group_of(identity.owner)),
+            Request::Scan { group, .. } => {
+                nearby = true;
+                groups.push(*group);
+            }
+            Request::Balances { wallets, at } => {
+                nearby = matches!(at, ReadAt::Timestamp(_) | ReadAt::Stale(_));
+                places.extend(
+                    wallets.iter().zip(0..).map(|(&w, place)| (sharding.group_of(w), place)),
+                );
+                places.sort_unstable();
+                groups.extend(places.iter().map(|place| place.0));
+                groups.dedup();
+            }
+        }
+        let not_before = Monotonic::ZERO;
+        let part =
+            |&group| Part { group, answered: false, nearby, sent: None, not_before, tries: 0 };
+        let balances = places.iter().map(|_| 0).collect();
+        Self {
+            parts: groups.iter().map(part).collect(),
+            unanswered: groups.len(),
+            places,
+            balances,
+        }
+    }
+
+    fn places_in(&self, group: GroupId) -> std::ops::Range<usize> {
+        self.places.partition_point(|p| p.0 < group)..self.places.partition_point(|p| p.0 <= group)
+    }
+
+    pub fn query(&self, request: &Request, group: GroupId) -> Query {
+        match request {
+            Request::Now => unreachable!("it has no parts"),
+            Request::Open { terms, wallets } => {
+                Query::Open { terms: *terms, wallets: wallets.clone() }
+            }
+            Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
+            Request::Lookup(identity) => Query::Lookup(*identity),
+            Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },
+            Request::Balances { wallets, at } => {
+                let places = &self.places[self.places_in(group)];
+                let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
+                Query::Balances { wallets, wait: *at != ReadAt::Unblocked }
+            }
+        }
+    }
+
+    pub fn fill(&mut self, group: GroupId, balances: &[i64]) {
+        let places = &self.places[self.places_in(group)];
+        assert_eq!(places.len(), balances.len(), "P3: a read came back with wallets missing");
+        for (place, &balance) in places.iter().zip(balances) {
+            self.balances[usize::from(place.1)] = balance;
+        }
+    }
+}
+
+pub struct Calls {
+    slots: Vec<Option<Call>>,
+    free: Vec<u32>,
+    count: u64,
+}
+
+impl Calls {
+    /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
+    pub fn new(count: u64) -> Self {
+        Self { slots: vec![], free: vec![], count }
+    }
+
+    pub fn len(&self) -> usize {
+        self.slots.len() - self.free.len()
+    }
+
+    pub fn insert(&mut self, call: impl FnOnce(CallId) -> Call) -> CallId {
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.count = self.count.wrapping_add(1);
+        let id = self.count << SLOT_BITS | u64::from(slot);
+        self.slots[slot as usize] = Some(call(id));
+        id
+    }
+
+    #[inline]
+    pub fn get(&mut self, id: CallId) -> Option<&mut Call> {
+        self.slots.get_mut(id as usize % CALLS_MAX)?.as_mut().filter(|call| call.id == id)
+    }
+
+    #[inline]
+    pub fn remove(&mut self, id: CallId) -> Option<Call> {
+        let slot = id as usize % CALLS_MAX;
+        let call = self.slots.get_mut(slot)?.take_if(|call| call.id == id)?;
+        self.free.push(slot as u32);
+        Some(call)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Call> {
+        self.slots.iter_mut().flatten()
+    }
+
+    /// After a burst, gathers the calls to come at the front, so that sweeps become short again.
+    pub fn tidy(&mut self) {
+        if self.slots.len() > 1_024 && self.len() < self.slots.len() / 8 {
+            let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
+            self.slots.truncate(used);
+            self.free.retain(|&slot| (slot as usize) < used);
+            self.free.sort_unstable_by(|a, b| b.cmp(a));
+        }
+    }
+}

@@ -1,0 +1,348 @@
+//! A client's request, from its arrival to its one reply: stamp it by two clocks (rule 1), ask the
+//! groups until they answer, and let the reply out by the gate (rule 2).
+//!
+//! Those two rules are both kept here, so a timestamp always lies between the real times at which
+//! the request came and the reply left, whichever node's groups did the work.
+
+mod calls;
+mod witness;
+
+use meridian_model::{
+    CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, READ_WALLETS_MAX,
+    ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
+};
+use meridian_time::{ERROR_BOUND_MAX, Interval, Span, Timestamp};
+use rand::Rng;
+
+use crate::lane::{Lane, Passenger};
+use crate::ports::{Effect, Safeguard, Serial, Ticket};
+use crate::timing;
+use crate::wire::{Answer, CallId, LedgerMessage};
+use calls::{Asking, CALLS_MAX, Call, Calls, Stage};
+use witness::Witnesses;
+
+pub struct Front {
+    calls: Calls,
+    witnesses: Witnesses,
+}
+
+impl Front {
+    pub fn new(lane: &mut Lane) -> Self {
+        assert!(lane.config.limits.requests <= CALLS_MAX);
+        Self { calls: Calls::new(lane.rng.random()), witnesses: Witnesses::new(lane) }
+    }
+
+    pub fn under_way(&self) -> usize {
+        self.calls.len()
+    }
+
+    pub fn topology_changed(&mut self, lane: &Lane) {
+        self.witnesses.choose(lane);
+    }
+
+    pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
+        let own = match self.screen(lane, &request) {
+            Ok(own) => own,
+            Err(failure) => return reply(lane, ticket, Reply::Failed(failure)),
+        };
+        let past = read_at(&request).filter(|&at| at < lane.frontier());
+        let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
+        let id = self.calls.insert(|id| Call { id, ticket, request, arrived, stamp, stage });
+        if let Some(at) = past {
+            self.start(lane, id, at);
+        } else if self.witnesses.are_needed(lane) {
+            self.witnesses.enqueue(id);
+        } else {
+            self.stamp(lane, id, own.latest);
+        }
+    }
+
+    fn screen(&self, lane: &Lane, request: &Request) -> Result<Interval, Failure> {
+        check(request, lane.config.topology.sharding)?;
+        if self.calls.len() >= lane.config.limits.requests {
+            return Err(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY }.into());
+        }
+        Ok(lane.clock.map_err(Refusal::Clock)?)
+    }
+
+    pub fn witnessed(
+        &mut self,
+        lane: &mut Lane,
+        from: Endpoint,
+        round: u64,
+        asked: Interval,
+        theirs: Interval,
+    ) {
+        if let Some(stamp) = self.witnesses.hear(lane, from, round, asked, theirs) {
+            while let Some(id) = self.witnesses.next_stamped(round) {
+                self.stamp(lane, id, stamp);
+            }
+        }
+    }
+
+    fn stamp(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        if matches!(call.request, Request::Transfer(_)) {
+            lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
+        }
+        let at = match call.request {
+            Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),
+            _ => read_at(&call.request).unwrap_or(stamp),
+        };
+        if at <= stamp {
+            self.start(lane, id, at);
+        } else if at - stamp > timing::FUTURE_MAX {
+            self.fail(lane, id, Invalid::FutureTimestamp { timestamp: at }.into());
+        } else {
+            // A client's timestamp must not raise a floor or extend a lease before its time.
+            (call.stamp, call.stage) = (at, Stage::Early);
+            lane.gate.hold(at, Passenger::Call(id));
+        }
+    }
+
+    fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        let asking = Asking::new(&call.request, lane.config.topology.sharding);
+        let parts = asking.parts.len();
+        (call.stamp, call.stage) = (stamp, Stage::Asking(asking));
+        if parts == 0 {
+            let reply = match call.request {
+                Request::Now => None,
+                Request::Open { .. } => Some(Reply::Opened { timestamp: stamp, created: 0 }),
+                _ => Some(Reply::Balances { timestamp: stamp, balances: Few::default() }),
+            };
+            return to_gate(lane, call, stamp, reply);
+        }
+        (0..parts).for_each(|part| send(lane, call, part));
+    }
+
+    pub fn answered(
+        &mut self,
+        lane: &mut Lane,
+        from: Endpoint,
+        group: GroupId,
+        id: CallId,
+        after: Timestamp,
+        answer: Answer,
+    ) {
+        let Some(call) = self.calls.get(id) else { return };
+        let Stage::Asking(asking) = &mut call.stage else { return };
+        let Ok(at) = asking.parts.binary_search_by_key(&group, |part| part.group) else { return };
+        let part = &mut asking.parts[at];
+        let reply = match answer {
+            _ if part.answered => return,
+            Answer::NotLeader => {
+                lane.doubt(group, from);
+                // Otherwise the route has changed, and the next sweep sends it to the new leader.
+                if std::mem::take(&mut part.nearby) {
+                    send(lane, call, at);
+                }
+                return;
+            }
+            Answer::Again => {
+                part.tries = (part.tries + 1).min(10);
+                part.not_before = lane.now + lane.jitter(timing::SWEEP * i64::from(part.tries - 1));
+                part.sent = None;
+                return;
+            }
+            Answer::Blocked(stamp) => return self.move_back(lane, id, stamp - Span::NANOSECOND),
+            Answer::Balances(balances) => {
+                part.answered = true;
+                asking.fill(group, &balances);
+                asking.unanswered -= 1;
+                if asking.unanswered > 0 {
+                    return;
+                }
+                Reply::Balances {
+                    timestamp: call.stamp,
+                    balances: std::mem::take(&mut asking.balances),
+                }
+            }
+            Answer::Invalid(invalid) => Reply::Failed(invalid.into()),
+            Answer::Outcome(outcome) => Reply::Transfer(outcome),
+            Answer::Conflict => Reply::Conflict,
+            Answer::Opened { created } => Reply::Opened { timestamp: after, created },
+            Answer::Found(found) => Reply::Lookup(found),
+            Answer::Page(page) => Reply::Page(*page),
+        };
+        to_gate(lane, call, after, Some(reply));
+    }
+
+    /// Starts a read again at an earlier timestamp, under a new id that disowns the old answers.
+    fn move_back(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
+        lane.counters.reads_moved_back += 1;
+        let call = self.calls.remove(id).expect("it was just answered");
+        let id = self.calls.insert(|id| Call { id, ..call });
+        self.start(lane, id, at);
+    }
+
+    /// Lets out all that has waited long enough. Returns the attempts that may now drop their locks.
+    pub fn open_gate(&mut self, lane: &mut Lane) -> Vec<(GroupId, Serial)> {
+        let mut unlocked = vec![];
+        let Ok(own) = lane.clock else { return unlocked };
+        if !self.witnesses.are_needed(lane) {
+            lane.gate.hear(own.earliest, own);
+        }
+        let frontier = lane.frontier();
+        while let Some(passenger) = lane.gate.release(frontier) {
+            match passenger {
+                Passenger::Unlock(group, serial) => unlocked.push((group, serial)),
+                Passenger::Call(id) => self.leave(lane, id, Interval { earliest: frontier, ..own }),
+            }
+        }
+        unlocked
+    }
+
+    fn leave(&mut self, lane: &mut Lane, id: CallId, now: Interval) {
+        let Some(call) = self.calls.get(id) else { return };
+        let Stage::Leaving { reply: answer, since } = &mut call.stage else {
+            let at = call.stamp;
+            return self.start(lane, id, at);
+        };
+        let answer = answer.take().unwrap_or(Reply::Now(now));
+        if let Reply::Transfer(outcome) = &answer {
+            let waited = outcome.timestamp < now.earliest || !lane.keeps(Safeguard::CommitWait);
+            assert!(waited, "P2: {outcome:?} left during commit-wait");
+            lane.counters.commit_wait_nanos += (lane.now - *since).as_nanos() as u64;
+            lane.counters.transfer_nanos += (lane.now - call.arrived).as_nanos() as u64;
+        }
+        reply(lane, call.ticket, answer);
+        self.calls.remove(id);
+    }
+
+    /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
+    pub fn consult_witnesses(&mut self, lane: &mut Lane) -> Span {
+        let Ok(own) = lane.clock else { return Span::MAX };
+        let own_wait =
+            lane.gate.next().map_or(Span::MAX, |next| next - own.earliest + Span::NANOSECOND);
+        if !self.witnesses.are_needed(lane) {
+            return own_wait;
+        }
+        let only_second_clock_lacks = own_wait <= Span::ZERO;
+        let witness_wait = self.witnesses.ask(lane, own, only_second_clock_lacks);
+        if only_second_clock_lacks { witness_wait } else { witness_wait.min(own_wait) }
+    }
+
+    /// Sends again what is due, and fails what has taken too long.
+    pub fn sweep(&mut self, lane: &mut Lane) {
+        let mut failed = vec![];
+        for call in self.calls.iter_mut() {
+            if let Some(failure) = overdue(lane, call) {
+                failed.push((call.id, failure));
+            } else if let Stage::Asking(asking) = &call.stage {
+                (0..asking.parts.len()).for_each(|part| resend_if_due(lane, call, part));
+            }
+        }
+        for &(id, ref failure) in &failed {
+            self.fail(lane, id, failure.clone());
+        }
+        if !failed.is_empty() {
+            self.witnesses.retain(|id| self.calls.get(id).is_some());
+            lane.gate.retain(|passenger| match passenger {
+                Passenger::Call(id) => self.calls.get(id).is_some(),
+                Passenger::Unlock(..) => true,
+            });
+        }
+        self.calls.tidy();
+    }
+
+    fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
+        let call = self.calls.remove(id).expect("a call fails once");
+        reply(lane, call.ticket, Reply::Failed(failure));
+    }
+}
+
+fn check(request: &Request, sharding: Sharding) -> Result<(), Invalid> {
+    let fits = match request {
+        Request::Open { terms, wallets } => {
+            terms.check()?;
+            let one_group = |pair: &[u64]| sharding.group_of(pair[0]) == sharding.group_of(pair[1]);
+            wallets.len() <= OPEN_WALLETS_MAX && wallets.windows(2).all(one_group)
+        }
+        Request::Balances { wallets, .. } => wallets.len() <= READ_WALLETS_MAX,
+        Request::Scan { group, scan: Scan::Statement { wallet, .. }, .. } => {
+            sharding.group_of(*wallet) == *group
+        }
+        Request::Scan { group, .. } => *group < sharding.groups,
+        Request::Now | Request::Transfer(_) | Request::Lookup(_) => true,
+    };
+    if fits { Ok(()) } else { Err(Invalid::Oversized) }
+}
+
+/// The timestamp that the client chose, if it did.
+fn read_at(request: &Request) -> Option<Timestamp> {
+    match request {
+        Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => Some(*at),
+        _ => None,
+    }
+}
+
+fn send(lane: &mut Lane, call: &mut Call, at: usize) {
+    let Stage::Asking(asking) = &mut call.stage else { return };
+    let group = asking.parts[at].group;
+    let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
+    let sent = nearby.or_else(|| lane.route(group)).map(|to| {
+        let query = asking.query(&call.request, group);
+        lane.ask(to, group, LedgerMessage::Ask { call: call.id, stamp: call.stamp, query })
+    });
+    let part = &mut asking.parts[at];
+    (part.sent, part.nearby) = (sent, nearby.is_some());
+}
+
+fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) {
+    let Stage::Asking(asking) = &mut call.stage else { return };
+    let part = &mut asking.parts[at];
+    let patience = if part.nearby { timing::SILENCE } else { timing::RESEND };
+    if !part.answered
+        && lane.now >= part.not_before
+        && lane.should_resend(part.group, part.sent, patience)
+    {
+        part.nearby = false;
+        send(lane, call, at);
+    }
+}
+
+fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
+    let age = lane.now - call.arrived;
+    match (&call.stage, lane.clock) {
+        (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
+        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE => Some(Refusal::NoWitness.into()),
+        // With our gate shut, the client does better to ask another node.
+        _ if age > timing::REQUEST_DEADLINE
+            || lane.now - lane.clock_well_at > timing::CLOCK_GRACE =>
+        {
+            let writes = matches!(call.request, Request::Transfer(_) | Request::Open { .. });
+            Some(if writes { Failure::Unknown } else { Refusal::Unavailable.into() })
+        }
+        _ => None,
+    }
+}
+
+fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
+    let until = match lane.config.commit_wait {
+        _ if !lane.keeps(Safeguard::CommitWait) => Timestamp::ZERO,
+        CommitWait::TwoClocks => after,
+        CommitWait::EveryNode => after + ERROR_BOUND_MAX * 2,
+    };
+    call.stage = Stage::Leaving { reply, since: lane.now };
+    lane.gate.hold(until, Passenger::Call(call.id));
+}
+
+fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
+    let counters = &mut lane.counters;
+    *match &reply {
+        Reply::Transfer(outcome) if outcome.verdict == Verdict::Confirmed => {
+            &mut counters.confirmed
+        }
+        Reply::Transfer(_) => &mut counters.declined,
+        Reply::Opened { .. } => &mut counters.openings,
+        Reply::Conflict => &mut counters.conflicts,
+        Reply::Now(_) | Reply::Lookup(_) | Reply::Balances { .. } | Reply::Page(_) => {
+            &mut counters.reads
+        }
+        Reply::Failed(Failure::Invalid(_)) => &mut counters.invalid,
+        Reply::Failed(Failure::Refused(_)) => &mut counters.refused,
+        Reply::Failed(Failure::Unknown) => &mut counters.unknown,
+    } += 1;
+    lane.effects.push(Effect::Reply { ticket, reply });
+}

@@ -1,0 +1,244 @@
+//! One group on one lane: its replica, the ledger that the replica's log feeds, and, while it leads,
+//! a tenure. This module keeps the three in step.
+
+mod checkpoints;
+mod set;
+
+use meridian_model::{Endpoint, GroupId};
+use meridian_time::{ERROR_BOUND_MAX, Timestamp};
+
+use crate::lane::{Caller, Lane};
+use crate::leader::{Leader, Tenure};
+use crate::ledger::Ledger;
+use crate::ports::{Book, GroupStatus, Role, Safeguard, Serial};
+use crate::replica::{self, Replica};
+use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
+use checkpoints::Checkpoints;
+pub use set::Groups;
+
+/// Further lanes that ask who leads find out by asking again.
+const ASKERS_MAX: usize = 1_024;
+
+pub struct Group<B> {
+    pub replica: Replica,
+    ledger: Ledger<B>,
+    tenure: Option<Box<Tenure>>,
+    checkpoints: Checkpoints,
+    /// Lanes that are looking for the leader. They are told the moment that we start to serve.
+    askers: Vec<Endpoint>,
+    /// Whether it is in the engine's list for this turn.
+    pub stirred: bool,
+}
+
+impl<B: Book> Group<B> {
+    fn id(&self) -> GroupId {
+        self.ledger.group
+    }
+
+    #[inline]
+    fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
+        Some(Leader { tenure: self.tenure.as_mut()?, ledger: &mut self.ledger, lane })
+    }
+
+    pub fn receive(&mut self, lane: &mut Lane, from: Endpoint, message: LedgerMessage) {
+        if let LedgerMessage::Ask { call, stamp, query } = &message
+            && let Some(answer) = self.read_settled(lane, *stamp, query)
+        {
+            return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
+        }
+        let group = self.id();
+        // P4: without a clock we start nothing. Finishing what others decided needs none.
+        let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
+        if matches!(message, LedgerMessage::WhoLeads) {
+            if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
+                self.askers.push(from);
+            }
+        } else if starts_work && lane.clock.is_err() {
+            turn_away(lane, from, group, &message);
+        } else if let Some(mut leader) = self.leader(lane) {
+            leader.receive(from, message);
+            if self.tenure.as_ref().is_some_and(|tenure| tenure.batch_is_full()) {
+                self.propose(lane);
+            }
+        } else {
+            turn_away(lane, from, group, &message);
+        }
+    }
+
+    /// Any replica may serve the settled past, with no lease and no clock.
+    #[inline]
+    fn read_settled(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
+        if self.tenure.is_some() || !self.replica.has_rejoined() || at > self.ledger.state.closed {
+            return None;
+        }
+        let answer = match query {
+            Query::Balances { wallets, .. } if at <= self.ledger.settled() => {
+                self.ledger.balances(wallets, at)
+            }
+            Query::Scan { scan, limit } if at <= self.ledger.settled() => {
+                self.ledger.scan(*scan, at, *limit)
+            }
+            _ => return None,
+        };
+        lane.counters.reads_from_followers += 1;
+        Some(answer)
+    }
+
+    pub fn unlock(&mut self, lane: &mut Lane, serial: Serial) {
+        if let Some(mut leader) = self.leader(lane) {
+            leader.unlock(serial);
+        }
+    }
+
+    pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
+        if let Some(from) = self.replica.step(lane, message) {
+            self.fetch(lane, from);
+        }
+        self.end_lost_tenure(lane);
+    }
+
+    /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
+    fn end_lost_tenure(&mut self, lane: &mut Lane) {
+        let replica = &self.replica;
+        if self
+            .tenure
+            .as_ref()
+            .is_some_and(|tenure| !replica.leads() || tenure.term() != replica.term())
+        {
+            self.resign(lane);
+        }
+    }
+
+    /// Ends the tenure if there is one, and returns its last entry.
+    pub fn resign(&mut self, lane: &mut Lane) -> Option<Vec<u8>> {
+        let last_entry = self.leader(lane)?.resign();
+        self.tenure = None;
+        Some(last_entry)
+    }
+
+    fn begin_tenure_if_due(&mut self, lane: &mut Lane) {
+        // Waiting out the old lease is not what makes it safe: the floor does. But stamps far ahead
+        // of the clock would hold up every reply that depends on them, in every group they reach.
+        let waited = |latest| {
+            self.ledger.state.lease_end < latest + ERROR_BOUND_MAX || !lane.keeps(Safeguard::Lease)
+        };
+        if self.tenure.is_none()
+            && self.replica.is_established()
+            && lane.clock.map_or(true, |own| waited(own.latest))
+        {
+            lane.counters.tenures += 1;
+            lane.routes.learn(self.id(), lane.config.me);
+            self.tenure = Some(Tenure::begin(self.replica.term(), &mut self.ledger, lane));
+        }
+    }
+
+    /// Applies what is committed, and sends and writes what Raft has ready.
+    pub fn advance(&mut self, lane: &mut Lane) {
+        if self.replica.has_ready() {
+            for entry in self.replica.advance(lane) {
+                self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
+                if self.replica.apply(&entry) {
+                    self.ledger.apply(&entry.data);
+                    if let Some(mut leader) = self.leader(lane) {
+                        leader.applied();
+                    }
+                }
+            }
+            self.replica.evict();
+        }
+        self.begin_tenure_if_due(lane);
+        if self.tenure.is_some() && lane.clock.is_ok() {
+            for asker in self.askers.drain(..) {
+                lane.send(asker, Message::Leading { group: self.ledger.group });
+            }
+        }
+    }
+
+    pub fn wake(&mut self, lane: &mut Lane) {
+        if let Some(mut leader) = self.leader(lane) {
+            leader.wake();
+        }
+    }
+
+    pub fn propose(&mut self, lane: &mut Lane) {
+        if let Some(entry) = self.tenure.as_mut().and_then(|tenure| tenure.take_batch()) {
+            self.replica.propose(lane, entry);
+        }
+    }
+
+    pub fn needs_sweeping(&self) -> bool {
+        match &self.tenure {
+            Some(tenure) => tenure.is_busy() || !self.askers.is_empty(),
+            None => self.replica.leads(),
+        }
+    }
+
+    pub fn sweep(&mut self, lane: &mut Lane) {
+        if let Some(mut leader) = self.leader(lane) {
+            leader.sweep();
+        }
+    }
+
+    /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
+    pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
+        self.follow_checkpoint();
+        if !self.replica.tick(lane) {
+            return false;
+        }
+        self.end_lost_tenure(lane);
+        if self.tenure.is_none() {
+            return true;
+        }
+        if let Some((change, replica)) = self.replica.next_change(lane) {
+            self.replica.propose_change(lane, change, replica);
+        } else if *handovers > 0
+            && self.replica.may_hand_over(lane)
+            && let Some(successor) = self.replica.successor(lane)
+            && let Some(last_entry) = self.resign(lane)
+        {
+            *handovers -= 1;
+            self.replica.propose(lane, last_entry);
+            self.replica.hand_over(lane, successor);
+        }
+        true
+    }
+
+    pub fn status(&self, lane: &Lane) -> GroupStatus {
+        let replica = &self.replica;
+        let role = match () {
+            () if self.tenure.is_some() && lane.clock.is_ok() => Role::Leader,
+            () if replica.leads() => Role::Elected,
+            () if replica.is_held() => Role::Held,
+            () if !replica.has_rejoined() || self.checkpoints.fetching => Role::CatchingUp,
+            () if replica.members.voters.contains(&replica.id) => Role::Follower,
+            () => Role::Learner,
+        };
+        let nodes =
+            |replicas: &[ReplicaId]| replicas.iter().map(|replica| replica.node()).collect();
+        GroupStatus {
+            group: self.id(),
+            role,
+            leader: replica.leader().map(ReplicaId::node),
+            term: replica.term(),
+            last_index: replica.log_end().index,
+            applied_index: replica.applied.index,
+            voters: nodes(&replica.members.voters),
+            learners: nodes(&replica.members.learners),
+            waiting_for: replica.waiting_for(),
+            wallets: self.ledger.book.wallets(),
+            open_prepares: self.ledger.state.prepared.len(),
+            records: self.ledger.records_applied,
+        }
+    }
+}
+
+/// Tells the sender that this lane does not serve the group, if it is waiting to hear.
+pub fn turn_away(lane: &mut Lane, from: Endpoint, group: GroupId, message: &LedgerMessage) {
+    match *message {
+        LedgerMessage::WhoLeads | LedgerMessage::Vote { .. } => {}
+        LedgerMessage::Ask { call, stamp, .. } => {
+            lane.answer(Caller { front: from, call }, group, stamp, Answer::NotLeader);
+        }
+        _ => lane.send(from, Message::NotLeading { group }),
+    }
+}

@@ -1,0 +1,238 @@
+//! The groups that a lane holds: creating and dropping them, sharing memory and disk among them,
+//! and the list of those that have something to do in this turn.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use meridian_model::{Endpoint, GroupId};
+use rustc_hash::FxHashMap;
+
+use super::Group;
+use crate::lane::Lane;
+use crate::ports::{Disk, LogWrite, ReplicaState, Stored};
+use crate::replica::EntryReader;
+use crate::wire::{ReplicaId, ReplicaMessage};
+
+pub struct Groups<D: Disk> {
+    /// Shared only with the readers of this lane's own logs, so the lock is never contended.
+    disk: Arc<Mutex<D>>,
+    reader: EntryReader,
+    /// Indexed by group.
+    groups: Vec<Option<Box<Group<D::Book>>>>,
+    hosted: Vec<GroupId>,
+    stirred: Vec<GroupId>,
+    /// The groups that wait for each log batch.
+    writing: VecDeque<(u64, GroupId)>,
+    /// The newest replica of each group that has been dropped here. It must never start again.
+    dropped: FxHashMap<GroupId, ReplicaId>,
+}
+
+impl<D: Disk> Groups<D> {
+    pub fn new(lane: &mut Lane, disk: D, stored: Vec<Stored<D::Book>>) -> Self {
+        let disk = Arc::new(Mutex::new(disk));
+        let shared = disk.clone();
+        let mut groups = Self {
+            disk,
+            reader: Arc::new(move |group, low, high, max| {
+                lock(&shared).entries(group, low, high, max)
+            }),
+            groups: (0..lane.config.topology.sharding.groups).map(|_| None).collect(),
+            hosted: vec![],
+            stirred: vec![],
+            writing: VecDeque::new(),
+            dropped: FxHashMap::default(),
+        };
+        stored.into_iter().for_each(|stored| groups.load(lane, stored, true));
+        groups
+    }
+
+    fn load(&mut self, lane: &mut Lane, stored: Stored<D::Book>, restarted: bool) {
+        let (id, replica) = (stored.group, ReplicaId(stored.state.replica));
+        match Group::load(lane, self.reader.clone(), stored, restarted) {
+            Some(group) => {
+                self.groups[id as usize] = Some(Box::new(group));
+                self.hosted.push(id);
+                self.stir(id);
+            }
+            None => {
+                self.erase(lane, id, replica, "dropping a replica whose book and log do not meet")
+            }
+        }
+    }
+
+    fn drop_replica(&mut self, lane: &mut Lane, id: GroupId) {
+        let Some(mut group) = self.groups[id as usize].take() else { return };
+        group.resign(lane);
+        let replica = group.replica.id;
+        drop(group);
+        self.hosted.retain(|&hosted| hosted != id);
+        self.erase(lane, id, replica, "dropping a replica that its group has removed");
+    }
+
+    fn erase(&mut self, lane: &mut Lane, id: GroupId, replica: ReplicaId, why: &'static str) {
+        lane.counters.replicas_destroyed += 1;
+        lane.note(id, 0, why);
+        self.dropped.insert(id, replica);
+        lock(&self.disk).reset(id);
+        lane.write(id, LogWrite::Clear);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Group<D::Book>> {
+        self.hosted.iter().filter_map(|&id| self.groups[id as usize].as_deref())
+    }
+
+    /// The group, which will be advanced before the turn ends.
+    #[inline]
+    pub fn stir(&mut self, id: GroupId) -> Option<&mut Group<D::Book>> {
+        let group = self.groups.get_mut(id as usize)?.as_deref_mut()?;
+        if !std::mem::replace(&mut group.stirred, true) {
+            self.stirred.push(id);
+        }
+        Some(group)
+    }
+
+    pub fn any_stirred(&self) -> bool {
+        !self.stirred.is_empty()
+    }
+
+    pub fn each_stirred(&mut self, mut act: impl FnMut(&mut Group<D::Book>)) {
+        for &id in &self.stirred {
+            self.groups[id as usize].as_deref_mut().map(&mut act);
+        }
+    }
+
+    /// Keeps in the list only those that Raft has more for.
+    pub fn calm(&mut self) {
+        self.stirred.retain(|&id| {
+            self.groups[id as usize].as_mut().is_some_and(|group| {
+                group.stirred = group.replica.has_ready();
+                group.stirred
+            })
+        });
+    }
+
+    /// Stirs each group for which `act` returns true.
+    pub fn each(&mut self, mut act: impl FnMut(&mut Group<D::Book>) -> bool) {
+        for at in 0..self.hosted.len() {
+            let id = self.hosted[at];
+            if self.groups[id as usize].as_deref_mut().is_some_and(&mut act) {
+                self.stir(id);
+            }
+        }
+    }
+
+    pub fn note_writers(&mut self, lane: &Lane) {
+        let states =
+            lane.batch.writes.iter().filter(|(_, write)| matches!(write, LogWrite::State(_)));
+        self.writing.extend(states.map(|&(id, _)| (lane.batch.number, id)));
+    }
+
+    pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
+        while let Some((_, id)) = self.writing.pop_front_if(|(number, _)| *number <= batch) {
+            if let Some(group) = self.stir(id) {
+                group.replica.persisted(lane, batch);
+            }
+        }
+    }
+
+    pub fn fetched(&mut self, lane: &mut Lane, id: GroupId, book: Option<D::Book>) {
+        let (reader, disk) = (self.reader.clone(), self.disk.clone());
+        if let Some(group) = self.stir(id) {
+            group.fetched(lane, reader, book, |book| lock(&disk).install(id, book));
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        lane: &mut Lane,
+        from: Endpoint,
+        id: GroupId,
+        message: ReplicaMessage,
+    ) {
+        let Some(group) = self.stir(id) else {
+            return self.receive_vacant(lane, from, id, message);
+        };
+        let me = group.replica.id;
+        match message {
+            ReplicaMessage::Raft(raft) if raft.0.to == me.0 => group.step(lane, *raft.0),
+            // A node gets a new replica only once the removal of its old one is committed.
+            ReplicaMessage::Raft(raft) if raft.0.to > me.0 => self.drop_replica(lane, id),
+            ReplicaMessage::Report(report) if report.members.has_removed(me) => {
+                self.drop_replica(lane, id)
+            }
+            ReplicaMessage::Report(report) => group.replica.reported(lane, *report),
+            ReplicaMessage::Poll { from, readmit } => group.replica.polled(lane, from, readmit),
+            ReplicaMessage::Vacant(replica) => group.replica.vacant(lane, replica),
+            ReplicaMessage::Raft(_) | ReplicaMessage::Create(_) => {}
+        }
+    }
+
+    fn receive_vacant(
+        &mut self,
+        lane: &mut Lane,
+        from: Endpoint,
+        id: GroupId,
+        message: ReplicaMessage,
+    ) {
+        match message {
+            ReplicaMessage::Raft(raft) => {
+                lane.send_to_replica(from.node, id, ReplicaMessage::Vacant(ReplicaId(raft.0.to)));
+            }
+            ReplicaMessage::Create(replica)
+                if self.dropped.get(&id).is_none_or(|&old| old < replica) =>
+            {
+                lane.counters.replicas_created += 1;
+                lane.note(id, 0, "starting a learner");
+                let state = ReplicaState { replica: replica.0, ..ReplicaState::default() };
+                let book = lock(&self.disk).reset(id);
+                self.load(lane, Stored { group: id, state, entries: vec![], book }, false);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, lane: &mut Lane) {
+        // A handover disturbs the group's transfers for a moment, so they are spread out.
+        let mut handovers =
+            if lane.clock.is_ok() { 1 + self.hosted.len() / 32 } else { usize::MAX };
+        self.each(|group| group.tick(lane, &mut handovers));
+        self.checkpoint(lane);
+        self.compact(lane);
+    }
+
+    /// Saves the fullest books first. That gives the largest runs, and staggers the work.
+    fn checkpoint(&mut self, lane: &mut Lane) {
+        let limit = lane.config.limits.unsaved_bytes;
+        let sum = |(a, b), (c, d)| (a + c, b + d);
+        let (mut waiting, saving) = self.iter().map(Group::unsaved_bytes).fold((0, 0), sum);
+        lane.congested = waiting + saving > 3 * limit;
+        if waiting <= limit / 2 {
+            return;
+        }
+        let mut fullest: Vec<_> =
+            self.iter().map(|group| (group.unsaved_bytes().0, group.id())).collect();
+        fullest.sort_unstable();
+        while waiting > limit / 2
+            && let Some((bytes, id)) = fullest.pop()
+        {
+            lane.counters.checkpoints += 1;
+            self.groups[id as usize].as_mut().expect("it is hosted").checkpoint();
+            waiting -= bytes;
+        }
+    }
+
+    /// Every log gives up the same share, so each reaches about equally far back in time.
+    fn compact(&mut self, lane: &mut Lane) {
+        let bytes: u64 = self.iter().map(|group| group.replica.log().bytes).sum();
+        if bytes > lane.config.limits.retained_bytes {
+            self.each(|group| {
+                group.compact(lane, group.replica.log().bytes.div_ceil(64));
+                false
+            });
+        }
+    }
+}
+
+fn lock<D>(disk: &Mutex<D>) -> std::sync::MutexGuard<'_, D> {
+    disk.lock().expect("a panic ends the process")
+}

@@ -1,0 +1,29 @@
+macro_rules! counters {
+    ($($name:ident)*) => {
+        /// Running totals. Most count a rare path, so that the simulator can tell which it reached.
+        #[derive(Default)]
+        pub struct Counters {
+            $(pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub fn list(&self) -> Vec<(&'static str, u64)> {
+                vec![$((stringify!($name), self.$name)),*]
+            }
+        }
+    };
+}
+
+counters! {
+    confirmed declined openings reads refused unknown conflicts invalid
+    transfer_nanos stamp_wait_nanos commit_wait_nanos
+    turns frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
+    witness_rounds witness_hedges contradictions resyncs gate_pings leader_searches
+    replays joins debits_parked legs_parked busy_votes remote_declines attempts_timed_out
+    attempts_inherited inherited_commits inherited_aborts commits_relogged fences
+    inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
+    leases reads_blocked reads_from_followers reads_moved_back congested
+    elections tenures handovers handovers_abandoned quorum_lost peer_restarts
+    rejoined votes_withheld readmissions releases replicas_created replicas_destroyed
+    promotions removals checkpoints compactions fetches installs
+}

@@ -1,0 +1,131 @@
+//! The lane's ends of its conversations: a frame being filled for each peer, and who that peer is.
+//!
+//! Replicas may hear only from the boot of a peer that is alive now, and only in order. Otherwise an
+//! acknowledgement from before a restart could count for data that the peer has since lost. A late
+//! frame looks just like a new boot's, so a boot is believed only when it echoes a fresh challenge.
+
+use meridian_model::Endpoint;
+use meridian_time::{Monotonic, Span, Timestamp};
+use rustc_hash::FxHashMap;
+
+use crate::ports::Effect;
+use crate::timing;
+use crate::wire::{self, BootId, Header, Message};
+
+/// A frame past this size is closed, so that the transport's limit is never in question.
+const FRAME_BYTES_SOFT: usize = 1 << 20;
+
+#[derive(Default)]
+struct Link {
+    frame: Vec<u8>,
+    /// Zero until a boot has answered a challenge.
+    boot: BootId,
+    adoptions: u64,
+    newest_sequence: u64,
+    greet_after: Monotonic,
+    unanswered_since: Option<Monotonic>,
+    heard_at: Monotonic,
+    /// Since when its frames have come without a gap, from a clock that tells the time.
+    well_since: Option<Monotonic>,
+}
+
+pub struct Links {
+    boot: BootId,
+    sequence: u64,
+    links: FxHashMap<Endpoint, Link>,
+    filling: Vec<Endpoint>,
+    closed: Vec<(Endpoint, Vec<u8>)>,
+}
+
+impl Links {
+    pub fn new(boot: BootId) -> Self {
+        Self { boot, sequence: 0, links: FxHashMap::default(), filling: vec![], closed: vec![] }
+    }
+
+    #[inline]
+    pub fn send(&mut self, to: Endpoint, message: &Message, awaited_from: Option<Monotonic>) {
+        let link = self.links.entry(to).or_default();
+        if link.frame.len() > FRAME_BYTES_SOFT {
+            self.closed.push((to, std::mem::take(&mut link.frame)));
+        }
+        if link.frame.is_empty() {
+            link.frame.reserve(2_048);
+            link.frame.resize(Header::BYTES, 0);
+            self.filling.push(to);
+        }
+        link.unanswered_since = link.unanswered_since.or(awaited_from);
+        wire::encode(message, &mut link.frame);
+    }
+
+    /// Returns whether the frame's replica messages may be acted on.
+    pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
+        let link = self.links.entry(from).or_default();
+        if header.earliest == Timestamp::ZERO {
+            link.well_since = None;
+        } else if link.well_since.is_none() || now - link.heard_at > timing::QUORUM {
+            link.well_since = Some(now);
+        }
+        link.heard_at = now;
+        link.unanswered_since = None;
+        let current = header.from_boot == link.boot && header.to_boot == self.boot;
+        let fresh = current && header.sequence > link.newest_sequence;
+        if fresh {
+            link.newest_sequence = header.sequence;
+        }
+        fresh
+    }
+
+    pub fn knows_boot(&self, peer: Endpoint) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.boot != 0)
+    }
+
+    pub fn greet(&mut self, peer: Endpoint, now: Monotonic) {
+        let link = self.links.entry(peer).or_default();
+        if now >= link.greet_after {
+            link.greet_after = now + timing::GREETING;
+            let challenge = self.boot.wrapping_add(link.adoptions);
+            self.send(peer, &Message::Hello { challenge }, None);
+        }
+    }
+
+    /// Returns whether this shows that the peer has restarted.
+    pub fn welcomed(&mut self, peer: Endpoint, header: &Header, challenge: u64) -> bool {
+        let link = self.links.entry(peer).or_default();
+        if challenge != self.boot.wrapping_add(link.adoptions) || link.boot == header.from_boot {
+            return false;
+        }
+        link.adoptions += 1;
+        link.newest_sequence = header.sequence;
+        link.well_since = None;
+        std::mem::replace(&mut link.boot, header.from_boot) != 0
+    }
+
+    pub fn is_silent(&self, peer: Endpoint, now: Monotonic) -> bool {
+        let since = self.links.get(&peer).and_then(|link| link.unanswered_since);
+        since.is_some_and(|since| now - since > timing::SILENCE)
+    }
+
+    pub fn well_for(&self, peer: Endpoint, now: Monotonic) -> Option<Span> {
+        let link = self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY)?;
+        Some(now - link.well_since?)
+    }
+
+    /// Returns how many frames, and bytes, it sent.
+    pub fn flush(&mut self, earliest: Timestamp, effects: &mut Vec<Effect>) -> (u64, u64) {
+        for to in self.filling.drain(..) {
+            let frame = self.links.get_mut(&to).map(|link| std::mem::take(&mut link.frame));
+            self.closed.extend(frame.filter(|frame| !frame.is_empty()).map(|frame| (to, frame)));
+        }
+        let (mut frames, mut bytes) = (0, 0);
+        for (to, mut frame) in self.closed.drain(..) {
+            self.sequence += 1;
+            let (from_boot, to_boot) = (self.boot, self.links[&to].boot);
+            let header = Header { from_boot, to_boot, sequence: self.sequence, earliest };
+            borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
+            frames += 1;
+            bytes += frame.len() as u64;
+            effects.push(Effect::Send { to, frame });
+        }
+        (frames, bytes)
+    }
+}

@@ -1,0 +1,177 @@
+//! What every part of an engine shares during a turn: the time, the ways out, and the gate.
+
+mod counters;
+mod gate;
+mod links;
+mod routes;
+
+use std::collections::VecDeque;
+
+use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::ports::{Config, Effect, LogBatch, LogWrite, Note, Reading, Safeguard};
+use crate::timing;
+use crate::wire::{Answer, CallId, LedgerMessage, Message, ReplicaMessage};
+use counters::Counters;
+use gate::Gate;
+pub use gate::Passenger;
+use links::Links;
+use routes::Routes;
+pub use routes::Sent;
+
+/// Where an answer goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Caller {
+    pub front: Endpoint,
+    pub call: CallId,
+}
+
+pub struct Lane {
+    pub config: Config,
+    /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
+    pub now: Monotonic,
+    last_counter: Option<Monotonic>,
+    /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
+    pub clock: Result<Interval, ClockRefusal>,
+    pub clock_well_at: Monotonic,
+    /// The books are being saved more slowly than they fill, so leaders take no new work.
+    pub congested: bool,
+    pub rng: SmallRng,
+    pub links: Links,
+    pub routes: Routes,
+    pub gate: Gate,
+    /// Messages from this lane to itself, which skip the encoding.
+    pub loopback: VecDeque<Message>,
+    pub batch: LogBatch,
+    pub effects: Vec<Effect>,
+    pub counters: Counters,
+    #[cfg(feature = "sabotage")]
+    pub removed: Option<Safeguard>,
+}
+
+impl Lane {
+    pub fn new(config: Config) -> Self {
+        let mut rng = SmallRng::seed_from_u64(config.seed);
+        Self {
+            now: Monotonic::ZERO,
+            last_counter: None,
+            clock: Err(ClockRefusal::Unsynchronised),
+            clock_well_at: Monotonic::ZERO,
+            congested: false,
+            links: Links::new(rng.random::<u64>() | 1),
+            routes: Routes::new(&config.topology),
+            gate: Gate::default(),
+            loopback: VecDeque::new(),
+            batch: LogBatch { number: 1, writes: vec![], sync: false },
+            effects: vec![],
+            counters: Counters::default(),
+            #[cfg(feature = "sabotage")]
+            removed: None,
+            rng,
+            config,
+        }
+    }
+
+    pub fn begin_turn(&mut self, reading: Reading) {
+        let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
+        self.now += (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
+        self.clock = reading.interval;
+        if let Ok(interval) = self.clock {
+            assert!(interval.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {interval:?}");
+            self.clock_well_at = self.now;
+        }
+        self.counters.turns += 1;
+    }
+
+    pub fn end_turn(&mut self, effects: &mut Vec<Effect>) {
+        if !self.batch.writes.is_empty() {
+            let next = LogBatch { number: self.batch.number + 1, writes: vec![], sync: false };
+            effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
+        }
+        let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
+        let (frames, bytes) = self.links.flush(earliest, effects);
+        self.counters.frames_sent += frames;
+        self.counters.frame_bytes_sent += bytes;
+        effects.append(&mut self.effects);
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn keeps(&self, safeguard: Safeguard) -> bool {
+        self.removed != Some(safeguard)
+    }
+
+    #[cfg(not(feature = "sabotage"))]
+    pub fn keeps(&self, _: Safeguard) -> bool {
+        true
+    }
+
+    /// Every timestamp below this has truly passed.
+    pub fn frontier(&self) -> Timestamp {
+        self.clock.map_or(Timestamp::ZERO, |own| self.gate.frontier(own))
+    }
+
+    /// `None` for a node that a newer cluster file than ours has added.
+    pub fn endpoint(&self, node: NodeId, group: GroupId) -> Option<Endpoint> {
+        let topology = &self.config.topology;
+        (usize::from(node) < topology.nodes.len()).then(|| topology.endpoint(node, group))
+    }
+
+    pub fn is_other_machine(&self, node: NodeId) -> bool {
+        let nodes = &self.config.topology.nodes;
+        let mine = nodes[usize::from(self.config.me.node)].machine;
+        nodes.get(usize::from(node)).is_some_and(|info| info.machine != mine)
+    }
+
+    #[inline]
+    fn post(&mut self, to: Endpoint, message: Message, awaited_from: Option<Monotonic>) {
+        if to == self.config.me {
+            self.loopback.push_back(message);
+        } else {
+            self.links.send(to, &message, awaited_from);
+        }
+    }
+
+    #[inline]
+    pub fn send(&mut self, to: Endpoint, message: Message) {
+        self.post(to, message, None);
+    }
+
+    #[inline]
+    pub fn tell(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) {
+        self.send(to, Message::Ledger { group, message });
+    }
+
+    #[inline]
+    pub fn answer(&mut self, caller: Caller, group: GroupId, after: Timestamp, answer: Answer) {
+        self.send(caller.front, Message::Answer { group, call: caller.call, after, answer });
+    }
+
+    pub fn send_to_replica(&mut self, node: NodeId, group: GroupId, message: ReplicaMessage) {
+        match self.endpoint(node, group) {
+            Some(to) if to == self.config.me => {}
+            Some(to) if self.links.knows_boot(to) => {
+                self.send(to, Message::Replica { group, message })
+            }
+            Some(to) => self.links.greet(to, self.now),
+            None => {}
+        }
+    }
+
+    /// Returns the number of the batch that will carry it.
+    pub fn write(&mut self, group: GroupId, write: LogWrite) -> u64 {
+        self.batch.sync |= !matches!(write, LogWrite::Compact(_));
+        self.batch.writes.push((group, write));
+        self.batch.number
+    }
+
+    pub fn note(&mut self, group: GroupId, term: u64, what: &'static str) {
+        self.effects.push(Effect::Note(Note { group, term, what }));
+    }
+
+    pub fn jitter(&mut self, up_to: Span) -> Span {
+        Span::from_nanos(self.rng.random_range(0..=up_to.as_nanos()))
+    }
+}

@@ -1,0 +1,437 @@
+//! One-round commit, as run by the leader of the owner's group.
+//!
+//! **An attempt is committed when every Prepare is committed in its log and the owner's log commits
+//! no Abort.** Its timestamp is the highest stamp. So the client can be answered after one round of
+//! replication, and a successor can work out the same result by asking the participants.
+//!
+//! Two rules keep the two from disagreeing. An Abort has no effect until it is committed, and its
+//! proposer never commits that attempt. A successor aborts only on a participant's durable word
+//! that it will never prepare.
+
+use meridian_model::{
+    Admission, Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+};
+use meridian_time::{Monotonic, Timestamp};
+
+use super::holds::{Age, Ruling, Waiter};
+use super::{Leader, Then, Unfit};
+use crate::lane::{Caller, Lane, Passenger, Sent};
+use crate::ledger::{Posting, Record};
+use crate::ports::{Book, Decision, Serial, Slot};
+use crate::timing;
+use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
+
+/// Further requests for an identity that is under way are told to come back.
+const JOINERS_MAX: usize = 16;
+
+/// A transfer that is parked or being attempted. There is one at a time for an identity.
+pub struct Underway {
+    /// None if an earlier tenure began it.
+    caller: Option<Caller>,
+    stamp: Timestamp,
+    transfer: Transfer,
+    currency: Option<Currency>,
+    postings: Few<Posting>,
+    /// Later requests with this identity. Their content is judged only against a final outcome.
+    joiners: Vec<(Caller, Timestamp, Transfer)>,
+}
+
+impl Underway {
+    pub fn is_inherited(&self) -> bool {
+        self.caller.is_none()
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
+        callers.map(|caller| caller.front)
+    }
+}
+
+pub struct Attempt {
+    identity: Identity,
+    /// Our own Prepare's stamp, and the highest so far.
+    stamp: Timestamp,
+    timestamp: Timestamp,
+    opened_at: Monotonic,
+    inherited: bool,
+    begun: bool,
+    /// Sorted by group.
+    participants: Few<Participant>,
+    votes_missing: usize,
+    ending: Option<Ending>,
+}
+
+struct Participant {
+    group: GroupId,
+    sent: Option<Sent>,
+    prepared: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Ending {
+    /// Waiting for commit-wait with its locks held.
+    Committed,
+    Retry,
+    Declined(Outcome),
+    Invalid(Invalid),
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
+        let identity = transfer.identity;
+        if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
+            if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
+                return;
+            } else if underway.joiners.len() >= JOINERS_MAX {
+                return self.answer(caller, stamp, Answer::Again);
+            }
+            self.lane.counters.joins += 1;
+            return underway.joiners.push((caller, stamp, transfer));
+        }
+        if let Some(decision) = self.ledger.book.decision(identity) {
+            self.lane.counters.replays += 1;
+            let same = decision.transfer == transfer;
+            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
+            return self.answer(caller, decision.outcome.timestamp, answer);
+        }
+        if self.is_full() {
+            return self.answer(caller, stamp, Answer::Again);
+        }
+        let (sharding, group) = (self.lane.config.topology.sharding, self.group());
+        let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
+        let mut currency = transfer.currency;
+        match self.look_up(own_legs, stamp, &mut currency) {
+            Ok(postings) => {
+                let (caller, joiners) = (Some(caller), vec![]);
+                self.admit(Underway { caller, stamp, transfer, currency, postings, joiners });
+            }
+            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
+            // Committing the stamp proves that no newer leader has opened the wallet.
+            Err(Unfit::Invalid(why)) => {
+                let then = Then::Answer(caller, stamp, Answer::Invalid(why));
+                self.tenure.log_then(&Record::Close(stamp), then);
+            }
+        }
+    }
+
+    pub(super) fn admit_own(&mut self, identity: Identity) -> Option<Slot> {
+        let underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+        self.admit(underway)
+    }
+
+    /// Returns the wallet that the transfer is parked on, if it is.
+    fn admit(&mut self, underway: Underway) -> Option<Slot> {
+        let identity = underway.transfer.identity;
+        let age = Age::new(underway.stamp, identity);
+        let stamp = self.tenure.stamp_above_floor(underway.stamp);
+        let mut parked_on = None;
+        match self.tenure.holds.rule(&self.ledger.book, &underway.postings, age) {
+            Ruling::Admit => {
+                let participants = self.participants(&underway.transfer);
+                // An attempt that cannot finish would only block readers of its other wallets.
+                if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
+                    self.reply(underway, stamp, Answer::Again);
+                    return None;
+                }
+                self.tenure.holds.claim(&underway.postings, stamp, age);
+                self.begin(&underway, stamp, participants);
+            }
+            Ruling::Wait(slot) => {
+                self.lane.counters.debits_parked += 1;
+                self.tenure.holds.park(slot, age, Waiter::Own(identity));
+                parked_on = Some(slot);
+            }
+            Ruling::Decline(slot) => {
+                let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
+                let outcome = Outcome { verdict, timestamp: stamp };
+                let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
+                let record = Record::Decline(Decision { transfer, outcome, attempt });
+                self.tenure.log_then(&record, Then::Declined(identity));
+            }
+            Ruling::Overflow(slot) => {
+                let wallet = self.ledger.book.account(slot).wallet;
+                self.reply(underway, stamp, Answer::Invalid(Invalid::Overflow { wallet }));
+                return None;
+            }
+        }
+        self.tenure.transfers.insert(identity, underway);
+        parked_on
+    }
+
+    fn next_serial(&mut self) -> Serial {
+        self.tenure.next_sequence += 1;
+        Serial { term: self.tenure.term, sequence: self.tenure.next_sequence - 1 }
+    }
+
+    fn participants(&self, transfer: &Transfer) -> Few<Participant> {
+        let sharding = self.lane.config.topology.sharding;
+        let groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
+        let mut groups: Few<GroupId> = groups.filter(|&group| group != self.group()).collect();
+        groups.sort_unstable();
+        groups.dedup();
+        groups.iter().map(|&group| Participant { group, sent: None, prepared: false }).collect()
+    }
+
+    fn begin(&mut self, underway: &Underway, stamp: Timestamp, participants: Few<Participant>) {
+        let serial = self.next_serial();
+        let (postings, transfer) = (underway.postings.clone(), underway.transfer.clone());
+        let mut attempt = Attempt::new(transfer.identity, stamp, participants, self.lane.now);
+        self.tenure
+            .log_then(&Record::Begin { serial, stamp, postings, transfer }, Then::Begun(serial));
+        let (id, watermark) = (self.ledger.own(serial), self.tenure.watermark);
+        for participant in attempt.participants.iter_mut() {
+            participant.sent = send_prepare(self.lane, underway, id, watermark, participant.group);
+        }
+        self.tenure.attempts.insert(serial, attempt);
+    }
+
+    pub(super) fn inherit_attempt(&mut self, serial: Serial) {
+        self.lane.counters.attempts_inherited += 1;
+        let prepared = &self.ledger.state.prepared[&self.ledger.own(serial)];
+        let transfer = *prepared.transfer.clone().expect("the owner keeps an undecided transfer");
+        let (identity, stamp, postings) =
+            (prepared.identity, prepared.stamp, prepared.postings.clone());
+        let attempt = Attempt::new(identity, stamp, self.participants(&transfer), self.lane.now);
+        self.tenure.attempts.insert(serial, Attempt { inherited: true, ..attempt });
+        let underway =
+            Underway { caller: None, stamp, transfer, currency: None, postings, joiners: vec![] };
+        let other = self.tenure.transfers.insert(identity, underway);
+        assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
+        self.begun(serial);
+    }
+
+    pub(super) fn begun(&mut self, serial: Serial) {
+        let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
+        attempt.begun = true;
+        if attempt.is_committed() {
+            self.committed(serial);
+        }
+    }
+
+    pub(super) fn count(&mut self, serial: Serial, participant: GroupId, vote: Vote) {
+        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
+        let Ok(at) = attempt.participants.binary_search_by_key(&participant, |p| p.group) else {
+            return;
+        };
+        if attempt.ending.is_some() || attempt.participants[at].prepared {
+            return;
+        }
+        match vote {
+            Vote::Prepared(stamp) => {
+                attempt.participants[at].prepared = true;
+                attempt.votes_missing -= 1;
+                attempt.timestamp = attempt.timestamp.max(stamp);
+                if attempt.is_committed() {
+                    self.committed(serial);
+                }
+            }
+            Vote::Fenced => self.abort(serial, Ending::Retry),
+            _ if attempt.inherited => {}
+            Vote::Busy => {
+                self.lane.counters.busy_votes += 1;
+                self.abort(serial, Ending::Retry);
+            }
+            Vote::Declined { wallet, at } => {
+                self.lane.counters.remote_declines += 1;
+                let outcome = Outcome { verdict: Verdict::Declined { wallet }, timestamp: at };
+                self.abort(serial, Ending::Declined(outcome));
+            }
+            Vote::Invalid(why) => self.abort(serial, Ending::Invalid(why)),
+        }
+    }
+
+    fn committed(&mut self, serial: Serial) {
+        if self.lane.config.admission == Admission::Escrow {
+            return self.commit(serial);
+        }
+        let attempt = self.tenure.attempts.get_mut(&serial).expect("it has just committed");
+        attempt.ending = Some(Ending::Committed);
+        self.lane.gate.hold(attempt.timestamp, Passenger::Unlock(self.ledger.group, serial));
+    }
+
+    /// Commit-wait is over for an attempt that held its locks through it.
+    pub fn unlock(&mut self, serial: Serial) {
+        let ending = self.tenure.attempts.get(&serial).and_then(|attempt| attempt.ending);
+        if matches!(ending, Some(Ending::Committed)) {
+            self.commit(serial);
+        }
+    }
+
+    fn commit(&mut self, serial: Serial) {
+        let attempt = self.tenure.attempts.remove(&serial).expect("it has just committed");
+        let (id, timestamp) = (self.ledger.own(serial), attempt.timestamp);
+        self.lane.counters.inherited_commits += u64::from(attempt.inherited);
+        self.ledger.commit_early(id, timestamp);
+        // Logged before the claims go, so that it is ahead of whatever is admitted because of it.
+        self.tenure.log(&Record::Commit { attempt: id, timestamp });
+        let underway = self.release(id, &attempt, Some(timestamp));
+        self.reply(
+            underway,
+            timestamp,
+            Answer::Outcome(Outcome { verdict: Verdict::Confirmed, timestamp }),
+        );
+    }
+
+    fn abort(&mut self, serial: Serial, ending: Ending) {
+        let attempt = self.tenure.attempts.get_mut(&serial).expect("it is open");
+        attempt.ending = Some(ending);
+        let record = match ending {
+            Ending::Declined(outcome) => {
+                let transfer = self.tenure.transfers[&attempt.identity].transfer.clone();
+                Record::Decline(Decision { transfer, outcome, attempt: serial })
+            }
+            _ => Record::Abort { attempt: self.ledger.own(serial) },
+        };
+        self.tenure.log_then(&record, Then::Aborted(serial));
+    }
+
+    pub(super) fn aborted(&mut self, serial: Serial) {
+        let attempt =
+            self.tenure.attempts.remove(&serial).expect("it stays until its Abort commits");
+        self.lane.counters.inherited_aborts += u64::from(attempt.inherited);
+        let underway = self.release(self.ledger.own(serial), &attempt, None);
+        let (after, answer) = match attempt.ending {
+            Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
+            Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
+            _ => (attempt.stamp, Answer::Again),
+        };
+        self.reply(underway, after, answer);
+    }
+
+    pub(super) fn declined(&mut self, identity: Identity) {
+        let underway =
+            self.tenure.transfers.remove(&identity).expect("it stays until it is decided");
+        let outcome = self.ledger.book.decision(identity).expect("it was just applied").outcome;
+        self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
+    }
+
+    /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
+    fn release(
+        &mut self,
+        id: AttemptId,
+        attempt: &Attempt,
+        committed: Option<Timestamp>,
+    ) -> Underway {
+        let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
+        self.tenure.holds.release(&underway.postings, attempt.stamp);
+        self.tenure.reads_stirred = true;
+        for &Participant { group, .. } in attempt.participants.iter() {
+            if let Some(leader) = self.lane.route(group) {
+                self.lane.tell(leader, group, LedgerMessage::Resolve { attempt: id, committed });
+            }
+        }
+        underway
+    }
+
+    /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
+    fn reply(&mut self, underway: Underway, after: Timestamp, answer: Answer) {
+        if let Some(caller) = underway.caller {
+            self.answer(caller, after, answer);
+        }
+        for (caller, stamp, transfer) in underway.joiners {
+            self.transfer(caller, stamp, transfer);
+        }
+    }
+
+    pub(super) fn inquired(
+        &mut self,
+        from: Endpoint,
+        serial: Serial,
+        participant: GroupId,
+        identity: Identity,
+    ) {
+        // Of a later term's attempt, knowing nothing proves nothing.
+        if serial.term > self.tenure.term {
+            return self.tell_not_leading(from);
+        }
+        self.lane.routes.learn(participant, from);
+        if self.tenure.attempts.contains_key(&serial) {
+            return;
+        }
+        let decision = self.ledger.book.decision(identity);
+        let committed = decision
+            .filter(|decision| {
+                decision.attempt == serial && decision.outcome.verdict == Verdict::Confirmed
+            })
+            .map(|decision| decision.outcome.timestamp);
+        self.lane.counters.inquiry_commits += u64::from(committed.is_some());
+        self.lane.counters.inquiry_aborts += u64::from(committed.is_none());
+        let attempt = self.ledger.own(serial);
+        self.lane.tell(from, participant, LedgerMessage::Resolve { attempt, committed });
+    }
+
+    pub(super) fn sweep_attempts(&mut self) {
+        let mut timed_out = vec![];
+        let open = self.tenure.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
+        for (&serial, attempt) in open {
+            let id = self.ledger.own(serial);
+            let mut stranded = false;
+            for Participant { group, sent, .. } in
+                attempt.participants.iter_mut().filter(|p| !p.prepared)
+            {
+                if !self.lane.should_resend(*group, *sent, timing::RESEND) {
+                    stranded |= self.lane.routes.leader(*group).is_none();
+                } else if attempt.inherited {
+                    *sent = self.lane.ask_leader(*group, LedgerMessage::Fence { attempt: id });
+                } else {
+                    let underway = &self.tenure.transfers[&attempt.identity];
+                    *sent = send_prepare(self.lane, underway, id, self.tenure.watermark, *group);
+                }
+            }
+            let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
+            // Only its opener may time an attempt out: for all a successor knows, it was confirmed.
+            if !attempt.inherited && self.lane.now - attempt.opened_at > patience {
+                timed_out.push(serial);
+            }
+        }
+        for serial in timed_out {
+            self.lane.counters.attempts_timed_out += 1;
+            self.abort(serial, Ending::Retry);
+        }
+    }
+}
+
+impl Attempt {
+    fn new(
+        identity: Identity,
+        stamp: Timestamp,
+        participants: Few<Participant>,
+        now: Monotonic,
+    ) -> Self {
+        Self {
+            identity,
+            stamp,
+            timestamp: stamp,
+            opened_at: now,
+            inherited: false,
+            begun: false,
+            votes_missing: participants.len(),
+            participants,
+            ending: None,
+        }
+    }
+
+    fn is_committed(&self) -> bool {
+        self.begun && self.votes_missing == 0 && self.ending.is_none()
+    }
+}
+
+fn send_prepare(
+    lane: &mut Lane,
+    underway: &Underway,
+    attempt: AttemptId,
+    watermark: Serial,
+    to: GroupId,
+) -> Option<Sent> {
+    let sharding = lane.config.topology.sharding;
+    let legs = underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to);
+    let prepare = Prepare {
+        attempt,
+        watermark,
+        identity: underway.transfer.identity,
+        stamp: underway.stamp,
+        currency: underway.currency.expect("the owner's own leg has set it"),
+        legs: legs.copied().collect(),
+    };
+    lane.ask_leader(to, LedgerMessage::Prepare(prepare))
+}

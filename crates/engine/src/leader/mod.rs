@@ -1,0 +1,325 @@
+//! What a group's leader does beyond replication, for one tenure.
+//!
+//! A tenure starts when the replica leads and has applied its whole log, and all that it keeps is
+//! rebuilt from the ledger then. So a handover, a failover and a called-off handover are one case.
+//!
+//! The *floor* is at or above every timestamp in the log, every read served, and every earlier
+//! lease. Each new stamp is above it, which is what makes a read repeatable.
+
+mod coordinator;
+mod holds;
+mod opening;
+mod participant;
+mod reads;
+
+use std::collections::VecDeque;
+
+use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg};
+use meridian_time::{Span, Timestamp};
+use rustc_hash::FxHashMap;
+
+use crate::lane::{Caller, Lane};
+use crate::ledger::{Ledger, Posting, Record};
+use crate::ports::{Book, Safeguard, Serial};
+use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
+use coordinator::{Attempt, Underway};
+use holds::{Age, Holds, Waiter};
+use opening::Openings;
+use participant::Guest;
+use reads::BlockedRead;
+
+/// A batch this large is proposed without waiting for the end of the turn.
+const ENTRY_BYTES_SOFT: usize = 256 << 10;
+
+/// What to do once a record is committed.
+enum Then {
+    Begun(Serial),
+    Aborted(Serial),
+    Declined(Identity),
+    Prepared(AttemptId),
+    Fenced(AttemptId),
+    Vote(Endpoint, AttemptId, Vote),
+    Answer(Caller, Timestamp, Answer),
+    Opened,
+    Leased(Timestamp),
+}
+
+pub struct Tenure {
+    term: u64,
+    floor: Timestamp,
+    /// The highest timestamp that has been proposed.
+    closing: Timestamp,
+    /// The end of the newest lease that this tenure has committed, and of the newest proposed.
+    lease_end: Timestamp,
+    lease_asked: Timestamp,
+    next_sequence: u64,
+    watermark: Serial,
+    holds: Holds,
+    transfers: FxHashMap<Identity, Underway>,
+    attempts: FxHashMap<Serial, Attempt>,
+    guests: FxHashMap<AttemptId, Guest>,
+    openings: Openings,
+    reads: Vec<BlockedRead>,
+    /// Something has happened that a blocked read may have been waiting for.
+    reads_stirred: bool,
+    /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
+    batch: Vec<u8>,
+    batch_awaited: bool,
+    batches_proposed: u64,
+    batches_applied: u64,
+    then: VecDeque<(u64, Then)>,
+}
+
+/// A tenure, with the ledger and the lane that it acts on.
+pub struct Leader<'a, B> {
+    pub tenure: &'a mut Tenure,
+    pub ledger: &'a mut Ledger<B>,
+    pub lane: &'a mut Lane,
+}
+
+impl Tenure {
+    pub fn begin<B: Book>(term: u64, ledger: &mut Ledger<B>, lane: &mut Lane) -> Box<Self> {
+        let state = &ledger.state;
+        let leased = if lane.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
+        let mut tenure = Box::new(Self {
+            term,
+            floor: state.closed.max(leased),
+            closing: state.closed,
+            lease_end: Timestamp::ZERO,
+            lease_asked: Timestamp::ZERO,
+            next_sequence: if state.next_serial.term == term {
+                state.next_serial.sequence
+            } else {
+                0
+            },
+            watermark: ledger.watermark(),
+            holds: Holds::new(lane.config.admission),
+            transfers: FxHashMap::default(),
+            attempts: FxHashMap::default(),
+            guests: FxHashMap::default(),
+            openings: Openings::default(),
+            reads: vec![],
+            reads_stirred: false,
+            batch: vec![],
+            batch_awaited: false,
+            batches_proposed: 0,
+            batches_applied: 0,
+            then: VecDeque::new(),
+        });
+        Leader { tenure: &mut tenure, ledger, lane }.inherit();
+        tenure
+    }
+
+    pub fn term(&self) -> u64 {
+        self.term
+    }
+
+    /// Whether a sweep could find anything to do.
+    pub fn is_busy(&self) -> bool {
+        self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
+    }
+
+    pub fn batch_is_full(&self) -> bool {
+        self.batch.len() >= ENTRY_BYTES_SOFT
+    }
+
+    /// The next entry. It must be proposed, or the tenure ended.
+    pub fn take_batch(&mut self) -> Option<Vec<u8>> {
+        if self.batch.is_empty() || !(self.batch_awaited || self.batch_is_full()) {
+            return None;
+        }
+        self.batch_awaited = false;
+        self.batches_proposed += 1;
+        // The log keeps the entry, so it gets no more room than it needs.
+        let entry = self.batch.clone();
+        self.batch.clear();
+        Some(entry)
+    }
+
+    #[inline]
+    fn log(&mut self, record: &Record) {
+        self.closing = self.closing.max(record.closes());
+        self.floor = self.floor.max(self.closing);
+        wire::encode(record, &mut self.batch);
+    }
+
+    #[inline]
+    fn log_then(&mut self, record: &Record, then: Then) {
+        self.log(record);
+        self.batch_awaited = true;
+        self.then.push_back((self.batches_proposed + 1, then));
+    }
+
+    #[inline]
+    fn stamp_above_floor(&self, witnessed: Timestamp) -> Timestamp {
+        witnessed.max(self.floor + Span::NANOSECOND)
+    }
+}
+
+/// Why a transfer's legs cannot be looked up.
+enum Unfit {
+    /// A wallet may be among those being opened.
+    NotYet,
+    Invalid(Invalid),
+}
+
+impl<B: Book> Leader<'_, B> {
+    fn group(&self) -> GroupId {
+        self.ledger.group
+    }
+
+    /// Takes up the Prepares that earlier tenures left open.
+    fn inherit(&mut self) {
+        let prepared = &self.ledger.state.prepared;
+        let mut open: Vec<_> = prepared.iter().map(|(&id, open)| (open.stamp, id)).collect();
+        open.sort_unstable();
+        for (stamp, attempt) in open {
+            let prepared = &self.ledger.state.prepared[&attempt];
+            if let Some(timestamp) = prepared.committed {
+                self.lane.counters.commits_relogged += 1;
+                self.tenure.log(&Record::Commit { attempt, timestamp });
+                continue;
+            }
+            self.tenure.holds.claim(&prepared.postings, stamp, Age::default());
+            if attempt.owner == self.group() {
+                self.inherit_attempt(attempt.serial);
+            } else {
+                self.tenure.guests.insert(attempt, Guest::inherited(prepared));
+            }
+        }
+        self.sweep();
+    }
+
+    pub fn receive(&mut self, from: Endpoint, message: LedgerMessage) {
+        match message {
+            LedgerMessage::WhoLeads => unreachable!("the group answers this itself"),
+            LedgerMessage::Ask { call, stamp, query } => {
+                let caller = Caller { front: from, call };
+                match query {
+                    Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
+                    Query::Open { terms, wallets } => self.open(caller, stamp, terms, wallets),
+                    read => self.read(caller, stamp, read),
+                }
+            }
+            LedgerMessage::Prepare(prepare) => self.prepare(from, prepare),
+            LedgerMessage::Fence { attempt } => self.fence(from, attempt),
+            LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
+            LedgerMessage::Vote { serial, participant, vote } => {
+                self.count(serial, participant, vote)
+            }
+            LedgerMessage::Inquire { serial, participant, identity } => {
+                self.inquired(from, serial, participant, identity);
+            }
+        }
+    }
+
+    /// The oldest batch that this tenure proposed has been applied to the ledger.
+    pub fn applied(&mut self) {
+        self.tenure.batches_applied += 1;
+        self.tenure.reads_stirred = true;
+        let applied = self.tenure.batches_applied;
+        while let Some((_, then)) = self.tenure.then.pop_front_if(|(batch, _)| *batch <= applied) {
+            match then {
+                Then::Begun(serial) => self.begun(serial),
+                Then::Aborted(serial) => self.aborted(serial),
+                Then::Declined(identity) => self.declined(identity),
+                Then::Prepared(attempt) => self.prepared(attempt),
+                Then::Fenced(attempt) => self.fenced(attempt),
+                Then::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+                Then::Answer(caller, after, answer) => self.answer(caller, after, answer),
+                Then::Opened => self.tenure.openings.finish_oldest(),
+                Then::Leased(end) => self.tenure.lease_end = end,
+            }
+        }
+    }
+
+    /// Gives another chance to whatever waited for this turn's events.
+    pub fn wake(&mut self) {
+        while let Some(slot) = self.tenure.holds.woken.pop() {
+            while let Some(waiter) = self.tenure.holds.next_waiter(slot) {
+                let parked_on = match waiter {
+                    Waiter::Own(identity) => self.admit_own(identity),
+                    Waiter::Guest(attempt) => self.admit_parked_guest(attempt),
+                };
+                if parked_on == Some(slot) {
+                    self.evict_guests(slot);
+                    break;
+                }
+            }
+        }
+        if std::mem::take(&mut self.tenure.reads_stirred) {
+            self.retry_reads();
+        }
+    }
+
+    /// Sends again what seems lost, gives up on what is too old, and logs what was left to ride.
+    pub fn sweep(&mut self) {
+        self.tenure.watermark = self.ledger.watermark();
+        self.sweep_attempts();
+        self.sweep_guests();
+        self.tenure.reads_stirred = true;
+        self.tenure.batch_awaited |= !self.tenure.batch.is_empty();
+    }
+
+    /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
+    /// entry, which cuts the lease back so that a chosen successor need not wait it out.
+    pub fn resign(mut self) -> Vec<u8> {
+        self.tenure.log(&Record::CutLease { end: self.tenure.floor });
+        let mut fronts: Vec<Endpoint> = self.tenure.reads.iter().map(BlockedRead::front).collect();
+        fronts.extend(self.tenure.transfers.values().flat_map(Underway::fronts));
+        fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
+        fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| match then {
+            Then::Answer(caller, ..) => Some(caller.front),
+            Then::Vote(to, ..) => Some(*to),
+            _ => None,
+        }));
+        fronts.sort_unstable();
+        fronts.dedup();
+        for front in fronts {
+            self.tell_not_leading(front);
+        }
+        std::mem::take(&mut self.tenure.batch)
+    }
+
+    fn tell_not_leading(&mut self, to: Endpoint) {
+        self.lane.send(to, wire::Message::NotLeading { group: self.group() });
+    }
+
+    fn answer(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
+        self.lane.answer(caller, self.ledger.group, after, answer);
+    }
+
+    /// Whether new writes must wait. Those that finish old ones never do.
+    fn is_full(&mut self) -> bool {
+        let tenure = &self.tenure;
+        let underway = tenure.transfers.len() + tenure.guests.len() + tenure.then.len();
+        let full = self.lane.congested || underway >= 2 * self.lane.config.limits.requests;
+        self.lane.counters.congested += u64::from(full);
+        full
+    }
+
+    /// Looks the legs up as of the request's stamp, so that every try of it gets the same verdict.
+    /// With no `currency`, the first wallet sets it.
+    fn look_up<'l>(
+        &self,
+        legs: impl Iterator<Item = &'l Leg>,
+        stamp: Timestamp,
+        currency: &mut Option<Currency>,
+    ) -> Result<Few<Posting>, Unfit> {
+        let mut postings = Few::default();
+        for &Leg { wallet, change } in legs {
+            let (slot, account) = match self.ledger.find_at(wallet, stamp) {
+                Ok(found) => found,
+                Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
+                Err(invalid) => return Err(Unfit::Invalid(invalid)),
+            };
+            let holds = account.terms.currency;
+            let expected = *currency.get_or_insert(holds);
+            if holds != expected {
+                return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
+            }
+            postings.push(Posting { slot, change });
+        }
+        Ok(postings)
+    }
+}

@@ -1,0 +1,72 @@
+//! Opening wallets. An opening has a timestamp like any commit, so that audits stay whole.
+
+use std::collections::VecDeque;
+
+use meridian_model::{Invalid, Terms, WalletId};
+use meridian_time::Timestamp;
+
+use super::{Leader, Then};
+use crate::lane::Caller;
+use crate::ledger::Record;
+use crate::ports::Book;
+use crate::wire::Answer;
+
+/// Each is searched for every wallet of the next, so there must be few.
+const OPENINGS_MAX: usize = 16;
+
+/// The openings that are proposed but not applied, oldest first, each with its wallets sorted.
+#[derive(Default)]
+pub struct Openings(VecDeque<(Timestamp, Vec<WalletId>)>);
+
+impl Openings {
+    pub fn any_by(&self, timestamp: Timestamp) -> bool {
+        self.0.front().is_some_and(|oldest| oldest.0 <= timestamp)
+    }
+
+    pub fn finish_oldest(&mut self) {
+        self.0.pop_front();
+    }
+
+    fn overlap(&self, sorted: &[WalletId]) -> bool {
+        self.0.iter().any(|(_, opening)| {
+            let apart = opening.last() < sorted.first() || sorted.last() < opening.first();
+            !apart && sorted.iter().any(|wallet| opening.binary_search(wallet).is_ok())
+        })
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn open(
+        &mut self,
+        caller: Caller,
+        stamp: Timestamp,
+        terms: Terms,
+        mut wallets: Vec<WalletId>,
+    ) {
+        wallets.sort_unstable();
+        wallets.dedup();
+        let openings = &self.tenure.openings;
+        if openings.0.len() >= OPENINGS_MAX || openings.overlap(&wallets) || self.is_full() {
+            return self.answer(caller, stamp, Answer::Again);
+        }
+        let stamp = self.tenure.stamp_above_floor(stamp);
+        let book = &self.ledger.book;
+        let mut other_terms = None;
+        wallets.retain(|&wallet| {
+            let slot = book.find(wallet);
+            if slot.is_some_and(|slot| book.account(slot).terms != terms) {
+                other_terms = Some(Invalid::OtherTerms { wallet });
+            }
+            slot.is_none()
+        });
+        if let Some(invalid) = other_terms {
+            return self.answer(caller, stamp, Answer::Invalid(invalid));
+        }
+        let opened = Answer::Opened { created: wallets.len() as u32 };
+        if !wallets.is_empty() {
+            self.tenure.openings.0.push_back((stamp, wallets.clone()));
+            self.tenure.log_then(&Record::Open { stamp, terms, wallets }, Then::Opened);
+        }
+        self.tenure.log_then(&Record::Close(stamp), Then::Answer(caller, stamp, opened));
+    }
+}

@@ -1,0 +1,247 @@
+//! The part that a group plays in other groups' attempts, its *guests*.
+//!
+//! A participant never decides. Once it has proposed a Prepare it keeps the claim until the
+//! owner's group tells it the result, and it asks if that takes long.
+
+use meridian_model::{Endpoint, Few, Identity, Invalid};
+use meridian_time::Timestamp;
+
+use super::holds::{Age, Ruling, Waiter};
+use super::{Leader, Then, Unfit};
+use crate::lane::Sent;
+use crate::ledger::{Memory, Posting, Prepared, Record};
+use crate::ports::{Book, Slot};
+use crate::timing;
+use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
+
+pub struct Guest {
+    /// Who waits for our vote.
+    coordinator: Option<Endpoint>,
+    stage: Stage,
+}
+
+enum Stage {
+    Parked {
+        on: Slot,
+        prepare: Box<Prepare>,
+        postings: Few<Posting>,
+    },
+    Fencing,
+    /// `doomed` if the owner has aborted it meanwhile.
+    Proposed {
+        claim: Claim,
+        doomed: bool,
+    },
+    Prepared {
+        claim: Claim,
+        asked: Option<Sent>,
+    },
+}
+
+#[derive(Clone)]
+struct Claim {
+    stamp: Timestamp,
+    identity: Identity,
+    postings: Few<Posting>,
+}
+
+impl Guest {
+    pub fn inherited(prepared: &Prepared) -> Self {
+        let Prepared { stamp, identity, ref postings, .. } = *prepared;
+        let claim = Claim { stamp, identity, postings: postings.clone() };
+        Self { coordinator: None, stage: Stage::Prepared { claim, asked: None } }
+    }
+
+    pub fn coordinator(&self) -> Option<Endpoint> {
+        self.coordinator
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn vote(&mut self, to: Endpoint, attempt: AttemptId, vote: Vote) {
+        let message =
+            LedgerMessage::Vote { serial: attempt.serial, participant: self.group(), vote };
+        self.lane.tell(to, attempt.owner, message);
+    }
+
+    /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
+    fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
+        match self.ledger.state.visitors.recall(attempt) {
+            Memory::Unseen => return true,
+            Memory::Past => self.lane.counters.late_prepares += 1,
+            Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
+            Memory::Prepared(stamp) => {
+                self.lane.counters.repeated_prepares += 1;
+                self.vote(from, attempt, Vote::Prepared(stamp));
+            }
+        }
+        false
+    }
+
+    pub(super) fn prepare(&mut self, from: Endpoint, prepare: Prepare) {
+        let attempt = prepare.attempt;
+        if !self.is_unseen(from, attempt) || self.tenure.guests.contains_key(&attempt) {
+            return;
+        }
+        if self.is_full() {
+            return self.vote(from, attempt, Vote::Busy);
+        }
+        match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
+            Ok(postings) => drop(self.admit_guest(from, prepare, postings)),
+            Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
+            Err(Unfit::Invalid(why)) => {
+                self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
+            }
+        }
+    }
+
+    /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
+    /// anything that would have changed the verdict from landing below it.
+    fn vote_as_of(&mut self, stamp: Timestamp, to: Endpoint, attempt: AttemptId, vote: Vote) {
+        self.tenure.log_then(&Record::Close(stamp), Then::Vote(to, attempt, vote));
+    }
+
+    /// Returns the wallet that the guest is parked on, if it is.
+    fn admit_guest(
+        &mut self,
+        from: Endpoint,
+        prepare: Prepare,
+        postings: Few<Posting>,
+    ) -> Option<Slot> {
+        let Prepare { attempt, watermark, identity, .. } = prepare;
+        let age = Age::new(prepare.stamp, identity);
+        let stamp = self.tenure.stamp_above_floor(prepare.stamp);
+        let coordinator = Some(from);
+        match self.tenure.holds.rule(&self.ledger.book, &postings, age) {
+            Ruling::Admit => {
+                self.tenure.holds.claim(&postings, stamp, age);
+                let claim = Claim { stamp, identity, postings: postings.clone() };
+                let record = Record::Prepare { attempt, watermark, identity, stamp, postings };
+                self.tenure.log_then(&record, Then::Prepared(attempt));
+                let stage = Stage::Proposed { claim, doomed: false };
+                self.tenure.guests.insert(attempt, Guest { coordinator, stage });
+            }
+            Ruling::Wait(on) if self.tenure.holds.may_park(on, age) => {
+                self.lane.counters.legs_parked += 1;
+                self.tenure.holds.park(on, age, Waiter::Guest(attempt));
+                let stage = Stage::Parked { on, prepare: Box::new(prepare), postings };
+                self.tenure.guests.insert(attempt, Guest { coordinator, stage });
+                return Some(on);
+            }
+            Ruling::Wait(_) => self.vote(from, attempt, Vote::Busy),
+            Ruling::Decline(slot) => {
+                let wallet = self.ledger.book.account(slot).wallet;
+                self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
+            }
+            Ruling::Overflow(slot) => {
+                let wallet = self.ledger.book.account(slot).wallet;
+                self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
+            }
+        }
+        None
+    }
+
+    pub(super) fn admit_parked_guest(&mut self, attempt: AttemptId) -> Option<Slot> {
+        let Some(Guest { coordinator: Some(from), stage: Stage::Parked { prepare, postings, .. } }) =
+            self.tenure.guests.remove(&attempt)
+        else {
+            unreachable!("only parked guests are queued");
+        };
+        self.admit_guest(from, *prepare, postings)
+    }
+
+    pub(super) fn evict_guests(&mut self, slot: Slot) {
+        for attempt in self.tenure.holds.evict_guests(slot) {
+            if let Some(to) =
+                self.tenure.guests.remove(&attempt).and_then(|guest| guest.coordinator)
+            {
+                self.vote(to, attempt, Vote::Busy);
+            }
+        }
+    }
+
+    fn drop_if_parked(&mut self, attempt: AttemptId) {
+        if let Some(Guest { stage: Stage::Parked { on, prepare, .. }, .. }) =
+            self.tenure.guests.get(&attempt)
+        {
+            let age = Age::new(prepare.stamp, prepare.identity);
+            self.tenure.holds.unpark(*on, age, Waiter::Guest(attempt));
+            self.tenure.guests.remove(&attempt);
+        }
+    }
+
+    pub(super) fn prepared(&mut self, attempt: AttemptId) {
+        let guest =
+            self.tenure.guests.get_mut(&attempt).expect("a guest stays until it is resolved");
+        let Stage::Proposed { claim, doomed } = std::mem::replace(&mut guest.stage, Stage::Fencing)
+        else {
+            unreachable!("a guest is proposed once");
+        };
+        let (stamp, coordinator) = (claim.stamp, guest.coordinator.take());
+        guest.stage = Stage::Prepared { claim, asked: Some(self.lane.sent_now(attempt.owner)) };
+        if doomed {
+            self.resolve(attempt, None);
+        } else if let Some(to) = coordinator {
+            self.vote(to, attempt, Vote::Prepared(stamp));
+        }
+    }
+
+    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId) {
+        if !self.is_unseen(from, attempt) {
+            return;
+        }
+        self.drop_if_parked(attempt);
+        if let Some(guest) = self.tenure.guests.get_mut(&attempt) {
+            guest.coordinator = Some(from);
+        } else {
+            self.lane.counters.fences += 1;
+            self.tenure
+                .guests
+                .insert(attempt, Guest { coordinator: Some(from), stage: Stage::Fencing });
+            self.tenure.log_then(&Record::Fence { attempt }, Then::Fenced(attempt));
+        }
+    }
+
+    pub(super) fn fenced(&mut self, attempt: AttemptId) {
+        if let Some(to) = self.tenure.guests.remove(&attempt).and_then(|guest| guest.coordinator) {
+            self.vote(to, attempt, Vote::Fenced);
+        }
+    }
+
+    pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
+        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
+        match &mut guest.stage {
+            Stage::Prepared { claim, .. } => {
+                self.tenure.holds.release(&claim.postings, claim.stamp);
+                self.tenure.guests.remove(&attempt);
+                self.tenure.reads_stirred = true;
+                match committed {
+                    Some(timestamp) => {
+                        self.ledger.commit_early(attempt, timestamp);
+                        self.tenure.log(&Record::Commit { attempt, timestamp });
+                    }
+                    None => self.tenure.log(&Record::Abort { attempt }),
+                }
+            }
+            // A commit of what we have not seen committed means that we no longer lead.
+            _ if committed.is_some() => {}
+            Stage::Proposed { doomed, .. } => *doomed = true,
+            Stage::Parked { .. } => self.drop_if_parked(attempt),
+            Stage::Fencing => {}
+        }
+    }
+
+    pub(super) fn sweep_guests(&mut self) {
+        let participant = self.group();
+        for (attempt, guest) in &mut self.tenure.guests {
+            if let Stage::Prepared { claim, asked } = &mut guest.stage
+                && self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY)
+            {
+                self.lane.counters.inquiries += 1;
+                let (serial, identity) = (attempt.serial, claim.identity);
+                let inquiry = LedgerMessage::Inquire { serial, participant, identity };
+                *asked = self.lane.ask_leader(attempt.owner, inquiry);
+            }
+        }
+    }
+}

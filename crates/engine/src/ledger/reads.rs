@@ -1,0 +1,104 @@
+//! Answers from the book. The caller has made sure that nothing can change at or below `at`.
+
+use meridian_model::{
+    Few, Found, Identity, Invalid, PAGE_ROWS_MAX, Page, Position, Rows, Scan, Total, WalletBalance,
+    WalletId,
+};
+use meridian_time::Timestamp;
+
+use super::Ledger;
+use crate::ports::{Account, Book, Slot};
+use crate::wire::Answer;
+
+impl<B: Book> Ledger<B> {
+    /// A wallet does not exist before its opening, so this verdict holds for good.
+    #[inline]
+    pub fn find_at(&self, wallet: WalletId, at: Timestamp) -> Result<(Slot, Account), Invalid> {
+        let found = self.book.find(wallet).map(|slot| (slot, self.book.account(slot)));
+        found
+            .filter(|(_, account)| account.opened_at <= at)
+            .ok_or(Invalid::UnknownWallet { wallet })
+    }
+
+    pub fn balances(&self, wallets: &[WalletId], at: Timestamp) -> Answer {
+        let balance = |&wallet| Ok(self.book.balance_at(self.find_at(wallet, at)?.0, at));
+        let balances = wallets.iter().map(balance).collect::<Result<Few<_>, _>>();
+        balances.map_or_else(Answer::Invalid, Answer::Balances)
+    }
+
+    /// A final outcome, which any replica may tell, with the timestamp that it names.
+    pub fn final_outcome(&self, identity: Identity) -> Option<(Timestamp, Answer)> {
+        let decision = self.book.decision(identity)?;
+        let found = Found::Final(Box::new((decision.transfer, decision.outcome)));
+        Some((decision.outcome.timestamp, Answer::Found(found)))
+    }
+
+    pub fn scan(&self, scan: Scan, at: Timestamp, limit: u32) -> Answer {
+        let limit = limit.clamp(1, PAGE_ROWS_MAX);
+        self.page(scan, at, limit).map_or_else(Answer::Invalid, |page| Answer::Page(Box::new(page)))
+    }
+
+    fn page(&self, scan: Scan, at: Timestamp, limit: u32) -> Result<Page, Invalid> {
+        let full = |rows: usize| rows == limit as usize;
+        Ok(match scan {
+            Scan::Balances { from } => {
+                let row = |(account, balance): (Account, i64)| WalletBalance {
+                    wallet: account.wallet,
+                    currency: account.terms.currency,
+                    balance,
+                };
+                let rows: Vec<_> = self.accounts(from, limit, at).map(row).collect();
+                let next = full(rows.len()).then(|| Scan::Balances { from: from + limit });
+                Page { rows: Rows::Balances(rows), next }
+            }
+            Scan::Totals { from } => {
+                let totals = totals(self.accounts(from, limit, at));
+                let wallets = totals.iter().map(|total| total.wallets as usize).sum();
+                let next = full(wallets).then(|| Scan::Totals { from: from + limit });
+                Page { rows: Rows::Totals(totals), next }
+            }
+            Scan::Journal { after } => {
+                let rows = self.book.journal(after, at, limit as usize);
+                let next = rows.last().filter(|_| full(rows.len())).map(|last| Scan::Journal {
+                    after: Position { timestamp: last.timestamp, identity: last.transfer.identity },
+                });
+                Page { rows: Rows::Journal(rows), next }
+            }
+            Scan::Statement { wallet, after } => {
+                let (slot, _) = self.find_at(wallet, at)?;
+                let rows = self.book.statement(slot, after, at, limit as usize);
+                let last = rows.last().filter(|_| full(rows.len()));
+                let next = last.map(|last| Scan::Statement { wallet, after: last.position });
+                Page { rows: Rows::Statement(rows), next }
+            }
+        })
+    }
+
+    /// Slots are in the order of opening, so the wallets open at `at` are a prefix.
+    fn accounts(
+        &self,
+        from: Slot,
+        limit: u32,
+        at: Timestamp,
+    ) -> impl Iterator<Item = (Account, i64)> {
+        (from..self.book.wallets().min(from.saturating_add(limit))).map_while(move |slot| {
+            let account = self.book.account(slot);
+            (account.opened_at <= at).then(|| (account, self.book.balance_at(slot, at)))
+        })
+    }
+}
+
+fn totals(accounts: impl Iterator<Item = (Account, i64)>) -> Vec<Total> {
+    let mut totals = Vec::<Total>::new();
+    for (account, balance) in accounts {
+        let currency = account.terms.currency;
+        let at = totals.iter().position(|total| total.currency == currency).unwrap_or_else(|| {
+            totals.push(Total { currency, wallets: 0, balance: 0, opening_balance: 0 });
+            totals.len() - 1
+        });
+        totals[at].wallets += 1;
+        totals[at].balance += i128::from(balance);
+        totals[at].opening_balance += i128::from(account.terms.opening_balance);
+    }
+    totals
+}

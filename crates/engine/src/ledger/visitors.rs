@@ -1,0 +1,66 @@
+//! What a participant remembers of other groups' attempts, so that it never says "not prepared" of
+//! one that it prepared, and never prepares one twice. It forgets only below the owner's watermark,
+//! and refuses everything there.
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::GroupId;
+use meridian_time::Timestamp;
+use rustc_hash::FxHashMap;
+
+use crate::ports::Serial;
+use crate::wire::AttemptId;
+
+pub enum Memory {
+    Unseen,
+    Prepared(Timestamp),
+    Fenced,
+    /// Its owner has finished with it.
+    Past,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Visitor {
+    watermark: Serial,
+    /// Sorted. Each has its stamp, or none if it was fenced.
+    attempts: VecDeque<(Serial, Option<Timestamp>)>,
+}
+
+impl Visitor {
+    fn position(&self, serial: Serial) -> Result<usize, usize> {
+        // Attempts nearly always come in order.
+        if self.attempts.back().is_none_or(|last| last.0 < serial) {
+            return Err(self.attempts.len());
+        }
+        self.attempts.binary_search_by_key(&serial, |attempt| attempt.0)
+    }
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Visitors(FxHashMap<GroupId, Visitor>);
+
+impl Visitors {
+    pub fn recall(&self, attempt: AttemptId) -> Memory {
+        let Some(visitor) = self.0.get(&attempt.owner) else { return Memory::Unseen };
+        if attempt.serial < visitor.watermark {
+            return Memory::Past;
+        }
+        match visitor.position(attempt.serial) {
+            Ok(at) => visitor.attempts[at].1.map_or(Memory::Fenced, Memory::Prepared),
+            Err(_) => Memory::Unseen,
+        }
+    }
+
+    pub fn remember(&mut self, attempt: AttemptId, stamp: Option<Timestamp>, watermark: Serial) {
+        let visitor = self.0.entry(attempt.owner).or_default();
+        let Err(at) = visitor.position(attempt.serial) else {
+            panic!("P5: {attempt:?} was prepared or fenced twice");
+        };
+        visitor.attempts.insert(at, (attempt.serial, stamp));
+        visitor.watermark = visitor.watermark.max(watermark);
+        while visitor.attempts.front().is_some_and(|oldest| oldest.0 < visitor.watermark) {
+            visitor.attempts.pop_front();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! Raft's timers. The library is never ticked: it would count time by calls, wake every idle group,
+//! and draw its timeouts from a generator that a seed cannot replay.
+
+use meridian_time::Span;
+use raft::eraftpb::{Message, MessageType};
+use raft::{INVALID_ID, ProgressState, SnapshotStatus};
+
+use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
+use crate::lane::Lane;
+use crate::timing;
+use crate::wire::{LogEnd, ReplicaId};
+
+impl Replica {
+    /// Returns whether it did anything.
+    pub fn tick(&mut self, lane: &mut Lane) -> bool {
+        let beat = lane.now >= self.beat_at;
+        if beat {
+            // Early by half a tick, so that it is every second tick and not sometimes the third.
+            self.beat_at =
+                lane.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
+        }
+        if self.leads() {
+            if beat {
+                self.beat(lane);
+            }
+            return beat;
+        }
+        let orphaned =
+            lane.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED;
+        let polls = self.is_held() || beat && (!self.has_rejoined() || orphaned);
+        if polls {
+            self.poll(lane);
+        }
+        // A node that cannot tell the time would only hand the group on, so it lets others try first.
+        let fit = lane.clock.is_ok() || orphaned;
+        let log = &self.raft.raft.raft_log;
+        let current = self.has_rejoined() && self.applied.index == log.committed;
+        let campaigns =
+            lane.now >= self.election_at && fit && current && self.raft.raft.promotable();
+        if campaigns {
+            lane.counters.elections += 1;
+            self.election_at = lane.now + timing::LOYALTY + lane.jitter(timing::LOYALTY);
+            self.raft.campaign().expect("campaigning has no errors");
+        }
+        polls || campaigns
+    }
+
+    fn beat(&mut self, lane: &mut Lane) {
+        let voters = &self.members.voters;
+        let heard =
+            voters.iter().filter(|&&voter| self.heard_within(lane, voter, timing::QUORUM)).count();
+        if heard <= voters.len() / 2 && lane.now - self.led_since > timing::QUORUM {
+            lane.counters.quorum_lost += 1;
+            lane.note(self.group, self.term(), "stepping down: no majority answers");
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            return self.await_leader(lane);
+        }
+        if self.raft.raft.lead_transferee.is_some()
+            && lane.now - self.handover_at > timing::HANDOVER
+        {
+            lane.counters.handovers_abandoned += 1;
+            self.raft.raft.abort_leader_transfer();
+        }
+        let first_cached = self.raft.store().first_cached();
+        for peer in self.members.all().filter(|&peer| peer != self.id) {
+            let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
+            // Reading from disk for a peer that is far behind must not crowd out the present.
+            let behind = progress.matched + 1 < first_cached;
+            if progress.state == ProgressState::Snapshot {
+                // The offer is repeated until the peer has its copy, so nothing tracks its loss.
+                self.raft.report_snapshot(peer.0, SnapshotStatus::Failure);
+            }
+            self.raft.raft.adjust_max_inflight_msgs(
+                peer.0,
+                if behind { IN_FLIGHT_CATCHING_UP } else { IN_FLIGHT },
+            );
+        }
+        self.raft.ping();
+    }
+
+    fn heard_within(&self, lane: &Lane, peer: ReplicaId, span: Span) -> bool {
+        peer == self.id || self.heard.iter().any(|&(id, at)| id == peer && lane.now - at < span)
+    }
+
+    pub(super) fn is_live(&self, lane: &Lane, peer: ReplicaId) -> bool {
+        self.heard_within(lane, peer, timing::LOYALTY)
+    }
+
+    fn place_in_line(&self, lane: &Lane) -> i64 {
+        let wanted = &lane.config.topology.placement[self.group as usize].wanted;
+        let leader = self.leader().map(ReplicaId::node);
+        let line = wanted.iter().filter(|&&node| Some(node) != leader);
+        line.take_while(|&&node| node != self.id.node()).count() as i64
+    }
+
+    pub(super) fn await_leader(&mut self, lane: &mut Lane) {
+        self.election_at =
+            lane.now + timing::ELECTION + timing::ELECTION_STAGGER * self.place_in_line(lane);
+    }
+
+    /// After a start there may be no leader to wait for, so the first in line tries at once. If
+    /// there is one, its followers' loyalty makes that harmless.
+    pub(super) fn expect_election(&mut self, lane: &mut Lane) {
+        let place = self.place_in_line(lane);
+        let wait = if place == 0 {
+            timing::TICK
+        } else {
+            timing::QUORUM + timing::ELECTION_STAGGER * place
+        };
+        self.election_at = lane.now + wait;
+    }
+
+    pub(super) fn may_consider_vote(&self, lane: &mut Lane, request: &Message) -> bool {
+        let recently = |at| lane.now - at < timing::LOYALTY;
+        let loyal =
+            self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
+        if loyal && request.context != raft::CAMPAIGN_TRANSFER {
+            return false;
+        }
+        let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
+        lane.counters.votes_withheld += u64::from(!supported);
+        supported
+    }
+
+    /// Resets the timers for a message that Raft has just taken.
+    pub(super) fn heard_from(
+        &mut self,
+        lane: &mut Lane,
+        from: ReplicaId,
+        kind: MessageType,
+        term: u64,
+    ) {
+        match kind {
+            _ if term != self.term() => {}
+            MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                self.leader_heard_at = Some(lane.now);
+                self.await_leader(lane);
+            }
+            MessageType::MsgRequestVote if self.raft.raft.vote == from.0 => self.await_leader(lane),
+            MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
+                self.heard.retain(|(id, _)| id.node() != from.node());
+                self.heard.push((from, lane.now));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn hand_over(&mut self, lane: &mut Lane, to: ReplicaId) {
+        lane.counters.handovers += 1;
+        lane.note(self.group, self.term(), "handing over the lead");
+        self.handover_at = lane.now;
+        self.raft.transfer_leader(to.0);
+    }
+
+    /// Whether the last handover is long enough ago to try another.
+    pub fn may_hand_over(&self, lane: &Lane) -> bool {
+        self.handover_at == meridian_time::Monotonic::ZERO
+            || lane.now - self.handover_at > timing::STEADY
+    }
+}

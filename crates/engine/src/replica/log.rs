@@ -1,0 +1,197 @@
+//! A replica's log as Raft sees it: every entry's term, the newest entries whole, and the rest on
+//! disk. It runs ahead of the disk, and Raft is told separately what has been persisted.
+
+use std::cell::Cell;
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use meridian_model::GroupId;
+use raft::eraftpb::{ConfState, Entry, HardState, Snapshot};
+use raft::{GetEntriesContext, RaftState, StorageError};
+
+use crate::ports::{EntryInfo, ReplicaState};
+use crate::wire::{LogEnd, Members};
+
+/// What an entry costs besides its data, in the indexes here and in the store.
+const ENTRY_OVERHEAD: u64 = 192;
+/// Applied entries are kept this far back for a slow follower. Beyond it, they are read from disk.
+const CACHE_BYTES: u64 = 4 << 20;
+
+/// Reads persisted entries: group, low, high, most bytes.
+pub type EntryReader = Arc<dyn Fn(GroupId, u64, u64, u64) -> Vec<Entry> + Send + Sync>;
+
+pub struct Log {
+    group: GroupId,
+    reader: EntryReader,
+    initial: RaftState,
+    /// The entry just before the first that is kept.
+    start: LogEnd,
+    /// The term and cost of each entry from there on.
+    entries: VecDeque<(u64, u64)>,
+    pub bytes: u64,
+    /// A suffix of the log.
+    cache: VecDeque<Entry>,
+    cache_bytes: u64,
+    /// Whether the book has a checkpoint that a peer could copy, and whether a peer needs one.
+    pub has_checkpoint: bool,
+    pub checkpoint_wanted: Cell<bool>,
+}
+
+pub fn cost(data_bytes: usize) -> u64 {
+    data_bytes as u64 + ENTRY_OVERHEAD
+}
+
+impl Log {
+    pub fn new(
+        group: GroupId,
+        reader: EntryReader,
+        state: ReplicaState,
+        members: &Members,
+        start: LogEnd,
+        entries: &[EntryInfo],
+    ) -> Self {
+        let ReplicaState { term, vote, commit, .. } = state;
+        let ids = |replicas: &[crate::wire::ReplicaId]| {
+            replicas.iter().map(|id| id.0).collect::<Vec<_>>()
+        };
+        let conf_state = ConfState::from((ids(&members.voters), ids(&members.learners)));
+        let entries: VecDeque<_> =
+            entries.iter().map(|e| (e.term, cost(e.bytes as usize))).collect();
+        Self {
+            group,
+            reader,
+            initial: RaftState::new(
+                HardState { term, vote, commit, ..HardState::default() },
+                conf_state,
+            ),
+            start,
+            bytes: entries.iter().map(|entry| entry.1).sum(),
+            entries,
+            cache: VecDeque::new(),
+            cache_bytes: 0,
+            has_checkpoint: false,
+            checkpoint_wanted: Cell::new(false),
+        }
+    }
+
+    fn last(&self) -> u64 {
+        self.start.index + self.entries.len() as u64
+    }
+
+    /// The lowest index that needs no disk.
+    pub fn first_cached(&self) -> u64 {
+        self.last() + 1 - self.cache.len() as u64
+    }
+
+    pub fn append(&mut self, entries: &[Entry]) {
+        for entry in entries {
+            assert!(
+                self.start.index < entry.index && entry.index <= self.last() + 1,
+                "a gap in the log"
+            );
+            while self.last() >= entry.index {
+                self.bytes -= self.entries.pop_back().expect("it is above the start").1;
+                self.cache_bytes -= self.cache.pop_back().map_or(0, |old| cost(old.data.len()));
+            }
+            let bytes = cost(entry.data.len());
+            self.entries.push_back((entry.term, bytes));
+            self.cache.push_back(entry.clone());
+            self.bytes += bytes;
+            self.cache_bytes += bytes;
+        }
+    }
+
+    /// Forgets the data of applied entries that every follower has, or that are too far back.
+    pub fn evict(&mut self, applied: u64, everywhere: u64) {
+        while let Some(oldest) = self.cache.front()
+            && oldest.index <= applied
+            && (oldest.index <= everywhere || self.cache_bytes > CACHE_BYTES)
+        {
+            self.cache_bytes -= cost(oldest.data.len());
+            self.cache.pop_front();
+        }
+    }
+
+    /// Drops at least `bytes` of the oldest entries if it can, but none from `keep_from` on.
+    /// Returns the index below which the disk may drop them. It keeps one more, for its term.
+    pub fn compact(&mut self, bytes: u64, keep_from: u64) -> Option<u64> {
+        let (before, target) = (self.start.index, self.bytes.saturating_sub(bytes));
+        while self.bytes > target && self.start.index + 1 < keep_from.min(self.first_cached()) {
+            let (term, bytes) = self.entries.pop_front().expect("it is below the cache");
+            self.start = LogEnd { term, index: self.start.index + 1 };
+            self.bytes -= bytes;
+        }
+        (self.start.index > before).then_some(self.start.index)
+    }
+}
+
+impl raft::Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<Entry>> {
+        if low <= self.start.index {
+            return Err(StorageError::Compacted.into());
+        }
+        let (max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
+        let (mut entries, mut bytes) = (vec![], 0);
+        while let next = low + entries.len() as u64
+            && next < high
+            && (entries.is_empty() || bytes < max)
+        {
+            if next >= first_cached {
+                entries.push(self.cache[(next - first_cached) as usize].clone());
+            } else {
+                entries.extend((self.reader)(
+                    self.group,
+                    next,
+                    high.min(first_cached),
+                    max - bytes,
+                ));
+                assert_eq!(entries.get((next - low) as usize).map(|e| e.index), Some(next));
+            }
+            bytes +=
+                entries[(next - low) as usize..].iter().map(|e| cost(e.data.len())).sum::<u64>();
+        }
+        Ok(entries)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        match index.checked_sub(self.start.index) {
+            None => Err(StorageError::Compacted.into()),
+            Some(0) => Ok(self.start.term),
+            Some(after) => {
+                let entry = self.entries.get(after as usize - 1);
+                entry.map(|entry| entry.0).ok_or(StorageError::Unavailable.into())
+            }
+        }
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.start.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    /// A book is too large for a message. So this is only an offer, which says how far the peer must
+    /// get before the log can help it. The peer then copies the newest checkpoint by itself.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        if !self.has_checkpoint {
+            self.checkpoint_wanted.set(true);
+            return Err(StorageError::SnapshotTemporarilyUnavailable.into());
+        }
+        let mut offer = Snapshot::default();
+        (offer.mut_metadata().index, offer.mut_metadata().term) =
+            (self.start.index, self.start.term);
+        Ok(offer)
+    }
+}

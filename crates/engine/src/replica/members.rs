@@ -1,0 +1,166 @@
+//! Membership. A leader moves its group, one change at a time, towards the placement in the cluster
+//! file, and replaces replicas that have lost their disk. No other process has a say.
+//!
+//! A replica always joins as a learner under a new id. So a node that has forgotten everything can
+//! never vote or acknowledge in the name of the replica that it once held.
+
+use meridian_model::NodeId;
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
+use raft::{Progress, ProgressState};
+
+use super::{IN_FLIGHT_CATCHING_UP, Replica};
+use crate::lane::Lane;
+use crate::timing;
+use crate::wire::{Members, ReplicaId, ReplicaMessage};
+
+/// A follower this few entries behind the leader's commits counts as caught up.
+const LAG_MAX: u64 = 64;
+
+/// What a leader knows of its peers beyond their logs. It is dropped with the lead.
+#[derive(Default)]
+pub struct Roster {
+    /// Replicas that must be replaced.
+    lost: Vec<ReplicaId>,
+    /// Learners that we admitted, on nodes that have not restarted since. Only these can be known
+    /// never to have existed before, so only these may be created.
+    invited: Vec<ReplicaId>,
+}
+
+pub fn change_in(entry: &Entry) -> ConfChange {
+    ConfChange::parse_from_bytes(&entry.data).expect("an entry that passed its checksum decodes")
+}
+
+impl Replica {
+    pub(super) fn apply_change(&mut self, entry: &Entry) {
+        let state =
+            self.raft.apply_conf_change(&change_in(entry)).expect("a committed change is valid");
+        let sorted = |ids: &[u64]| {
+            let mut ids: Vec<_> = ids.iter().copied().map(ReplicaId).collect();
+            ids.sort_unstable();
+            ids
+        };
+        self.members = Members {
+            changed_at: entry.index,
+            voters: sorted(&state.voters),
+            learners: sorted(&state.learners),
+        };
+    }
+
+    pub(super) fn mark_lost(&mut self, replica: ReplicaId) {
+        if self.leads() && !self.roster.lost.contains(&replica) {
+            self.roster.lost.push(replica);
+        }
+    }
+
+    pub fn vacant(&mut self, lane: &mut Lane, replica: ReplicaId) {
+        if self.leads() && self.roster.invited.contains(&replica) {
+            lane.send_to_replica(replica.node(), self.group, ReplicaMessage::Create(replica));
+        } else {
+            self.mark_lost(replica);
+        }
+    }
+
+    /// Forgets what the node's earlier life acknowledged, and what we were about to tell it.
+    pub fn peer_restarted(&mut self, node: NodeId) {
+        let elsewhere = |message: &raft::eraftpb::Message| ReplicaId(message.to).node() != node;
+        self.raft.raft.msgs.retain(elsewhere);
+        self.unpersisted.iter_mut().for_each(|ready| ready.messages.retain(elsewhere));
+        self.roster.invited.retain(|replica| replica.node() != node);
+        let next = self.log_end().index + 1;
+        for replica in self.members.all().filter(|replica| replica.node() == node) {
+            if let Some(progress) = self.raft.raft.mut_prs().get_mut(replica.0) {
+                *progress = Progress::new(next, IN_FLIGHT_CATCHING_UP);
+            }
+        }
+    }
+
+    fn is_caught_up(&self, lane: &Lane, replica: ReplicaId) -> bool {
+        let committed = self.raft.raft.raft_log.committed;
+        let keeps_up =
+            |p: &Progress| p.state == ProgressState::Replicate && p.matched + LAG_MAX >= committed;
+        self.is_live(lane, replica) && self.raft.raft.prs().get(replica.0).is_some_and(keeps_up)
+    }
+
+    /// The next step towards the wanted placement, if there is one and it can be taken now.
+    pub fn next_change(&mut self, lane: &Lane) -> Option<(ConfChangeType, ReplicaId)> {
+        let members = &self.members;
+        self.roster.lost.retain(|&lost| members.all().any(|member| member == lost));
+        if self.raft.raft.has_pending_conf() {
+            return None;
+        }
+        let wanted = &lane.config.topology.placement[self.group as usize].wanted;
+        let is_wanted = |replica: &&ReplicaId| wanted.contains(&replica.node());
+        // The change must commit among the voters as they are, and leave a majority that is alive.
+        let removable = |replica: &&ReplicaId| {
+            let others = members.voters.iter().filter(|&voter| voter != *replica);
+            let live = others.filter(|&&voter| self.is_live(lane, voter)).count();
+            **replica != self.id && live > (members.voters.len() - 1) / 2
+        };
+        // A node that our cluster file lacks was added by a newer one, which we should not undo.
+        let known = |replica: &&ReplicaId| lane.endpoint(replica.node(), self.group).is_some();
+        let all_wanted_vote =
+            wanted.iter().all(|&node| members.voters.iter().any(|v| v.node() == node));
+        let surplus =
+            members.learners.iter().chain(members.voters.iter().filter(|_| all_wanted_vote));
+        let surplus = surplus.filter(|replica| !is_wanted(replica)).filter(known);
+        if let Some(&replica) = self.roster.lost.iter().chain(surplus).find(removable) {
+            return Some((ConfChangeType::RemoveNode, replica));
+        }
+        let mut learners = members.learners.iter().filter(is_wanted);
+        if let Some(&learner) = learners.find(|&&learner| self.is_caught_up(lane, learner)) {
+            return Some((ConfChangeType::AddNode, learner));
+        }
+        let missing =
+            wanted.iter().find(|&&node| members.all().all(|member| member.node() != node))?;
+        Some((ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, *missing)))
+    }
+
+    /// Must directly follow [`Replica::next_change`], since a new id names its entry's index.
+    pub fn propose_change(
+        &mut self,
+        lane: &mut Lane,
+        change_type: ConfChangeType,
+        replica: ReplicaId,
+    ) {
+        self.roster.invited.retain(|&invited| invited != replica);
+        let what = match change_type {
+            ConfChangeType::AddLearnerNode => {
+                self.roster.invited.push(replica);
+                "admitting a learner"
+            }
+            ConfChangeType::AddNode => {
+                lane.counters.promotions += 1;
+                "promoting a learner that has caught up"
+            }
+            ConfChangeType::RemoveNode if self.roster.lost.contains(&replica) => {
+                lane.counters.readmissions += 1;
+                "removing a replica that lost its disk or cannot rejoin"
+            }
+            ConfChangeType::RemoveNode => {
+                lane.counters.removals += 1;
+                "removing a replica that has moved"
+            }
+        };
+        lane.note(self.group, self.term(), what);
+        let change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
+        self.raft.propose_conf_change(vec![], change).expect("a serving leader may propose");
+    }
+
+    /// Who should lead in our place, if anyone should and can.
+    pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
+        let wanted = &lane.config.topology.placement[self.group as usize].wanted;
+        let clock_is_bad = lane.now - lane.clock_well_at > timing::CLOCK_GRACE;
+        let steady = if clock_is_bad { meridian_time::Span::ZERO } else { timing::STEADY };
+        let is_ready = |voter: &ReplicaId| {
+            let peer = lane.endpoint(voter.node(), self.group);
+            let well = peer.and_then(|peer| lane.links.well_for(peer, lane.now));
+            well.is_some_and(|well| well >= steady) && self.is_caught_up(lane, *voter)
+        };
+        // Those ahead of us in line, or anyone if we cannot serve.
+        let line = wanted.iter().take_while(|&&node| clock_is_bad || node != self.id.node());
+        let voter_on =
+            |&node: &NodeId| self.members.voters.iter().copied().find(|v| v.node() == node);
+        line.filter_map(voter_on).find(is_ready)
+    }
+}

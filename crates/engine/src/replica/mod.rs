@@ -1,0 +1,322 @@
+//! One replica of a Raft group: the `raft` crate, with our own timers, log and rules for rejoining.
+//! It knows nothing of what the entries mean.
+//!
+//! Writing is asynchronous. A leader's messages leave at once, so that its followers write while it
+//! does. Anyone else's wait until all that it has written so far is durable.
+
+mod elections;
+mod log;
+mod members;
+mod rejoin;
+
+use std::collections::VecDeque;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{GroupId, NodeId};
+use meridian_time::Monotonic;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
+use raft::{INVALID_ID, RawNode, StateRole};
+
+use crate::lane::Lane;
+use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
+pub use log::{EntryReader, Log, cost};
+use members::Roster;
+use rejoin::Rejoin;
+
+/// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
+const IN_FLIGHT: usize = 512;
+const IN_FLIGHT_CATCHING_UP: usize = 8;
+const APPEND_BYTES: u64 = 256 << 10;
+/// Bounds the time that replaying one group takes from a turn.
+const APPLY_BYTES: u64 = 1 << 20;
+
+/// Where a group starts. Founders share it without an entry, so anyone added later needs a copy.
+pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
+
+/// The point of the log that a checkpoint reflects.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Base {
+    pub applied: LogEnd,
+    pub members: Members,
+}
+
+struct Unpersisted {
+    batch: u64,
+    ready: u64,
+    messages: Vec<Message>,
+}
+
+pub struct Replica {
+    pub group: GroupId,
+    pub id: ReplicaId,
+    raft: RawNode<Log>,
+    pub applied: LogEnd,
+    pub members: Members,
+    unpersisted: VecDeque<Unpersisted>,
+    rejoin: Option<Rejoin>,
+    roster: Roster,
+    started_at: Monotonic,
+    beat_at: Monotonic,
+    election_at: Monotonic,
+    leader_heard_at: Option<Monotonic>,
+    led_since: Monotonic,
+    handover_at: Monotonic,
+    /// When each follower last answered.
+    heard: Vec<(ReplicaId, Monotonic)>,
+}
+
+/// Builds Raft's state from a checkpoint and the log beside it. Returns too whether the log was of
+/// use. It is not if a copied checkpoint has overtaken it, and then it must be cleared on disk.
+fn restore(
+    group: GroupId,
+    reader: EntryReader,
+    mut state: ReplicaState,
+    base: &Base,
+    entries: &[EntryInfo],
+) -> (RawNode<Log>, bool) {
+    let at = base.applied;
+    let (start, kept) = match entries {
+        [first, ..] if first.index == at.index + 1 => (at, entries),
+        [first, rest @ ..] if entries.iter().any(|e| (e.index, e.term) == (at.index, at.term)) => {
+            (LogEnd { term: first.term, index: first.index }, rest)
+        }
+        _ => (at, &[][..]),
+    };
+    state.commit = state.commit.clamp(at.index, start.index + kept.len() as u64);
+    if state.term < at.term {
+        (state.term, state.vote) = (at.term, state.replica);
+    }
+    let config = raft::Config {
+        id: state.replica,
+        applied: at.index,
+        pre_vote: true,
+        skip_bcast_commit: true,
+        max_size_per_msg: APPEND_BYTES,
+        max_inflight_msgs: IN_FLIGHT,
+        max_committed_size_per_ready: APPLY_BYTES,
+        ..raft::Config::default()
+    };
+    let log = Log::new(group, reader, state, &base.members, start, kept);
+    let raft = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()));
+    (raft.expect("the configuration is valid"), !kept.is_empty())
+}
+
+impl Replica {
+    /// `restarted` is false only for a learner that has never existed before.
+    pub fn new(
+        lane: &mut Lane,
+        group: GroupId,
+        reader: EntryReader,
+        state: ReplicaState,
+        base: Base,
+        entries: &[EntryInfo],
+        restarted: bool,
+    ) -> Self {
+        let (raft, log_kept) = restore(group, reader, state, &base, entries);
+        let mut replica = Self {
+            group,
+            id: ReplicaId(state.replica),
+            raft,
+            applied: base.applied,
+            members: base.members,
+            unpersisted: VecDeque::new(),
+            rejoin: restarted.then(Rejoin::default),
+            roster: Roster::default(),
+            started_at: lane.now,
+            beat_at: lane.now,
+            election_at: lane.now,
+            leader_heard_at: None,
+            led_since: lane.now,
+            handover_at: Monotonic::ZERO,
+            heard: vec![],
+        };
+        replica.await_leader(lane);
+        if !restarted || !log_kept && !entries.is_empty() {
+            replica.rewrite(lane);
+        }
+        replica
+    }
+
+    /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
+    pub fn jump_to(&mut self, lane: &mut Lane, reader: EntryReader, base: Base) {
+        self.raft = restore(self.group, reader, self.state(), &base, &[]).0;
+        (self.applied, self.members) = (base.applied, base.members);
+        self.unpersisted.clear();
+        self.rewrite(lane);
+        self.await_leader(lane);
+    }
+
+    fn rewrite(&mut self, lane: &mut Lane) {
+        lane.write(self.group, LogWrite::Clear);
+        let batch = lane.write(self.group, LogWrite::State(self.state()));
+        self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
+    }
+
+    fn state(&self) -> ReplicaState {
+        let raft = &self.raft.raft;
+        ReplicaState {
+            replica: raft.id,
+            term: raft.term,
+            vote: raft.vote,
+            commit: raft.raft_log.committed,
+        }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.raft.term
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        Some(self.raft.raft.leader_id).filter(|&id| id != INVALID_ID).map(ReplicaId)
+    }
+
+    /// Whether it leads, is not handing over, and has applied all its log, which ends in its own term.
+    pub fn is_established(&self) -> bool {
+        self.leads() && self.raft.raft.lead_transferee.is_none() && self.applied == self.log_end()
+    }
+
+    pub fn log_end(&self) -> LogEnd {
+        let log = &self.raft.raft.raft_log;
+        LogEnd { term: log.last_term(), index: log.last_index() }
+    }
+
+    pub fn log(&self) -> &Log {
+        self.raft.store()
+    }
+
+    pub fn log_mut(&mut self) -> &mut Log {
+        self.raft.mut_store()
+    }
+
+    /// Whether only a copy can bring us to this committed entry. If so, all of our log that the copy
+    /// would discard is in conflict with it, and so was never committed.
+    pub fn lacks(&self, entry: LogEnd) -> bool {
+        let log = &self.raft.raft.raft_log;
+        !self.leads() && entry.index > log.committed && !log.match_term(entry.index, entry.term)
+    }
+
+    pub fn propose(&mut self, lane: &mut Lane, entry: Vec<u8>) {
+        lane.counters.entries_proposed += 1;
+        self.raft.propose(vec![], entry).expect("a serving leader may propose");
+    }
+
+    /// Returns the node to copy a checkpoint from, if the message shows that we need one.
+    pub fn step(&mut self, lane: &mut Lane, mut message: Message) -> Option<NodeId> {
+        if !lane.keeps(Safeguard::Rejoin) {
+            self.rejoin = None;
+        }
+        let from = ReplicaId(message.from);
+        let mut copy_from = None;
+        match message.msg_type {
+            _ if self.is_held() => return None,
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+                if !self.may_consider_vote(lane, &message) =>
+            {
+                return None;
+            }
+            MessageType::MsgTimeoutNow if !self.has_rejoined() => return None,
+            MessageType::MsgSnapshot => {
+                let offered = LogEnd { term: message.log_term, index: message.index };
+                copy_from =
+                    (message.term >= self.term() && self.lacks(offered)).then(|| from.node());
+                // To Raft an offer is a probe at that entry, which succeeds once the copy is in place.
+                (message.msg_type, message.commit) = (MessageType::MsgAppend, offered.index);
+            }
+            _ => {}
+        }
+        let (kind, term, led) = (message.msg_type, message.term, self.leads());
+        // It fails only for messages that are to be ignored, such as a removed peer's answer.
+        let _ = self.raft.step(message);
+        self.heard_from(lane, from, kind, term);
+        if led && !self.leads() {
+            self.leader_heard_at = Some(lane.now);
+            self.await_leader(lane);
+        }
+        self.check_caught_up(lane);
+        copy_from
+    }
+
+    pub fn has_ready(&self) -> bool {
+        self.raft.has_ready()
+    }
+
+    /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
+    pub fn advance(&mut self, lane: &mut Lane) -> Vec<Entry> {
+        let mut ready = self.raft.ready();
+        if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
+            (self.led_since, self.roster) = (lane.now, Roster::default());
+            lane.note(self.group, self.term(), "elected");
+        }
+        self.send(lane, ready.take_messages());
+        let committed = ready.take_committed_entries();
+        let entries = ready.take_entries();
+        if !entries.is_empty() {
+            self.log_mut().append(&entries);
+            lane.write(self.group, LogWrite::Append(entries));
+        }
+        // The commit index can be relearned, so it only rides along. But a restart that forgot a
+        // membership change would wait for a voter that is gone.
+        let changes_members =
+            committed.iter().any(|entry| entry.entry_type == EntryType::EntryConfChange);
+        let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
+        let writes = ready.must_sync() || changes_members;
+        self.raft.advance_append_async(ready);
+        if writes {
+            let batch = lane.write(self.group, LogWrite::State(self.state()));
+            self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
+        } else if let Some(newest) = self.unpersisted.back_mut() {
+            newest.ready = number;
+            newest.messages.append(&mut messages);
+        } else {
+            self.raft.on_persist_ready(number);
+            self.send(lane, messages);
+        }
+        committed
+    }
+
+    pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
+        while let Some(done) = self.unpersisted.pop_front_if(|ready| ready.batch <= batch) {
+            self.raft.on_persist_ready(done.ready);
+            self.send(lane, done.messages);
+        }
+    }
+
+    /// Returns whether the entry holds records for the ledger.
+    pub fn apply(&mut self, entry: &Entry) -> bool {
+        assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        self.applied = LogEnd { term: entry.term, index: entry.index };
+        let changes_members = entry.entry_type == EntryType::EntryConfChange;
+        if changes_members {
+            self.apply_change(entry);
+        }
+        self.raft.advance_apply_to(entry.index);
+        !changes_members && !entry.data.is_empty()
+    }
+
+    pub fn evict(&mut self) {
+        let followers = self.raft.raft.prs().iter().filter(|_| self.leads());
+        let everywhere = followers.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX);
+        let applied = self.applied.index;
+        self.log_mut().evict(applied, everywhere);
+    }
+
+    fn send(&self, lane: &mut Lane, messages: Vec<Message>) {
+        for mut message in messages {
+            if let Some(offer) = message.snapshot.take() {
+                (message.index, message.log_term) =
+                    (offer.get_metadata().index, offer.get_metadata().term);
+            }
+            let node = ReplicaId(message.to).node();
+            lane.send_to_replica(
+                node,
+                self.group,
+                ReplicaMessage::Raft(RaftMessage(Box::new(message))),
+            );
+        }
+    }
+}

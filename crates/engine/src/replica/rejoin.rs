@@ -1,0 +1,163 @@
+//! Rule 4: a restarted replica is silent until it knows what it may have forgotten.
+//!
+//! An old disk looks like a good one, so every start is treated as one from an old disk. Whatever
+//! the replica voted for or acknowledged, some other voter knows: the candidate has that term, and
+//! the leader has that entry. So it asks *every* other voter, and from then on acts as if its own
+//! term were the highest reported, its vote in that term spent, and its log as long as the best.
+
+use meridian_model::NodeId;
+use raft::eraftpb::{ConfChangeType, EntryType};
+use raft::{GetEntriesContext, INVALID_ID};
+
+use super::Replica;
+use super::members::change_in;
+use crate::lane::Lane;
+use crate::timing;
+use crate::wire::{LogEnd, ReplicaId, ReplicaMessage, Report};
+
+/// A replica still replaying more than this does not report yet, as it would have to read it all.
+const REPLAY_LAG_MAX: u64 = 256;
+
+/// Present from a start until the replica's log has reached the bar.
+#[derive(Default)]
+pub struct Rejoin {
+    /// The newest from each peer. All were made after this start, so any mix of them is a round.
+    reports: Vec<Report>,
+    /// The best log reported. None while the replica is held.
+    pub bar: Option<LogEnd>,
+    /// An operator has said not to wait for those who do not answer.
+    released: bool,
+}
+
+impl Replica {
+    pub fn is_held(&self) -> bool {
+        self.rejoin.as_ref().is_some_and(|rejoin| rejoin.bar.is_none())
+    }
+
+    pub fn has_rejoined(&self) -> bool {
+        self.rejoin.is_none()
+    }
+
+    pub(super) fn report(&self) -> Option<Report> {
+        let log = &self.raft.raft.raft_log;
+        if log.committed - self.applied.index > REPLAY_LAG_MAX {
+            return None;
+        }
+        let tail = log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
+        let tail = tail.expect("unapplied entries are never compacted");
+        let changes = tail.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChange);
+        let promotions = changes
+            .map(|entry| (entry.index, change_in(entry)))
+            .filter(|(_, change)| change.change_type == ConfChangeType::AddNode)
+            .map(|(index, change)| (index, ReplicaId(change.node_id)));
+        Some(Report {
+            from: self.id,
+            term: self.term(),
+            log: self.log_end(),
+            members: self.members.clone(),
+            promotions: promotions.collect(),
+        })
+    }
+
+    /// The voters that have yet to report. Our own idea of who they are may be old too, so it is the
+    /// newest membership that anyone has applied, and everyone who may have been promoted since.
+    /// None if that cannot be told yet.
+    fn unheard(&self) -> Option<Vec<ReplicaId>> {
+        let (own, reports) = (self.report()?, &self.rejoin.as_ref()?.reports);
+        let all = || reports.iter().chain([&own]);
+        let members =
+            all().map(|report| &report.members).max_by_key(|members| members.changed_at)?;
+        let promoted =
+            all().flat_map(|report| &report.promotions).filter(|p| p.0 > members.changed_at);
+        let voters = members.voters.iter().copied().chain(promoted.map(|promotion| promotion.1));
+        let unheard = voters.filter(|&voter| all().all(|report| report.from != voter)).collect();
+        (!members.voters.is_empty()).then_some(unheard)
+    }
+
+    pub fn waiting_for(&self) -> Vec<NodeId> {
+        let unheard = if self.is_held() { self.unheard() } else { None };
+        unheard.into_iter().flatten().map(ReplicaId::node).collect()
+    }
+
+    pub(super) fn poll(&mut self, lane: &mut Lane) {
+        let mut nodes: Vec<NodeId> =
+            lane.possible_replicas(self.group).iter().map(|e| e.node).collect();
+        nodes.extend(
+            self.members.all().chain(self.unheard().into_iter().flatten()).map(ReplicaId::node),
+        );
+        nodes.sort_unstable();
+        nodes.dedup();
+        let readmit = self.is_held() && lane.now - self.started_at > timing::HELD_TOO_LONG;
+        for node in nodes {
+            lane.send_to_replica(node, self.group, ReplicaMessage::Poll { from: self.id, readmit });
+        }
+        self.weigh_reports(lane);
+    }
+
+    pub fn polled(&mut self, lane: &mut Lane, from: ReplicaId, readmit: bool) {
+        if let Some(report) = self.report() {
+            lane.send_to_replica(from.node(), self.group, ReplicaMessage::Report(Box::new(report)));
+        }
+        if readmit {
+            self.mark_lost(from);
+        }
+    }
+
+    pub fn reported(&mut self, lane: &mut Lane, report: Report) {
+        if let Some(rejoin) = &mut self.rejoin {
+            rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
+            rejoin.reports.push(report);
+            self.weigh_reports(lane);
+        }
+    }
+
+    pub fn release(&mut self, lane: &mut Lane) {
+        if self.is_held()
+            && let Some(rejoin) = &mut self.rejoin
+        {
+            rejoin.released = true;
+            lane.counters.releases += 1;
+            lane.note(
+                self.group,
+                self.term(),
+                "released by an operator, without every voter's report",
+            );
+            self.weigh_reports(lane);
+        }
+    }
+
+    fn weigh_reports(&mut self, lane: &mut Lane) {
+        let complete = self.unheard().is_some_and(|unheard| unheard.is_empty());
+        let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| complete || rejoin.released) else {
+            return;
+        };
+        let bar = rejoin.reports.iter().map(|report| report.log).max().unwrap_or_default();
+        if rejoin.bar.replace(bar).is_none() {
+            let raft = &mut self.raft.raft;
+            let term = rejoin.reports.iter().map(|report| report.term).fold(raft.term, u64::max);
+            raft.become_follower(term, INVALID_ID);
+            if raft.vote == INVALID_ID {
+                raft.vote = raft.id;
+            }
+            self.expect_election(lane);
+        }
+        self.check_caught_up(lane);
+    }
+
+    pub(super) fn check_caught_up(&mut self, lane: &mut Lane) {
+        if self
+            .rejoin
+            .as_ref()
+            .and_then(|rejoin| rejoin.bar)
+            .is_some_and(|bar| self.log_end() >= bar)
+        {
+            self.rejoin = None;
+            lane.counters.rejoined += 1;
+        }
+    }
+
+    /// Whether we may vote for a candidate whose log ends there.
+    pub(super) fn may_support(&self, log: LogEnd) -> bool {
+        self.rejoin.as_ref().is_none_or(|rejoin| rejoin.bar.is_some_and(|bar| log >= bar))
+    }
+}

@@ -1,0 +1,61 @@
+//! Every timeout in one place. None is needed for safety: each only decides when to try again.
+
+use meridian_time::{ERROR_BOUND_MAX, Span};
+
+const fn ms(millis: i64) -> Span {
+    Span::from_millis(millis)
+}
+
+/// How often work under way is looked over for what must be sent again.
+pub const SWEEP: Span = ms(10);
+/// How often replicas look at their timers. An idle lane wakes only for this.
+pub const TICK: Span = ms(50);
+/// A counter that leaps further between two turns has jumped, or we were paused.
+pub const LEAP_MAX: Span = ms(200);
+
+pub const HEARTBEAT: Span = ms(100);
+/// A follower that heard its leader this recently supports no challenger.
+pub const LOYALTY: Span = ms(300);
+/// The first replica in line campaigns after this much silence...
+pub const ELECTION: Span = ms(400);
+/// ...and each of the others this much later, so that votes rarely split.
+pub const ELECTION_STAGGER: Span = ms(120);
+/// A leader that hears no majority for this long steps down.
+pub const QUORUM: Span = ms(800);
+/// A handover that has not worked by then is called off.
+pub const HANDOVER: Span = ms(500);
+/// A peer must have been well this long before it is handed a group.
+pub const STEADY: Span = ms(2_000);
+/// A leader whose clock has refused this long hands over. Resynchronising usually takes less.
+pub const CLOCK_GRACE: Span = ms(300);
+/// A replica with no leader for this long asks whether it has been removed.
+pub const ORPHANED: Span = ms(2_000);
+/// A replica held by rule 4 this long asks to be re-admitted under a new id, which costs a copy.
+pub const HELD_TOO_LONG: Span = ms(5_000);
+
+/// A successor waits out the old lease, so a longer one than an election would slow failover.
+pub const LEASE: Span = ms(450);
+pub const LEASE_RENEWAL: Span = ms(250);
+const _: () = assert!(LEASE.as_nanos() > LEASE_RENEWAL.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos());
+const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
+
+/// A peer that was asked something and has sent nothing at all for this long is presumed gone.
+pub const SILENCE: Span = ms(200);
+pub const PROBE: Span = ms(100);
+pub const GREETING: Span = ms(20);
+/// A question to a live peer is presumed lost after this long.
+pub const RESEND: Span = ms(600);
+/// A blocked read goes back to its front before the front would send it a second time.
+pub const READ_PATIENCE: Span = ms(400);
+/// A participant asks after a Prepare this old. A commit across regions takes less.
+pub const INQUIRY: Span = ms(300);
+/// An attempt is aborted at this age if a participant has no known leader, to unblock readers...
+pub const ATTEMPT_STRANDED: Span = ms(250);
+/// ...and at this age in any case.
+pub const ATTEMPT: Span = ms(2_000);
+
+pub const STAMP_DEADLINE: Span = ms(500);
+pub const REQUEST_DEADLINE: Span = ms(5_000);
+/// A read further ahead than this is a mistake, not something to wait for.
+pub const FUTURE_MAX: Span = ms(2_000);
+pub const OVERLOAD_RETRY: Span = ms(50);

@@ -1,0 +1,228 @@
+//! What lanes say to each other. A frame is a [`Header`] and then messages, back to back.
+//!
+//! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
+//! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
+
+mod replication;
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::{
+    Currency, Few, Found, GroupId, Identity, Invalid, Leg, Outcome, Page, Scan, Terms, Transfer,
+    WalletId,
+};
+use meridian_time::{Interval, Timestamp};
+
+use crate::ports::Serial;
+pub use replication::*;
+
+/// Random, and new each time a lane starts. Never zero.
+pub type BootId = u64;
+/// Names a request at its front.
+pub type CallId = u64;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub from_boot: BootId,
+    pub to_boot: BootId,
+    pub sequence: u64,
+    /// The sender's own `earliest`, for the receiver's gate. Zero while its clock refuses.
+    pub earliest: Timestamp,
+}
+
+impl Header {
+    pub const BYTES: usize = 32;
+
+    pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
+        Header::deserialize(&mut frame).ok().map(|header| (header, frame))
+    }
+}
+
+#[inline]
+pub fn encode(value: &impl BorshSerialize, into: &mut Vec<u8>) {
+    value.serialize(into).expect("every list that is encoded has a checked length");
+}
+
+pub fn decode_each<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = io::Result<T>> {
+    std::iter::from_fn(move || (!bytes.is_empty()).then(|| T::deserialize(&mut bytes)))
+}
+
+/// One try at committing a transfer, named by the group that coordinates it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
+pub struct AttemptId {
+    pub owner: GroupId,
+    pub serial: Serial,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    /// Asks for proof of which boot is alive at the other end.
+    Hello {
+        challenge: u64,
+    },
+    Welcome {
+        challenge: u64,
+    },
+    /// Asks for a first-hand reading. `asker` is the asker's own, and comes back unchanged.
+    Witness {
+        round: u64,
+        asker: Interval,
+    },
+    Witnessed {
+        round: u64,
+        asker: Interval,
+        reading: Option<Interval>,
+    },
+    /// The sender serves as the leader of this group.
+    Leading {
+        group: GroupId,
+    },
+    NotLeading {
+        group: GroupId,
+    },
+    /// `after` is the timestamp that the answer names or depends on: what the gate must wait for.
+    Answer {
+        group: GroupId,
+        call: CallId,
+        after: Timestamp,
+        answer: Answer,
+    },
+    Ledger {
+        group: GroupId,
+        message: LedgerMessage,
+    },
+    Replica {
+        group: GroupId,
+        message: ReplicaMessage,
+    },
+}
+
+/// For a group's leader, though any replica may answer a read of the settled past.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum LedgerMessage {
+    WhoLeads,
+    /// `stamp` is witnessed, or below a witnessed stamp. For a read it is the timestamp to read at.
+    Ask {
+        call: CallId,
+        stamp: Timestamp,
+        query: Query,
+    },
+    Prepare(Prepare),
+    /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
+    Fence {
+        attempt: AttemptId,
+    },
+    Vote {
+        serial: Serial,
+        participant: GroupId,
+        vote: Vote,
+    },
+    /// A fact: committed at this timestamp, or aborted.
+    Resolve {
+        attempt: AttemptId,
+        committed: Option<Timestamp>,
+    },
+    /// From a participant that has waited long for a Resolve.
+    Inquire {
+        serial: Serial,
+        participant: GroupId,
+        identity: Identity,
+    },
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    Transfer(Transfer),
+    Open {
+        terms: Terms,
+        wallets: Vec<WalletId>,
+    },
+    Lookup(Identity),
+    /// Without `wait`, a read that would wait for a Prepare is answered [`Answer::Blocked`].
+    Balances {
+        wallets: Few<WalletId>,
+        wait: bool,
+    },
+    Scan {
+        scan: Scan,
+        limit: u32,
+    },
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    /// Nothing is decided. Ask again shortly.
+    Again,
+    NotLeader,
+    Invalid(Invalid),
+    Outcome(Outcome),
+    Conflict,
+    Opened {
+        created: u32,
+    },
+    Found(Found),
+    Balances(Few<i64>),
+    /// A Prepare with this stamp is undecided.
+    Blocked(Timestamp),
+    Page(Box<Page>),
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Prepare {
+    pub attempt: AttemptId,
+    /// The owner's committed log has resolved all its attempts below this one.
+    pub watermark: Serial,
+    pub identity: Identity,
+    /// The request's witnessed stamp, which is also its age.
+    pub stamp: Timestamp,
+    pub currency: Currency,
+    /// The participant's legs only.
+    pub legs: Few<Leg>,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Vote {
+    /// Durable: the Prepare is committed with this stamp.
+    Prepared(Timestamp),
+    /// Durable: the attempt will never be prepared here.
+    Fenced,
+    /// These three bind no one, so only the leader that opened the attempt may act on them.
+    Busy,
+    Declined {
+        wallet: WalletId,
+        at: Timestamp,
+    },
+    Invalid(Invalid),
+}
+
+impl Message {
+    /// Whether every group that it names exists.
+    #[inline]
+    pub fn fits(&self, groups: u32) -> bool {
+        let other = match self {
+            Self::Ledger { message, .. } => match message {
+                LedgerMessage::Prepare(Prepare { attempt, .. })
+                | LedgerMessage::Fence { attempt }
+                | LedgerMessage::Resolve { attempt, .. } => attempt.owner,
+                LedgerMessage::Vote { participant, .. }
+                | LedgerMessage::Inquire { participant, .. } => *participant,
+                LedgerMessage::WhoLeads | LedgerMessage::Ask { .. } => 0,
+            },
+            _ => 0,
+        };
+        match *self {
+            Self::Leading { group }
+            | Self::NotLeading { group }
+            | Self::Answer { group, .. }
+            | Self::Ledger { group, .. }
+            | Self::Replica { group, .. } => group.max(other) < groups,
+            Self::Hello { .. }
+            | Self::Welcome { .. }
+            | Self::Witness { .. }
+            | Self::Witnessed { .. } => true,
+        }
+    }
+}

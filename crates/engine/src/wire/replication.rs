@@ -1,0 +1,120 @@
+//! What the replicas of one group say to each other.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::NodeId;
+use protobuf::ProtobufEnum;
+use raft::eraftpb::{self, Entry, EntryType, MessageType};
+
+/// Raft's id for a replica: the index of the entry that admitted it, and its node. So an id is
+/// never used twice, and a later replica on a node has a higher one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct ReplicaId(pub u64);
+
+impl ReplicaId {
+    pub fn new(admitted_at: u64, node: NodeId) -> Self {
+        Self(admitted_at << NodeId::BITS | u64::from(node))
+    }
+
+    pub fn node(self) -> NodeId {
+        self.0 as NodeId
+    }
+
+    pub fn admitted_at(self) -> u64 {
+        self.0 >> NodeId::BITS
+    }
+}
+
+/// The membership as of the entry `changed_at`.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Members {
+    pub changed_at: u64,
+    pub voters: Vec<ReplicaId>,
+    pub learners: Vec<ReplicaId>,
+}
+
+impl Members {
+    pub fn all(&self) -> impl Iterator<Item = ReplicaId> {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn has_removed(&self, replica: ReplicaId) -> bool {
+        replica.admitted_at() <= self.changed_at && self.all().all(|member| member != replica)
+    }
+}
+
+/// The end of a log, ordered as Raft orders logs when it votes.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct LogEnd {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// The answer to a poll.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    pub from: ReplicaId,
+    pub term: u64,
+    pub log: LogEnd,
+    pub members: Members,
+    /// Promotions to voter that are in its log but not applied, each with its index.
+    pub promotions: Vec<(u64, ReplicaId)>,
+}
+
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub enum ReplicaMessage {
+    Raft(RaftMessage),
+    /// `readmit` asks the leader for a new id, because some voter will not answer.
+    Poll {
+        from: ReplicaId,
+        readmit: bool,
+    },
+    Report(Box<Report>),
+    /// A Raft message came for this replica, and the node does not have it.
+    Vacant(ReplicaId),
+    /// The leader's word to start this newly admitted learner.
+    Create(ReplicaId),
+}
+
+/// Encoded by hand, because protobuf walks every message twice and copies its entries.
+#[derive(Debug)]
+pub struct RaftMessage(pub Box<eraftpb::Message>);
+
+impl BorshSerialize for RaftMessage {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let m = &self.0;
+        (m.msg_type as u8, m.reject, &m.context[..]).serialize(writer)?;
+        [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint]
+            .serialize(writer)?;
+        (m.entries.len() as u32).serialize(writer)?;
+        m.entries.iter().try_for_each(|entry| {
+            (entry.entry_type as u8, entry.term, entry.index, &entry.data[..]).serialize(writer)
+        })
+    }
+}
+
+impl BorshDeserialize for RaftMessage {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut m = Box::<eraftpb::Message>::default();
+        let (kind, reject, context) = <(u8, bool, Vec<u8>)>::deserialize_reader(reader)?;
+        m.msg_type = MessageType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
+        (m.reject, m.context) = (reject, context.into());
+        [m.to, m.from, m.term, m.log_term, m.index, m.commit, m.commit_term, m.reject_hint] =
+            BorshDeserialize::deserialize_reader(reader)?;
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (kind, term, index, data) = <(u8, u64, u64, Vec<u8>)>::deserialize_reader(reader)?;
+            let entry_type = EntryType::from_i32(kind.into()).ok_or(io::ErrorKind::InvalidData)?;
+            m.entries.push(Entry {
+                entry_type,
+                term,
+                index,
+                data: data.into(),
+                ..Entry::default()
+            });
+        }
+        Ok(Self(m))
+    }
+}
