@@ -10,7 +10,7 @@ mod operate;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
-use operate::{init, local, placement, release, resize, status};
+use operate::{drill, init, local, placement, release, resize, status};
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 #[global_allocator]
@@ -29,6 +29,10 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     // Running a cluster.
+    /// Start a cluster, move money through three failures, check every answer, and clean up.
+    Demo(drill::DemoArgs),
+    /// Run a cluster under load and random faults, then check every answer.
+    Chaos(drill::ChaosArgs),
     /// Start or restart a whole cluster on this host, a process for each part.
     Up(local::UpArgs),
     /// Stop a cluster on this host. Its data stays.
@@ -74,6 +78,8 @@ enum Command {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         // Running a cluster.
+        Command::Demo(args) => drill::demo(args),
+        Command::Chaos(args) => drill::chaos(args),
         Command::Up(args) => local::up(args),
         Command::Down(args) => local::down(args),
         Command::Init(args) => init::run(args),

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
+use meridian_cluster::{Change, ClusterFile, FILE_NAME, LocalLayout};
 use meridian_model::NodeId;
 use rustix::process::Signal;
 
@@ -14,10 +14,10 @@ use crate::{Goal, Lifetime, Ports, Process, Surveyor, block_on, running, spawn};
 
 /// How long a process is given to obey SIGTERM.
 const GRACE: Duration = Duration::from_secs(10);
-/// A killed process can take long to go while it is waiting for the disk.
+/// A process can take long to obey a signal while it is waiting for the disk.
 const KILL_WAIT: Duration = Duration::from_secs(60);
 /// How long a cluster is given to recover. It allows for a machine that is very busy.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 const START_RETRIES: u32 = 3;
 /// Ports reserved beyond the founders', for nodes that are added later.
 const SPARE_PORTS: usize = 64;
@@ -97,6 +97,12 @@ impl Fleet {
     pub fn reload(&mut self) -> Result<()> {
         self.cluster = ClusterFile::load(&self.cluster.path)?;
         Ok(())
+    }
+
+    /// Writes a new epoch of the cluster file, and starts the nodes that it adds.
+    pub fn change(&mut self, change: &Change) -> Result<()> {
+        self.cluster = self.cluster.commit(change)?;
+        change.add.iter().try_for_each(|node| self.start(&node.name))
     }
 
     /// `meridian <subcommand> --cluster <this cluster>`.
@@ -251,9 +257,16 @@ impl Fleet {
         self.end(processes, GRACE).map(|()| count)
     }
 
-    /// SIGSTOP: the process stands still while its clock runs on.
+    /// SIGSTOP: the process stands still while its clock runs on. It returns once it does.
     pub fn pause(&self, name: &str) -> Result<()> {
-        Ok(self.live_process(name)?.signal(Signal::STOP)?)
+        let process = self.live_process(name)?;
+        process.signal(Signal::STOP)?;
+        let deadline = Instant::now() + KILL_WAIT;
+        while !process.stands_still() {
+            ensure!(Instant::now() < deadline, "{name} has not paused after {KILL_WAIT:?}");
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     pub fn resume(&self, name: &str) -> Result<()> {

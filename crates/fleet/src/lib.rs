@@ -1,12 +1,19 @@
 //! A cluster seen from outside: starting and stopping its processes on one Linux host, asking its
 //! nodes how they are, and breaking it on purpose. Commands and tests share this code.
 
+mod chaos;
+mod demo;
+pub mod disk;
 mod fleet;
 mod ports;
 mod process;
 mod survey;
+mod traffic;
 
-pub use fleet::Fleet;
+pub use chaos::{ChaosReport, chaos};
+pub use demo::demo;
+pub use fleet::{Fleet, PATIENCE};
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
 pub use survey::{Goal, Survey, Surveyor, block_on};
+pub use traffic::{Audits, Findings, Load, Measured, Traffic};

@@ -51,6 +51,15 @@ impl Process {
         stat(self.pid).is_some_and(|it| it.started_at_tick == self.started_at_tick && !it.ended)
     }
 
+    /// Whether every thread has obeyed SIGSTOP, so that none is still in the middle of a write.
+    pub(crate) fn stands_still(self) -> bool {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid));
+        threads.into_iter().flatten().flatten().all(|thread| {
+            let text = std::fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+            text.rsplit_once(") ").is_none_or(|(_, state)| state.starts_with(['T', 'Z', 'X']))
+        })
+    }
+
     fn live_pid(self) -> Option<Pid> {
         Pid::from_raw(self.pid as i32).filter(|_| self.is_alive())
     }

@@ -96,6 +96,11 @@ impl Survey<'_> {
         &self.cluster.nodes[usize::from(node)].name
     }
 
+    /// A counter, summed over the nodes that answered.
+    pub fn total(&self, counter: &str) -> u64 {
+        self.nodes.iter().flatten().filter_map(|node| node.counters.get(counter)).sum()
+    }
+
     pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&GroupStatus> {
         let groups = &self.nodes.get(usize::from(node))?.as_ref().ok()?.groups;
         groups.binary_search_by_key(&group, |it| it.group).ok().map(|index| &groups[index])

@@ -12,11 +12,9 @@ use tokio::signal::unix::{SignalKind, signal};
 use super::shape::{ShapeArgs, differs};
 use crate::common::{Output, Usage};
 
-#[derive(clap::Args)]
-pub struct UpArgs {
-    /// The cluster's folder. If it holds a cluster, the processes that are not running are started.
-    #[arg(long)]
-    dir: PathBuf,
+/// What a new cluster on this host looks like.
+#[derive(clap::Args, Default)]
+pub struct LayoutArgs {
     /// In all, dealt to the regions in turn. [default: 3]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2000))]
     nodes: Option<u16>,
@@ -34,6 +32,15 @@ pub struct UpArgs {
     /// Simulate this round trip between nodes of different regions.
     #[arg(long, value_name = "MS")]
     wan_ms: Option<u32>,
+}
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// The cluster's folder. If it holds a cluster, the processes that are not running are started.
+    #[arg(long)]
+    dir: PathBuf,
+    #[command(flatten)]
+    layout: LayoutArgs,
     /// The first of the consecutive ports to use. [default: a free run]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
@@ -53,8 +60,8 @@ pub struct DownArgs {
     output: Output,
 }
 
-impl UpArgs {
-    fn layout(&self) -> LocalLayout {
+impl LayoutArgs {
+    pub fn layout(&self) -> LocalLayout {
         let default = LocalLayout::default();
         let nodes = self.nodes.unwrap_or(default.nodes);
         let masters = self.masters.unwrap_or(default.masters);
@@ -65,21 +72,24 @@ impl UpArgs {
         let lanes = self.lanes.unwrap_or(default_lanes(cores, nodes.into()));
         LocalLayout { shape, nodes, masters, lanes }
     }
+}
 
+impl UpArgs {
     /// Repeating the flags that made a cluster is fine. Ignoring other ones would mislead.
     fn check_against(&self, cluster: &ClusterFile) -> Result<()> {
         let founders = cluster.nodes.iter().filter(|node| node.joined == 0).count() as u16;
         let base_port = cluster.reference.as_ref().map_or(0, |it| it.address.port);
+        let layout = &self.layout;
         let own = [
-            ("--nodes", differs(self.nodes, founders)),
-            ("--regions", differs(self.regions, cluster.regions)),
-            ("--masters", differs(self.masters, cluster.masters_in(0).count() as u16)),
-            ("--lanes", differs(self.lanes, cluster.nodes[0].lanes)),
-            ("--wan-ms", differs(self.wan_ms, cluster.settings.simulated_wan_round_trip_ms)),
+            ("--nodes", differs(layout.nodes, founders)),
+            ("--regions", differs(layout.regions, cluster.regions)),
+            ("--masters", differs(layout.masters, cluster.masters_in(0).count() as u16)),
+            ("--lanes", differs(layout.lanes, cluster.nodes[0].lanes)),
+            ("--wan-ms", differs(layout.wan_ms, cluster.settings.simulated_wan_round_trip_ms)),
             ("--base-port", differs(self.base_port, base_port)),
         ];
         let folder = self.dir.display();
-        let mut flags = own.into_iter().chain(self.shape.disagreements(cluster));
+        let mut flags = own.into_iter().chain(layout.shape.disagreements(cluster));
         if let Some((flag, _)) = flags.find(|&(_, disagrees)| disagrees) {
             let advice = "leave the flag out to restart it, or name another folder";
             return Err(
@@ -101,7 +111,7 @@ pub fn up(args: UpArgs) -> Result<()> {
         args.check_against(&cluster)?;
         Fleet::of(&binary, cluster, lifetime)
     } else {
-        Fleet::create(&binary, &args.dir, &args.layout(), args.base_port, lifetime)?
+        Fleet::create(&binary, &args.dir, &args.layout.layout(), args.base_port, lifetime)?
     };
     let from_rest = fleet.missing() == fleet.names();
     let started = match fleet.up() {

@@ -4,7 +4,7 @@ use meridian_cluster::{ClusterFile, Settings, Shape, StoreKind};
 use meridian_model::{Admission, CommitWait};
 use serde::de::{DeserializeOwned, IntoDeserializer};
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Default)]
 pub struct ShapeArgs {
     /// [default: 64]
     #[arg(long)]

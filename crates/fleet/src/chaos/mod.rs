@@ -1,0 +1,239 @@
+//! Random faults on real processes under load.
+//!
+//! A round starts a few troubles, keeps them up for a while, ends them in a random order, and waits
+//! until the cluster is whole. A run fails if a promise is broken, if the cluster does not recover,
+//! or if a process stops that had no reason to. The seed fixes the faults, though not the instants
+//! at which they meet the load.
+
+mod plan;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use meridian_cluster::{Change, LOOPBACK};
+use meridian_model::NodeId;
+use meridian_timekeeper::Fault;
+use meridian_timekeeper::cluster::inject;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use serde::Serialize;
+
+use crate::fleet::PATIENCE;
+use crate::{Findings, Fleet, Goal, Load, Surveyor, Traffic, disk};
+use plan::{Loss, Trouble};
+
+/// A clock that was wrong stays so while its samples do, which is for eight polls.
+const POLLS_TO_FORGET: u32 = 12;
+
+#[derive(Debug, Serialize)]
+pub struct ChaosReport {
+    pub seed: u64,
+    /// How often each kind of fault was injected.
+    pub faults: BTreeMap<&'static str, u32>,
+    /// From the end of a round's faults until every replica voted again.
+    pub longest_recovery_ms: u128,
+    #[serde(flatten)]
+    pub findings: Findings,
+}
+
+struct Chaos<'a> {
+    fleet: &'a mut Fleet,
+    rng: SmallRng,
+    started: Instant,
+}
+
+/// Tells what it does on stderr. `fleet` must be new and serving.
+pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
+    let traffic = Traffic::start(fleet, load)?;
+    let mut chaos =
+        Chaos { fleet, rng: SmallRng::seed_from_u64(load.seed), started: Instant::now() };
+    let (mut faults, mut longest_recovery) = (BTreeMap::new(), Duration::ZERO);
+    while !traffic.remaining().is_zero() {
+        let round = plan::draw(&mut chaos.rng, chaos.fleet.cluster());
+        round.iter().for_each(|trouble| *faults.entry(trouble.kind()).or_default() += 1);
+        let names = round.iter().map(Trouble::to_string).collect::<Vec<_>>().join(" + ");
+        chaos.say(&names);
+        let recovery = chaos.round(round).with_context(|| format!("in the round `{names}`"))?;
+        chaos.say(&format!("  whole after {:.1} s", recovery.as_secs_f64()));
+        longest_recovery = longest_recovery.max(recovery);
+    }
+    let findings = traffic.finish()?;
+    chaos.check_all_running()?;
+    let longest_recovery_ms = longest_recovery.as_millis();
+    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, findings })
+}
+
+impl Chaos<'_> {
+    fn say(&self, what: &str) {
+        eprintln!("{:7.1} s  {what}", self.started.elapsed().as_secs_f64());
+    }
+
+    fn linger(&mut self, millis: std::ops::Range<u64>) {
+        sleep(Duration::from_millis(self.rng.random_range(millis)));
+    }
+
+    /// Returns how long recovery took.
+    fn round(&mut self, mut round: Vec<Trouble>) -> Result<Duration> {
+        for trouble in &round {
+            self.begin(trouble)?;
+            self.linger(0..300);
+        }
+        // From too short to cost a leader its place, to longer than any lease.
+        let longest = [200, 1_500, 4_000][self.rng.random_range(0..3)];
+        self.linger(0..longest);
+        round.shuffle(&mut self.rng);
+        // Links are mended through the nodes, so after they all answer again.
+        round.sort_by_key(|trouble| matches!(trouble, Trouble::Partition { .. }));
+        for trouble in &round {
+            self.end(trouble)?;
+            self.linger(0..100);
+        }
+
+        let ended = Instant::now();
+        Surveyor::new(self.fleet.cluster())?
+            .wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
+        let recovery = ended.elapsed();
+        for trouble in &round {
+            match trouble {
+                Trouble::Drain(name) => self.fleet.dismiss(name)?,
+                Trouble::BadClock(..) => {
+                    let poll_ms = self.fleet.cluster().settings.clock_poll_ms;
+                    sleep(Duration::from_millis((POLLS_TO_FORGET * poll_ms).into()));
+                }
+                _ => {}
+            }
+        }
+        self.linger(0..500);
+        self.check_all_running().map(|()| recovery)
+    }
+
+    fn check_all_running(&self) -> Result<()> {
+        self.fleet.missing().first().map_or(Ok(()), |name| bail!(self.fleet.obituary(name)))
+    }
+
+    fn begin(&mut self, trouble: &Trouble) -> Result<()> {
+        match trouble {
+            Trouble::Kill(name) => self.fleet.kill(name),
+            Trouble::Pause(name) => self.fleet.pause(name),
+            Trouble::Partition { from, to, one_way } => {
+                self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
+            }
+            Trouble::BadClock(name, fault) | Trouble::BadMaster(name, fault) => {
+                inject(self.fleet.cluster(), name, *fault)
+            }
+            Trouble::DiskFull(name) => self.fleet.fill_disk(name),
+            Trouble::LoseDisk(name, Loss::Emptied) => self.fleet.kill(name),
+            Trouble::LoseDisk(name, Loss::Rewound) => self.keep_copy(name),
+            Trouble::LoseDisk(name, Loss::Corrupted(choice)) => {
+                self.fleet.kill(name)?;
+                let file = disk::corrupt(&self.fleet.data_dir(name)?, *choice)?;
+                self.say(&format!("  damaged {}", file.display()));
+                self.fleet.start(name)?;
+                sleep(Duration::from_secs(1));
+                Ok(())
+            }
+            Trouble::KillEverything => self.fleet.kill_all(),
+            Trouble::AddNode => {
+                let cluster = self.fleet.cluster();
+                let node =
+                    cluster.next_node(self.rng.random_range(0..cluster.regions as u16), LOOPBACK);
+                self.fleet.change(&Change { add: vec![node], ..Change::default() })
+            }
+            Trouble::Drain(name) => {
+                self.fleet.change(&Change { retire: vec![name.clone()], ..Change::default() })
+            }
+        }
+    }
+
+    fn end(&mut self, trouble: &Trouble) -> Result<()> {
+        match trouble {
+            Trouble::Kill(name) => self.fleet.start(name),
+            Trouble::Pause(name) => self.fleet.resume(name),
+            Trouble::Partition { from, .. } => {
+                let nodes = self.ids(from)?;
+                self.insist(|fleet| fleet.cut(&nodes, &[], true))
+            }
+            Trouble::BadClock(name, _) | Trouble::BadMaster(name, _) => {
+                self.insist(|fleet| inject(fleet.cluster(), name, Fault::Heal))
+            }
+            Trouble::DiskFull(name) => {
+                self.stop_after_disk_trouble(name)?;
+                self.fleet.start(name)
+            }
+            Trouble::LoseDisk(name, loss) => {
+                let folder = self.fleet.data_dir(name)?;
+                match loss {
+                    Loss::Emptied => disk::erase(&folder)?,
+                    Loss::Rewound => {
+                        self.fleet.kill(name)?;
+                        disk::copy(&self.copy_of(name), &folder)?;
+                    }
+                    // Damage that it has not met yet would make the next round's loss a second one.
+                    Loss::Corrupted(_) => {
+                        self.stop_after_disk_trouble(name)?;
+                        disk::erase(&folder)?;
+                    }
+                }
+                self.fleet.start(name)
+            }
+            Trouble::KillEverything => {
+                let mut names = self.fleet.names();
+                names.shuffle(&mut self.rng);
+                names.iter().try_for_each(|name| {
+                    self.linger(0..100);
+                    self.fleet.start(name)
+                })
+            }
+            Trouble::AddNode | Trouble::Drain(_) => Ok(()),
+        }
+    }
+
+    fn ids(&self, names: &[String]) -> Result<Vec<NodeId>> {
+        names.iter().map(|name| Ok(self.fleet.cluster().node(name)?.0)).collect()
+    }
+
+    /// Repeats a request to a process that may still be frozen or starting.
+    fn insist(&self, request: impl Fn(&Fleet) -> Result<()>) -> Result<()> {
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            match request(self.fleet) {
+                Err(error) if Instant::now() >= deadline => {
+                    return self.check_all_running().and(Err(error));
+                }
+                Err(_) => sleep(Duration::from_millis(100)),
+                Ok(()) => return Ok(()),
+            }
+        }
+    }
+
+    fn copy_of(&self, name: &str) -> PathBuf {
+        self.fleet.cluster().folder().join("copies").join(name)
+    }
+
+    /// Copies the data folder as a snapshot of the volume would, unless an older copy is to be used.
+    fn keep_copy(&mut self, name: &str) -> Result<()> {
+        if self.rng.random() && self.copy_of(name).exists() {
+            return Ok(());
+        }
+        self.fleet.pause(name)?;
+        disk::copy(&self.fleet.data_dir(name)?, &self.copy_of(name))?;
+        self.fleet.resume(name)
+    }
+
+    /// A node that cannot trust its disk may carry on or stop, but if it stops it must say why.
+    fn stop_after_disk_trouble(&mut self, name: &str) -> Result<()> {
+        if self.fleet.process(name).is_none() {
+            let words = self.fleet.last_words(name);
+            let last = words.lines().last().unwrap_or_default();
+            let folder = self.fleet.data_dir(name)?;
+            let clear = words.contains(&*folder.to_string_lossy()) && !words.contains("panicked");
+            ensure!(clear, "it does not blame its data folder: {}", self.fleet.obituary(name));
+            self.say(&format!("  {name} stopped: {last}"));
+        }
+        self.fleet.kill(name)
+    }
+}

@@ -1,0 +1,248 @@
+//! Drawing the faults of a round. This is where the fault model is kept to, so that any broken
+//! promise, and any failure to recover, is Meridian's fault:
+//!
+//! - Any number of crashes, pauses and partitions may overlap.
+//! - At most one machine's clock is wrong, and only the first f masters of a region ever lie.
+//! - At most one disk loses data, and no other node restarts meanwhile: rule 4 would then rightly
+//!   wait for an operator.
+
+use std::fmt;
+
+use meridian_cluster::ClusterFile;
+use meridian_time::Span;
+use meridian_timekeeper::{Fault, Lie};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+/// Retired nodes keep their ports, and only so many are reserved.
+const ADDITIONS_MAX: usize = 16;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Trouble {
+    Kill(String),
+    Pause(String),
+    /// What the first nodes send to the others is lost, and the reverse too unless `one_way`.
+    Partition {
+        from: Vec<String>,
+        to: Vec<String>,
+        one_way: bool,
+    },
+    /// The one machine whose clock is wrong.
+    BadClock(String, Fault),
+    BadMaster(String, Fault),
+    DiskFull(String),
+    LoseDisk(String, Loss),
+    KillEverything,
+    AddNode,
+    Drain(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Loss {
+    Emptied,
+    /// Swapped for an earlier copy.
+    Rewound,
+    /// Bytes of a file are changed. The number picks which.
+    Corrupted(u64),
+}
+
+/// One to three troubles that happen together, each to another process.
+pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile) -> Vec<Trouble> {
+    let mut spared: Vec<_> = cluster.active_nodes().map(|(_, node)| node.name.clone()).collect();
+    spared.shuffle(rng);
+    let mut round: Vec<Trouble> = Vec::new();
+    let wanted = *[1, 1, 2, 2, 3].choose(rng).expect("not empty");
+    while let Some(victim) = spared.last().filter(|_| round.len() < wanted) {
+        let trouble = draw_one(rng, cluster, victim.clone());
+        if round.iter().all(|other| trouble.goes_with(other) && other.goes_with(&trouble)) {
+            round.push(trouble);
+            spared.pop();
+        } else if round == [Trouble::KillEverything] {
+            break;
+        }
+    }
+    // Links are cut through the nodes, so before any of them is stopped.
+    round.sort_by_key(|trouble| !matches!(trouble, Trouble::Partition { .. }));
+    round
+}
+
+fn draw_one(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Trouble {
+    let master = cluster.masters.choose(rng).expect("a cluster has masters");
+    let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
+    let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
+    match (rng.random_range(0..20), liar) {
+        (0..=2, _) => Trouble::Kill(victim),
+        (3..=4, _) => Trouble::Pause(victim),
+        (5..=7, _) => partition(rng, cluster, victim),
+        (8..=10, _) => Trouble::BadClock(victim, clock_fault(rng)),
+        (11, Some(liar)) if rng.random_bool(0.8) => Trouble::BadMaster(liar, Fault::Lie(lie(rng))),
+        (11, Some(liar)) => Trouble::BadClock(liar, clock_fault(rng)),
+        (11..=12, _) => match rng.random_range(0..4) {
+            0 => Trouble::Kill("reference".to_owned()),
+            1 => Trouble::Kill(master.name.clone()),
+            _ => {
+                Trouble::BadMaster(master.name.clone(), Fault::LoseReference(Span::from_millis(30)))
+            }
+        },
+        (13, _) => Trouble::DiskFull(victim),
+        (14, _) => Trouble::LoseDisk(victim, Loss::Emptied),
+        (15, _) => Trouble::LoseDisk(victim, Loss::Rewound),
+        (16, _) => Trouble::LoseDisk(victim, Loss::Corrupted(rng.random())),
+        (17, _) => Trouble::KillEverything,
+        _ => resize(cluster, victim),
+    }
+}
+
+/// Cuts off the victim, or its whole region.
+fn partition(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Trouble {
+    let region = cluster.node(&victim).expect("the victim is a node").1.region;
+    let whole_region = cluster.regions > 1 && rng.random();
+    let (mut from, mut to) = (Vec::new(), Vec::new());
+    for (_, node) in cluster.active_nodes() {
+        let inside = node.name == victim || (whole_region && node.region == region);
+        if inside { &mut from } else { &mut to }.push(node.name.clone());
+    }
+    if rng.random() {
+        std::mem::swap(&mut from, &mut to);
+    }
+    if rng.random_bool(0.25) {
+        to.truncate(1);
+    }
+    Trouble::Partition { from, to, one_way: rng.random() }
+}
+
+/// Adds a node, or drains one if an earlier addition left one to spare.
+fn resize(cluster: &ClusterFile, victim: String) -> Trouble {
+    let founders = cluster.nodes.iter().filter(|node| node.joined == 0).count();
+    let region = cluster.node(&victim).expect("the victim is a node").1.region;
+    if cluster.active_nodes().count() == founders {
+        let room = cluster.nodes.len() < founders + ADDITIONS_MAX;
+        return if room { Trouble::AddNode } else { Trouble::Kill(victim) };
+    }
+    if cluster.active_nodes().filter(|(_, node)| node.region == region).count() > 1 {
+        Trouble::Drain(victim)
+    } else {
+        Trouble::Kill(victim)
+    }
+}
+
+/// From `least` to `most` nanoseconds, with every order of magnitude as likely.
+fn span(rng: &mut SmallRng, least: f64, most: f64) -> Span {
+    Span::from_nanos(rng.random_range(least.ln()..most.ln()).exp() as i64)
+}
+
+fn sign(rng: &mut SmallRng) -> i64 {
+    if rng.random() { 1 } else { -1 }
+}
+
+fn clock_fault(rng: &mut SmallRng) -> Fault {
+    match rng.random_range(0..5) {
+        0 => Fault::Drift { ppb: sign(rng) * rng.random_range(100_000..20_000_000) },
+        1 => Fault::Stall(span(rng, 1e6, 3e9)),
+        2 => Fault::Freeze(span(rng, 5e7, 3e9)),
+        3 => Fault::Jump(span(rng, 1e5, 1e9) * sign(rng)),
+        _ => Fault::Jump(span(rng, 1e9, 1e16) * sign(rng)),
+    }
+}
+
+fn lie(rng: &mut SmallRng) -> Lie {
+    match rng.random_range(0..4) {
+        0 => Lie::Offset(span(rng, 1e6, 1e13) * sign(rng)),
+        1 => Lie::Narrow(span(rng, 2e4, 2e6) * sign(rng)),
+        2 => Lie::Slide { ppb: sign(rng) * rng.random_range(50_000..2_000_000) },
+        _ => Lie::Split(span(rng, 1e5, 1e8)),
+    }
+}
+
+impl Trouble {
+    fn goes_with(&self, other: &Self) -> bool {
+        use Trouble::*;
+        match (self, other) {
+            (KillEverything, _) => false,
+            (LoseDisk(..), Kill(_) | DiskFull(_) | LoseDisk(..) | AddNode | Drain(_)) => false,
+            (BadClock(..), BadClock(..)) | (Partition { .. }, Partition { .. }) => false,
+            (AddNode | Drain(_), AddNode | Drain(_)) => false,
+            _ => self.process().is_none() || self.process() != other.process(),
+        }
+    }
+
+    /// The one process that it happens to.
+    pub fn process(&self) -> Option<&str> {
+        use Trouble::*;
+        match self {
+            Kill(name) | Pause(name) | DiskFull(name) | Drain(name) => Some(name),
+            BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
+            Partition { .. } | KillEverything | AddNode => None,
+        }
+    }
+
+    /// Its heading in the tally.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Kill(_) => "kill",
+            Self::Pause(_) => "pause",
+            Self::Partition { one_way: false, .. } => "partition",
+            Self::Partition { one_way: true, .. } => "one-way-partition",
+            Self::BadClock(..) => "bad-clock",
+            Self::BadMaster(..) => "bad-master",
+            Self::DiskFull(_) => "full-disk",
+            Self::LoseDisk(_, Loss::Emptied) => "empty-disk",
+            Self::LoseDisk(_, Loss::Rewound) => "old-disk",
+            Self::LoseDisk(_, Loss::Corrupted(_)) => "corrupt-file",
+            Self::KillEverything => "kill-everything",
+            Self::AddNode => "add-node",
+            Self::Drain(_) => "drain",
+        }
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.kind())?;
+        match self {
+            Self::Partition { from, to, .. } => write!(f, " {} | {}", from.join(","), to.join(",")),
+            Self::BadClock(name, fault) | Self::BadMaster(name, fault) => {
+                write!(f, " {name} {fault:?}")
+            }
+            _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use meridian_cluster::{Change, LOOPBACK, LocalLayout};
+    use rand::SeedableRng;
+
+    use super::*;
+
+    #[test]
+    fn every_kind_is_drawn_and_no_round_leaves_the_fault_model() {
+        let small = LocalLayout::default().found(".".as_ref(), 1000);
+        let add = vec![small.next_node(0, LOOPBACK)];
+        let large = small.with(&Change { add, ..Change::default() }).unwrap();
+        let (mut rng, mut kinds) = (SmallRng::seed_from_u64(1), BTreeSet::new());
+        for cluster in [&small, &large].into_iter().cycle().take(5_000) {
+            let round = draw(&mut rng, cluster);
+            let count = |of: &[&str]| round.iter().filter(|it| of.contains(&it.kind())).count();
+            let lost = count(&["empty-disk", "old-disk", "corrupt-file"]);
+            assert!(lost <= 1 && count(&["bad-clock"]) <= 1, "{round:?}");
+            assert!(
+                lost == 0 || count(&["kill", "full-disk", "kill-everything"]) == 0,
+                "{round:?}"
+            );
+            for trouble in &round {
+                if let Trouble::BadMaster(name, Fault::Lie(_)) | Trouble::BadClock(name, _) =
+                    trouble
+                {
+                    assert!(!["master2", "master3", "master4"].contains(&name.as_str()));
+                }
+                kinds.insert(trouble.kind());
+            }
+        }
+        assert_eq!(kinds.len(), 13, "{kinds:?}");
+    }
+}
