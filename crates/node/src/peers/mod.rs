@@ -8,6 +8,8 @@ mod copy;
 mod delay;
 mod handshake;
 mod link;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::io;

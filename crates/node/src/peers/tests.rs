@@ -1,0 +1,292 @@
+//! Transports on real loopback sockets.
+
+use std::io::{Read, Write};
+use std::sync::mpsc;
+use std::time::Instant;
+
+use meridian_cluster::{ClusterFile, LOOPBACK, LocalLayout, PeerTls};
+use rustls::ClientConfig;
+use tempfile::TempDir;
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    file: ClusterFile,
+    _folder: TempDir,
+}
+
+impl Cluster {
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let file = LocalLayout::default().found(folder.path(), 1);
+        file.create().unwrap();
+        Self { file, _folder: folder }
+    }
+
+    fn tls(&self, node: NodeId) -> PeerTls {
+        self.file.secrets().unwrap().peer_tls(&self.file.nodes[usize::from(node)].name).unwrap()
+    }
+
+    fn credentials(&self, node: NodeId) -> Credentials {
+        Credentials::new(&self.file.id, node, Some(self.tls(node)))
+    }
+}
+
+struct Collect(mpsc::Sender<(Endpoint, u16, Bytes)>);
+
+impl Receiver for Collect {
+    fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
+        self.0.send((from, lane, frame)).is_ok()
+    }
+
+    fn export(&self, group: GroupId, out: &mut dyn io::Write) -> io::Result<()> {
+        match group {
+            0 => Err(io::ErrorKind::NotFound.into()),
+            _ => out.write_all(&vec![group as u8; 3 << 20]),
+        }
+    }
+}
+
+struct End {
+    transport: Arc<Transport>,
+    port: u16,
+    received: mpsc::Receiver<(Endpoint, u16, Bytes)>,
+}
+
+impl End {
+    fn start(credentials: Credentials) -> Self {
+        let listener = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
+        let port = listener.local_addr().unwrap().port();
+        let runtime = crate::pace::spawn_runtime("peers".into(), Duration::from_micros(250));
+        let (sender, received) = mpsc::channel();
+        let peers = peers_at([port; 3], Duration::ZERO);
+        let transport =
+            Transport::start(runtime.unwrap(), listener, credentials, peers, Collect(sender));
+        Self { transport: transport.unwrap(), port, received }
+    }
+
+    fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
+        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into());
+    }
+
+    fn next(&self) -> Bytes {
+        self.received.recv_timeout(PATIENCE).expect("a frame").2
+    }
+
+    /// Sends `payload` again and again until `to` gets it, and returns what it got before that.
+    fn reach(&self, to: &End, payload: &'static str) -> Vec<Bytes> {
+        let mut before = Vec::new();
+        until(payload, || {
+            self.send(to.transport.credentials.me, payload);
+            before.extend(to.received.try_iter().map(|frame| frame.2));
+            before.iter().any(|frame| frame == payload)
+        });
+        before.into_iter().take_while(|frame| frame != payload).collect()
+    }
+
+    fn fetch(&self, group: GroupId, from: NodeId) -> io::Result<Vec<u8>> {
+        let (sender, fetched) = mpsc::channel();
+        let import = |stream: &mut dyn Read| {
+            let mut bytes = Vec::new();
+            stream.read_to_end(&mut bytes).map(|_| bytes)
+        };
+        self.transport.fetch(group, from, import, move |copy| sender.send(copy).unwrap());
+        fetched.recv_timeout(PATIENCE).expect("every fetch is answered")
+    }
+}
+
+fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
+    let address = |port| Address::new(LOOPBACK, port);
+    let peer = |(id, port)| Peer { id, name: format!("n{id}"), address: address(port), delay };
+    (0..).zip(ports).map(peer).collect()
+}
+
+fn pair(cluster: &Cluster, delay: Duration) -> [End; 2] {
+    let ends = [0, 1].map(|node| End::start(cluster.credentials(node)));
+    for end in &ends {
+        end.transport.set_peers(peers_at([ends[0].port, ends[1].port, 1], delay));
+    }
+    ends
+}
+
+fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    let deadline = Instant::now() + PATIENCE;
+    while !holds() {
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+#[test]
+fn frames_of_any_size_arrive_in_order_with_their_endpoints() {
+    let [a, b] = pair(&Cluster::new(), Duration::ZERO);
+    assert_eq!(a.transport.connected_peers(), 0);
+    let sizes = [1, 100, 6 << 20, 7, 70_000, 8];
+    sizes.iter().for_each(|&size| a.send(1, vec![size as u8; size]));
+    for size in sizes {
+        let expected = (Endpoint { node: 0, lane: 1 }, 2, vec![size as u8; size].into());
+        assert!(b.received.recv_timeout(PATIENCE).unwrap() == expected, "the frame of {size}");
+    }
+    b.send(0, "back");
+    assert_eq!(a.next(), "back");
+    assert_eq!(
+        b.transport.counters.connections.load(Relaxed),
+        1,
+        "one connection serves both ways"
+    );
+}
+
+#[test]
+fn calls_that_cross_settle_and_never_reorder() {
+    let cluster = Cluster::new();
+    for _ in 0..20 {
+        let [a, b] = pair(&cluster, Duration::ZERO);
+        for number in 0..500_u32 {
+            a.send(1, number.to_be_bytes().to_vec());
+            b.send(0, number.to_be_bytes().to_vec());
+        }
+        for numbers in [a.reach(&b, "last"), b.reach(&a, "last")] {
+            assert!(numbers.is_sorted_by(|earlier, later| earlier < later));
+        }
+    }
+}
+
+/// Forwards connections to `port`. Raising the number makes those already open swallow everything.
+fn relay(port: u16) -> (u16, Arc<AtomicU64>) {
+    let listener = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
+    let handle = (listener.local_addr().unwrap().port(), Arc::new(AtomicU64::new(0)));
+    let era = handle.1.clone();
+    std::thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let (far, born) =
+                (std::net::TcpStream::connect((LOOPBACK, port)).unwrap(), era.load(Relaxed));
+            for (mut from, mut to) in
+                [(near.try_clone().unwrap(), far.try_clone().unwrap()), (far, near)]
+            {
+                let (era, mut bytes) = (era.clone(), [0; 4_096]);
+                std::thread::spawn(move || {
+                    while let Ok(count @ 1..) = from.read(&mut bytes) {
+                        if era.load(Relaxed) == born && to.write_all(&bytes[..count]).is_err() {
+                            break;
+                        }
+                    }
+                });
+            }
+        }
+    });
+    handle
+}
+
+#[test]
+fn a_connection_that_goes_silent_is_replaced_and_a_one_way_one_is_kept() {
+    let [a, b] = pair(&Cluster::new(), Duration::ZERO);
+    let (port, era) = relay(b.port);
+    a.transport.set_peers(peers_at([a.port, port, 1], Duration::ZERO));
+    a.reach(&b, "before");
+    let heard = || a.transport.counters.bytes_received.load(Relaxed);
+    until("a sign of life", || heard() > 0);
+
+    era.fetch_add(1, Relaxed);
+    a.reach(&b, "after");
+    assert!(a.transport.counters.connections.load(Relaxed) >= 2);
+    b.reach(&a, "and back");
+}
+
+#[test]
+fn a_peer_that_takes_nothing_costs_bounded_memory() {
+    let a = End::start(Cluster::new().credentials(0));
+    let deaf = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
+    a.transport.set_peers(peers_at([deaf.local_addr().unwrap().port(); 3], Duration::ZERO));
+    let megabyte = Bytes::from(vec![0; 1 << 20]);
+    (0..200).for_each(|_| a.send(1, megabyte.clone()));
+    assert!(a.transport.counters.frames_dropped.load(Relaxed) > 100);
+}
+
+#[test]
+fn cuts_drop_frames_one_way_until_healed() {
+    let [a, b] = pair(&Cluster::new(), Duration::ZERO);
+    a.transport.cut(&[1], &[]);
+    a.send(1, "not sent");
+    b.reach(&a, "still heard");
+    assert!(a.fetch(1, 1).is_err());
+
+    a.transport.cut(&[], &[]);
+    b.transport.cut(&[], &[0]);
+    a.send(1, "not received");
+    until("the drop", || b.transport.counters.frames_dropped.load(Relaxed) == 1);
+
+    b.transport.cut(&[], &[]);
+    assert_eq!(a.reach(&b, "healed"), Vec::<Bytes>::new());
+}
+
+#[test]
+fn simulated_distance_delays_frames_and_keeps_their_order() {
+    let delay = Duration::from_millis(30);
+    let [a, b] = pair(&Cluster::new(), delay);
+    let sent = Instant::now();
+    (0..=u8::MAX).for_each(|number| a.send(1, vec![number]));
+    for number in 0..=u8::MAX {
+        assert_eq!(b.next(), vec![number]);
+        assert!(sent.elapsed() >= delay);
+    }
+}
+
+#[test]
+fn a_copy_arrives_whole_or_fails() {
+    let [a, _b] = pair(&Cluster::new(), Duration::ZERO);
+    assert!(a.fetch(7, 1).unwrap() == vec![7; 3 << 20]);
+    assert!(a.fetch(0, 1).is_err(), "a copy that the peer gave up on looked complete");
+    assert!(a.fetch(7, 2).is_err(), "nothing listens there");
+    assert!(a.fetch(7, 9).is_err(), "there is no such node");
+}
+
+#[test]
+fn strangers_get_neither_a_frame_in_nor_a_copy_out() {
+    let (ours, theirs) = (Cluster::new(), Cluster::new());
+    let id = &ours.file.id;
+    // These two trust our authority, so that it is we who must do the refusing.
+    let presenting = |certificate| {
+        let mut client = ClientConfig::clone(&ours.tls(1).client);
+        client.client_auth_cert_resolver = certificate;
+        Some(PeerTls { client: Arc::new(client), ..ours.tls(1) })
+    };
+    let no_certificate = ours.file.secrets().unwrap().api_client_tls().unwrap();
+    let strangers = [
+        ("another cluster", theirs.credentials(1)),
+        ("no TLS", Credentials::new(id, 1, None)),
+        (
+            "no certificate",
+            Credentials::new(id, 1, presenting(no_certificate.client_auth_cert_resolver)),
+        ),
+        (
+            "another authority's certificate",
+            Credentials::new(
+                id,
+                1,
+                presenting(theirs.tls(1).client.client_auth_cert_resolver.clone()),
+            ),
+        ),
+        ("another node's certificate", Credentials::new(id, 1, Some(ours.tls(2)))),
+        (
+            "our keys but another cluster's id",
+            Credentials::new(&theirs.file.id, 1, Some(ours.tls(1))),
+        ),
+    ];
+    for (who, credentials) in strangers {
+        assert_refused(who, &End::start(ours.credentials(0)), credentials);
+    }
+    let keyless = End::start(Credentials::new(id, 0, None));
+    assert_refused("another keyless cluster", &keyless, Credentials::new(&theirs.file.id, 1, None));
+}
+
+fn assert_refused(who: &str, node: &End, credentials: Credentials) {
+    let stranger = End::start(credentials);
+    stranger.transport.set_peers(peers_at([node.port; 3], Duration::ZERO));
+    stranger.send(0, "let me in");
+    until(who, || node.transport.counters.callers_refused.load(Relaxed) > 0);
+    assert!(stranger.fetch(7, 0).is_err(), "{who}");
+    assert!(node.received.try_recv().is_err(), "{who}");
+    assert_eq!(node.transport.counters.connections.load(Relaxed), 0, "{who}");
+}

@@ -1,0 +1,100 @@
+# Example Prometheus alerts. They assume one job, `meridian`, that scrapes every node of one
+# cluster; docs/observability.md has its configuration.
+groups:
+  - name: meridian
+    rules:
+      - alert: MeridianShardsWithoutLeader
+        expr: max(meridian_cluster_shards) - sum(meridian_shards_led) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} shards have no serving leader, so their wallets cannot pay or be paid."
+          action: "`meridian status` names the groups and what they wait for."
+
+      - alert: MeridianNodeDown
+        expr: up{job="meridian"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Its shards are one failure from stopping."
+          action: "Restart it, or give its replicas to a new node with `meridian replace`."
+
+      - alert: MeridianNodeNotServing
+        expr: meridian_serving == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} refuses timestamps and commits."
+          action: "`meridian status` says why: its clock, or no other machine to vouch for it."
+
+      - alert: MeridianReplicasHeld
+        expr: meridian_replicas{role="held"} > 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} restarted, and {{ $value }} of its replicas wait for peers."
+          action: "Bring those peers back. `meridian release` is the last resort, and can lose data."
+
+      - alert: MeridianMastersAtTheirLimit
+        expr: sum without (master) (meridian_master_doubted) >= (meridian_clock_liars_tolerated > 0)
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} doubts as many masters as may safely lie."
+          action: "Mend or stop them now: one more liar could move the clock."
+
+      - alert: MeridianMasterDoubted
+        expr: max by (master) (meridian_master_doubted) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Nodes doubt the time master {{ $labels.master }}."
+          action: "`meridian clock` says why."
+
+      - alert: MeridianClockUncertain
+        expr: meridian_clock_error_bound_seconds > meridian_clock_error_limit_seconds / 2
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The error bound of {{ $labels.instance }} is over half its limit, which lengthens commit-wait."
+          action: "Check the masters of its region, and the network to them."
+
+      - alert: MeridianClockKeepsBreaking
+        expr: increase(meridian_clock_resyncs_total[15m]) > 2
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} keeps jumping or stalling."
+          action: "Suspect its oscillator, or a hypervisor that pauses it. Drain the node."
+
+      - alert: MeridianTransfersSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(meridian_request_duration_seconds_bucket{kind="transfer"}[5m]))) > 0.025
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Transfer p99 is {{ $value | humanizeDuration }}. Across regions, add two round trips to this rule."
+          action: "The console shows commit-wait's share. If that is small, look at the disks and the lanes."
+
+      - alert: MeridianRefusingRequests
+        expr: rate(meridian_refused_total[2m]) + rate(meridian_requests_shed_total[2m]) > 100
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
+          action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
+
+      - alert: MeridianLanesBusy
+        expr: rate(meridian_lane_busy_seconds_total[5m]) / meridian_lanes > 0.8
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has no room to take over from a node that fails."
+          action: "Add nodes."
+
+      - alert: MeridianLogSlow
+        expr: rate(meridian_log_sync_seconds_total[5m]) / rate(meridian_log_syncs_total[5m]) > 0.01
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "An fsync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
+          action: "Check its disk, and what else uses it."
