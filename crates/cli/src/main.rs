@@ -6,6 +6,7 @@ mod clock;
 mod common;
 mod node;
 mod operate;
+mod sim;
 
 use std::process::ExitCode;
 
@@ -73,6 +74,8 @@ enum Command {
     BenchMerge(bench::MergeArgs),
     /// Check recorded histories against the promises.
     Check(check::Args),
+    /// Simulate clusters under faults, a seed each, and check every promise against true time.
+    Sim(sim::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -102,6 +105,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => bench::merge(args),
         Command::Check(args) => check::run(args),
+        Command::Sim(args) => sim::run(args),
     }
 }
 

@@ -1,0 +1,159 @@
+//! A [`Book`] in memory. It panics when the engine breaks the trait's contract.
+
+use std::cell::{Ref, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use meridian_engine::{Account, Book, Decision, Slot};
+use meridian_model::{Commit, Identity, Position, StatementLine, Terms, Verdict, WalletId};
+use meridian_time::Timestamp;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Contents {
+    pub accounts: Vec<Account>,
+    /// Indexed by slot.
+    pub postings: Vec<BTreeMap<Position, i64>>,
+    pub decisions: BTreeMap<Identity, Rc<Decision>>,
+}
+
+pub struct Checkpoint {
+    contents: Contents,
+    pub state: Arc<[u8]>,
+}
+
+#[derive(Default)]
+struct Pages {
+    live: Contents,
+    saving: Option<Rc<Checkpoint>>,
+    /// Whether the world has been asked to finish `saving`.
+    scheduled: bool,
+    saved: Option<Rc<Checkpoint>>,
+}
+
+/// Clones are handles on one book: the engine writes through its own, and the world looks on.
+#[derive(Clone, Default)]
+pub struct MemoryBook(Rc<RefCell<Pages>>);
+
+impl MemoryBook {
+    /// A separate book, as a restart or another node would find this one.
+    pub fn at_checkpoint(&self) -> Self {
+        let saved = self.0.borrow().saved.clone();
+        let live = saved.as_ref().map(|it| it.contents.clone()).unwrap_or_default();
+        Self(Rc::new(RefCell::new(Pages { live, saved, ..Pages::default() })))
+    }
+
+    pub fn contents(&self) -> Ref<'_, Contents> {
+        Ref::map(self.0.borrow(), |pages| &pages.live)
+    }
+
+    /// True once for each checkpoint that the engine starts.
+    pub fn take_started(&self) -> bool {
+        let mut pages = self.0.borrow_mut();
+        pages.saving.is_some() && !std::mem::replace(&mut pages.scheduled, true)
+    }
+
+    pub fn finish_checkpoint(&self) {
+        let mut pages = self.0.borrow_mut();
+        pages.saved = pages.saving.take();
+        pages.scheduled = false;
+    }
+}
+
+impl Book for MemoryBook {
+    fn wallets(&self) -> u32 {
+        self.contents().accounts.len() as u32
+    }
+
+    fn find(&self, wallet: WalletId) -> Option<Slot> {
+        self.contents().accounts.iter().position(|it| it.wallet == wallet).map(|slot| slot as Slot)
+    }
+
+    fn account(&self, slot: Slot) -> Account {
+        self.contents().accounts[slot as usize]
+    }
+
+    fn open(&mut self, opened_at: Timestamp, terms: Terms, wallets: &[WalletId]) {
+        for &wallet in wallets {
+            assert_eq!(self.find(wallet), None, "wallet {wallet} was opened twice");
+            let live = &mut self.0.borrow_mut().live;
+            live.accounts.push(Account {
+                wallet,
+                terms,
+                opened_at,
+                balance: terms.opening_balance,
+            });
+            live.postings.push(BTreeMap::new());
+        }
+    }
+
+    fn post(&mut self, slot: Slot, position: Position, change: i64) {
+        let live = &mut self.0.borrow_mut().live;
+        let earlier = live.postings[slot as usize].insert(position, change);
+        assert_eq!(earlier, None, "{position:?} was posted twice");
+        let balance = &mut live.accounts[slot as usize].balance;
+        *balance = balance.checked_add(change).expect("a posting overflows no balance");
+    }
+
+    fn balance_at(&self, slot: Slot, at: Timestamp) -> i64 {
+        let opening = self.account(slot).terms.opening_balance;
+        let contents = self.contents();
+        let postings = contents.postings[slot as usize].range(..=Position::end_of(at));
+        postings.fold(opening, |balance, (_, change)| balance.wrapping_add(*change))
+    }
+
+    fn statement(
+        &self,
+        slot: Slot,
+        after: Position,
+        until: Timestamp,
+        limit: usize,
+    ) -> Vec<StatementLine> {
+        let mut balance = self.account(slot).terms.opening_balance;
+        let contents = self.contents();
+        let postings = contents.postings[slot as usize].range(..=Position::end_of(until));
+        let lines = postings.map(|(&position, &change)| {
+            balance = balance.wrapping_add(change);
+            StatementLine { position, change, balance_after: balance }
+        });
+        lines.filter(|line| line.position > after).take(limit).collect()
+    }
+
+    fn decide(&mut self, decision: &Decision) {
+        let decisions = &mut self.0.borrow_mut().live.decisions;
+        let earlier = decisions.insert(decision.transfer.identity, Rc::new(decision.clone()));
+        assert_eq!(earlier, None, "decided again, as {decision:?}");
+    }
+
+    fn decision(&self, identity: Identity) -> Option<Decision> {
+        self.contents().decisions.get(&identity).map(|decision| (**decision).clone())
+    }
+
+    fn journal(&self, after: Position, until: Timestamp, limit: usize) -> Vec<Commit> {
+        let contents = self.contents();
+        let mut found: Vec<_> = (contents.decisions.values())
+            .filter(|it| it.outcome.verdict == Verdict::Confirmed && it.outcome.timestamp <= until)
+            .filter(|it| position_of(it) > after)
+            .collect();
+        found.sort_by_key(|it| position_of(it));
+        let commit = |it: &Rc<Decision>| Commit {
+            timestamp: it.outcome.timestamp,
+            transfer: it.transfer.clone(),
+        };
+        found.into_iter().take(limit).map(commit).collect()
+    }
+
+    fn checkpoint(&mut self, state: Arc<[u8]>) {
+        let mut pages = self.0.borrow_mut();
+        assert!(pages.saving.is_none(), "a checkpoint was started before the last was saved");
+        pages.saving = Some(Rc::new(Checkpoint { contents: pages.live.clone(), state }));
+    }
+
+    fn saved(&self) -> Option<Arc<[u8]>> {
+        self.0.borrow().saved.as_ref().map(|checkpoint| checkpoint.state.clone())
+    }
+}
+
+pub fn position_of(decision: &Decision) -> Position {
+    Position { timestamp: decision.outcome.timestamp, identity: decision.transfer.identity }
+}

@@ -1,0 +1,181 @@
+//! A node's disk in memory: one log for all its lanes, and a book for each group.
+//!
+//! A batch is first queued, then written, and durable once it or a later one is synced. A crash
+//! keeps what is durable and any prefix of the rest, and each book's last finished checkpoint.
+//! Checkpoints are not ordered with the log, which is harsher than the real store.
+
+mod book;
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, VecDeque};
+use std::rc::Rc;
+
+use meridian_engine::{Disk, Entry, EntryInfo, LogBatch, LogWrite, ReplicaState, Stored};
+use meridian_model::GroupId;
+
+pub use book::{Contents, MemoryBook, position_of};
+
+#[derive(Clone, Default)]
+struct GroupLog {
+    state: Option<ReplicaState>,
+    entries: VecDeque<Entry>,
+}
+
+#[derive(Clone, Default)]
+struct Log(BTreeMap<GroupId, GroupLog>);
+
+impl Log {
+    fn write(&mut self, batch: &LogBatch) {
+        for (group, write) in &batch.writes {
+            let log = self.0.entry(*group).or_default();
+            match write {
+                LogWrite::Append(entries) => entries.iter().for_each(|entry| {
+                    while log.entries.pop_back_if(|last| last.index >= entry.index).is_some() {}
+                    let follows = log.entries.back().is_none_or(|it| it.index + 1 == entry.index);
+                    assert!(follows, "entry {} leaves a gap in group {group}'s log", entry.index);
+                    log.entries.push_back(entry.clone());
+                }),
+                LogWrite::State(state) => log.state = Some(*state),
+                LogWrite::Compact(index) => {
+                    while log.entries.pop_front_if(|first| first.index < *index).is_some() {}
+                }
+                LogWrite::Clear => *log = GroupLog::default(),
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Platter {
+    durable: Log,
+    written: Log,
+    /// The batches that are not durable yet. The first `unsynced` of them are written.
+    at_risk: VecDeque<LogBatch>,
+    unsynced: usize,
+    /// How many batches were ever queued.
+    queued: u64,
+    books: BTreeMap<GroupId, MemoryBook>,
+    swapped_a_book: bool,
+}
+
+impl Platter {
+    fn write_through(&mut self, serial: u64) {
+        while self.queued - ((self.at_risk.len() - self.unsynced) as u64) < serial {
+            let batch = &self.at_risk[self.unsynced];
+            self.written.write(batch);
+            self.unsynced += 1;
+            if batch.sync {
+                self.sync();
+            }
+        }
+    }
+
+    fn sync(&mut self) {
+        self.at_risk.drain(..self.unsynced).for_each(|batch| self.durable.write(&batch));
+        self.unsynced = 0;
+    }
+
+    /// As in the real store, this is a synced write behind every batch already handed over.
+    fn swap_book(&mut self, group: GroupId, book: MemoryBook) {
+        self.write_through(self.queued);
+        self.sync();
+        self.books.insert(group, book);
+        self.swapped_a_book = true;
+    }
+}
+
+/// Clones are handles on one disk.
+#[derive(Clone, Default)]
+pub struct MemoryDisk(Rc<RefCell<Platter>>);
+
+impl MemoryDisk {
+    /// Returns the number to pass to [`Self::write_through`].
+    pub fn queue(&self, batch: LogBatch) -> u64 {
+        let mut platter = self.0.borrow_mut();
+        platter.at_risk.push_back(batch);
+        platter.queued += 1;
+        platter.queued
+    }
+
+    pub fn write_through(&self, serial: u64) {
+        self.0.borrow_mut().write_through(serial);
+    }
+
+    pub fn batches_at_risk(&self) -> usize {
+        self.0.borrow().at_risk.len()
+    }
+
+    /// A separate disk, as a crash now would leave this one if it spared `lucky` of the batches at
+    /// risk.
+    pub fn image(&self, lucky: usize) -> Self {
+        let platter = self.0.borrow();
+        let mut log = platter.durable.clone();
+        platter.at_risk.iter().take(lucky).for_each(|batch| log.write(batch));
+        let books = platter.books.iter().map(|(&group, book)| (group, book.at_checkpoint()));
+        let (durable, books) = (log.clone(), books.collect());
+        Self(Rc::new(RefCell::new(Platter { durable, written: log, books, ..Platter::default() })))
+    }
+
+    /// What a starting node finds. A book without a replica's state is dropped.
+    pub fn open(&self) -> Vec<Stored<MemoryBook>> {
+        let Platter { written, books, .. } = &mut *self.0.borrow_mut();
+        books.retain(|group, _| written.0.get(group).is_some_and(|log| log.state.is_some()));
+        let info =
+            |it: &Entry| EntryInfo { index: it.index, term: it.term, bytes: it.data.len() as u32 };
+        let stored = written.0.iter().filter_map(|(&group, log)| {
+            Some(Stored {
+                group,
+                state: log.state?,
+                entries: log.entries.iter().map(info).collect(),
+                book: books.entry(group).or_default().clone(),
+            })
+        });
+        stored.collect()
+    }
+
+    pub fn book(&self, group: GroupId) -> Option<MemoryBook> {
+        self.0.borrow().books.get(&group).cloned()
+    }
+
+    /// The books whose checkpoints began since the last call.
+    pub fn take_started_checkpoints(&self) -> Vec<MemoryBook> {
+        self.0.borrow().books.values().filter(|book| book.take_started()).cloned().collect()
+    }
+
+    /// Whether a book was reset or installed since the last call.
+    pub fn take_swapped_a_book(&self) -> bool {
+        std::mem::take(&mut self.0.borrow_mut().swapped_a_book)
+    }
+}
+
+impl Disk for MemoryDisk {
+    type Book = MemoryBook;
+
+    fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {
+        let platter = self.0.borrow();
+        let held = &platter.written.0[&group].entries;
+        let first = held.front().map_or(0, |entry| entry.index);
+        let last = first + held.len() as u64;
+        assert!(
+            first <= low && low < high && high <= last,
+            "group {group} asked its log for {low}..{high}, but it holds {first}..{last}"
+        );
+        let mut bytes = 0;
+        let fits = |entry: &&Entry| {
+            bytes += entry.data.len() as u64;
+            entry.index == low || bytes <= bytes_max
+        };
+        let wanted = held.range((low - first) as usize..(high - first) as usize);
+        wanted.take_while(fits).cloned().collect()
+    }
+
+    fn reset(&mut self, group: GroupId) -> MemoryBook {
+        let book = MemoryBook::default();
+        self.0.borrow_mut().swap_book(group, book.clone());
+        book
+    }
+
+    fn install(&mut self, group: GroupId, book: &mut MemoryBook) {
+        self.0.borrow_mut().swap_book(group, book.clone());
+    }
+}

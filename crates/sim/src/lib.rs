@@ -1,0 +1,25 @@
+//! Runs the shipped engine and clock under one seeded event queue that alone knows true time.
+//!
+//! A seed picks a cluster's [`Shape`], a workload and a mix of [`Fault`]s, and replays exactly. The
+//! run is a storm and then a calm, in which everything must finish; then the oracle compares every
+//! reply with the ledger that the replicas agree on.
+//!
+//! - `world`: machines, network and clocks, and the loop that drives them. Scripts use it directly.
+//! - `disk`: the log and books in memory, with what a crash keeps and loses.
+//! - `run`: one seed's clients, faults and calm, and many seeds in parallel.
+//! - `oracle`: the promises as checks.
+//!
+//! Known gaps: the real store, transport and API are not here, and a turn takes no time. `chaos`
+//! covers those on real processes.
+
+mod dice;
+mod disk;
+mod oracle;
+mod run;
+mod shape;
+mod world;
+
+pub use oracle::{Check, Violation};
+pub use run::{Campaign, Failure, LargeReport, LargeRun, Summary, Verdict, run_seed};
+pub use shape::{Options, Safeguard, Shape};
+pub use world::{Call, CallId, Cut, Fault, Loss, Weather, World};

@@ -1,0 +1,78 @@
+//! The promises as checks, made once the calm has come and nothing is undecided.
+//!
+//! `ledger` rebuilds the truth from the owners' decisions and holds every replica's book to it.
+//! `replies` then holds each reply to that truth and to true time. `outside` has the checker that
+//! real runs use give a second opinion, from the replies alone. What must be seen as it happens
+//! (readings, P4, a second reply) is checked by the world.
+
+mod ledger;
+mod outside;
+mod replies;
+
+use std::fmt;
+
+use serde::Serialize;
+
+use crate::World;
+pub(crate) use ledger::disagreement;
+pub(crate) use outside::second_opinion;
+
+/// What was broken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Check {
+    /// P1: something that a client was told is not in the ledger.
+    Durable,
+    /// P2: a timestamp is outside the true times of its request and its reply.
+    Ordered,
+    /// P3: a read is not the ledger at its timestamp.
+    Whole,
+    /// P4: a node that was too unsure of the time did not refuse.
+    Honest,
+    /// P5: two outcomes, an overdraft, a torn transfer, or a baseless decline or error.
+    Once,
+    /// A healthy clock's interval missed true time.
+    Clock,
+    /// A request got a second reply, or one of the wrong kind.
+    OneReply,
+    /// The calm did not finish everything.
+    Progress,
+    /// The engine's own assertion, or the disk's contract.
+    Panic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Violation {
+    pub check: Check,
+    pub what: String,
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.check, self.what)
+    }
+}
+
+type Judgement = Result<(), Violation>;
+
+/// Returns a violation of `$check` unless `$holds`.
+macro_rules! require {
+    ($holds:expr, $check:ident, $($what:tt)*) => {
+        if !$holds {
+            return Err(Violation { check: Check::$check, what: format!($($what)*) });
+        }
+    };
+}
+use require;
+
+impl World {
+    /// Checks the books and every reply so far. The cluster must have settled.
+    pub fn judge(&self) -> Judgement {
+        replies::check(self, &ledger::Ledger::rebuild(self)?)
+    }
+
+    /// The checks that need no settled cluster: each reply against true time.
+    pub fn judge_timing(&self) -> Judgement {
+        replies::check_timing(self)
+    }
+}

@@ -1,0 +1,63 @@
+//! The calls as a history for `meridian check`, which never sees a book. The two checkers share no
+//! logic, so each also tests the other.
+
+use meridian_history::{Answer, History, Op, Promise, Record, Setup};
+use meridian_model::{Failure, ReadAt, Reply, Request, Verdict};
+use meridian_time::Monotonic;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use super::{Check, Judgement, Violation};
+use crate::world::START;
+use crate::{Call, World};
+
+thread_local! {
+    /// Seeds already fill the cores, so a check gains nothing from more threads.
+    static POOL: ThreadPool =
+        ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
+}
+
+/// Checks the calls that touch only the wallets of `setup`, with which no others may trade.
+pub fn second_opinion(world: &World, setup: Setup) -> Judgement {
+    let wallets = setup.wallets;
+    let mut history = History::new(setup);
+    history.extend(world.calls().iter().filter_map(|call| record(call, wallets)));
+    let report = POOL.with(|pool| pool.install(|| meridian_history::check(&[history])));
+    let Some(first) = report.expect("one history has one setup").examples.into_iter().next() else {
+        return Ok(());
+    };
+    let check = match first.promise {
+        Promise::Durable => Check::Durable,
+        Promise::Ordered => Check::Ordered,
+        Promise::Whole => Check::Whole,
+        Promise::Honest => Check::Honest,
+        Promise::Once => Check::Once,
+    };
+    Err(Violation { check, what: format!("the history checker found {first}") })
+}
+
+fn record(call: &Call, last_wallet: u64) -> Option<Record> {
+    let op = match &call.request {
+        Request::Transfer(it) if it.legs.iter().all(|leg| leg.wallet <= last_wallet) => {
+            Op::Transfer {
+                id: it.identity.id,
+                owner: Some(it.identity.owner),
+                legs: it.legs.clone(),
+            }
+        }
+        Request::Balances { wallets, at } if wallets.iter().all(|&it| it <= last_wallet) => {
+            Op::Read { wallets: wallets.clone(), ago_us: (*at != ReadAt::Strong).then_some(0) }
+        }
+        _ => return None,
+    };
+    let (end, reply) = call.end.as_ref()?;
+    let answer = match reply {
+        Reply::Transfer(it) if it.verdict == Verdict::Confirmed => Answer::Confirmed(it.timestamp),
+        Reply::Transfer(it) => Answer::Declined(it.timestamp),
+        Reply::Conflict => Answer::Conflict,
+        Reply::Balances { timestamp, balances } => Answer::Balances(*timestamp, balances.clone()),
+        Reply::Failed(Failure::Invalid(_) | Failure::Refused(_)) => Answer::Refused,
+        _ => Answer::Unknown,
+    };
+    let (start, end) = (Monotonic::ZERO + (call.start - START), Monotonic::ZERO + (*end - START));
+    Some(Record { at_us: 0, op, start, end, answer })
+}

@@ -1,0 +1,289 @@
+//! Each reply against true time and against the rebuilt ledger.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{
+    Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Page, ReadAt, Reply,
+    Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance, WalletId,
+};
+use meridian_time::{ERROR_BOUND_MAX, Span, Timestamp};
+
+use super::ledger::{Ledger, Wallet};
+use super::{Check, Judgement, Violation, require};
+use crate::disk::position_of;
+use crate::{Call, World};
+
+/// Names the call that `check` objects to.
+fn each_reply(world: &World, check: impl Fn(&Call, Timestamp, &Reply) -> Judgement) -> Judgement {
+    world.calls().iter().enumerate().try_for_each(|(id, call)| {
+        let Some((end, reply)) = &call.end else { return Ok(()) };
+        check(call, *end, reply).map_err(|Violation { check, what }| Violation {
+            check,
+            what: format!("{what}; call {id} is {call:?}"),
+        })
+    })
+}
+
+/// Rules 1 and 2: a fresh timestamp is no earlier than the first request for it, and no reply
+/// leaves before the timestamp that it names.
+pub fn check_timing(world: &World) -> Judgement {
+    let mut first_sent = BTreeMap::new();
+    for call in world.calls() {
+        if let Request::Transfer(transfer) = &call.request {
+            first_sent.entry(transfer.identity).or_insert(call.start);
+        }
+    }
+    let wait = match world.shape.commit_wait {
+        CommitWait::TwoClocks => Span::ZERO,
+        CommitWait::EveryNode => ERROR_BOUND_MAX * 2,
+    };
+    each_reply(world, |call, end, reply| {
+        let any = Timestamp::ZERO;
+        let (least, timestamp, wait) = match (&call.request, reply) {
+            (Request::Now, Reply::Now(now)) => {
+                require!(now.earliest <= now.latest, Ordered, "the interval is empty");
+                require!(now.error_bound() <= ERROR_BOUND_MAX * 2, Honest, "it is too wide");
+                (call.start, now.earliest, Span::ZERO)
+            }
+            (Request::Transfer(transfer), Reply::Transfer(outcome)) => {
+                (first_sent[&transfer.identity], outcome.timestamp, wait)
+            }
+            (Request::Balances { at, .. }, &Reply::Balances { timestamp, .. }) => match *at {
+                ReadAt::Strong => (call.start, timestamp, wait),
+                // How old is too old is judged by one clock: being stale breaks no promise.
+                ReadAt::Stale(age) if !call.by_wrong_clock => (call.start - age, timestamp, wait),
+                _ => (any, timestamp, wait),
+            },
+            (_, Reply::Lookup(Found::Final(found))) => (any, found.1.timestamp, wait),
+            (_, Reply::Opened { timestamp, .. }) => (any, *timestamp, wait),
+            (Request::Scan { at, .. }, Reply::Page(_)) => (any, *at, wait),
+            _ => return Ok(()),
+        };
+        require!(least <= timestamp, Ordered, "the timestamp is {} too low", least - timestamp);
+        let early = timestamp + wait - end;
+        require!(early <= Span::ZERO, Ordered, "the reply left {early} too early");
+        Ok(())
+    })
+}
+
+pub fn check(world: &World, ledger: &Ledger) -> Judgement {
+    check_timing(world)?;
+    let mut judge = Judge { world, ledger, known: BTreeMap::new(), opened: BTreeMap::new() };
+    let mut possible: BTreeMap<Identity, Vec<&Transfer>> = BTreeMap::new();
+    for call in world.calls() {
+        let end = call.end.as_ref().map_or(Timestamp::MAX, |(end, _)| *end);
+        match (&call.request, call.reply()) {
+            (_, Some(Reply::Failed(Failure::Invalid(_) | Failure::Refused(_)))) => {}
+            (Request::Transfer(transfer), Some(Reply::Transfer(_) | Reply::Conflict)) => {
+                possible.entry(transfer.identity).or_default().push(transfer);
+                lower(&mut judge.known, transfer.identity, end);
+            }
+            (Request::Transfer(transfer), _) => {
+                possible.entry(transfer.identity).or_default().push(transfer);
+            }
+            (Request::Lookup(identity), Some(Reply::Lookup(Found::Final(_)))) => {
+                lower(&mut judge.known, *identity, end);
+            }
+            (Request::Open { wallets, .. }, Some(Reply::Opened { .. })) => {
+                wallets.iter().for_each(|&wallet| lower(&mut judge.opened, wallet, end));
+            }
+            _ => {}
+        }
+    }
+    for (identity, decision) in &ledger.decisions {
+        let sent = possible.get(identity).is_some_and(|sent| sent.contains(&&decision.transfer));
+        require!(sent, Once, "every request was said to have had no effect, yet {decision:?}");
+    }
+    each_reply(world, |call, end, reply| judge.reply(call, end, reply))
+}
+
+fn lower<K: Ord>(times: &mut BTreeMap<K, Timestamp>, key: K, time: Timestamp) {
+    times.entry(key).and_modify(|known| *known = time.min(*known)).or_insert(time);
+}
+
+struct Judge<'a> {
+    world: &'a World,
+    ledger: &'a Ledger,
+    /// When a client first heard that an identity had an outcome, or that a wallet was open.
+    known: BTreeMap<Identity, Timestamp>,
+    opened: BTreeMap<WalletId, Timestamp>,
+}
+
+impl Judge<'_> {
+    fn reply(&self, call: &Call, end: Timestamp, reply: &Reply) -> Judgement {
+        match (&call.request, reply) {
+            (_, Reply::Failed(Failure::Invalid(invalid))) => {
+                require!(self.is_earned(call, *invalid), Once, "the error is baseless");
+            }
+            (_, Reply::Failed(_)) | (Request::Now, Reply::Now(_)) => {}
+            (Request::Open { terms, wallets }, &Reply::Opened { timestamp, .. }) => {
+                self.opened(*terms, wallets, timestamp)?;
+            }
+            (Request::Transfer(transfer), Reply::Transfer(_) | Reply::Conflict) => {
+                let Some(decision) = self.ledger.decisions.get(&transfer.identity) else {
+                    let what = "the ledger has no such outcome".to_owned();
+                    return Err(Violation { check: Check::Durable, what });
+                };
+                let same = decision.transfer == *transfer;
+                let due = if same { Reply::Transfer(decision.outcome) } else { Reply::Conflict };
+                require!(*reply == due, Once, "the ledger has {decision:?}");
+                require!(decision.outcome.timestamp <= end, Ordered, "too early for {decision:?}");
+            }
+            (Request::Lookup(identity), Reply::Lookup(Found::Final(found))) => {
+                let decision = self.ledger.decisions.get(identity);
+                let same =
+                    decision.is_some_and(|it| (&it.transfer, it.outcome) == (&found.0, found.1));
+                require!(same, Durable, "the ledger has {decision:?}");
+            }
+            (Request::Lookup(identity), Reply::Lookup(_)) => {
+                let known = self.known.get(identity).is_some_and(|&known| known < call.start);
+                require!(!known, Durable, "a client had already been told the outcome");
+            }
+            (Request::Balances { wallets, at }, Reply::Balances { timestamp, balances }) => {
+                if let ReadAt::Timestamp(asked) = at {
+                    require!(asked == timestamp, Whole, "it was read at another timestamp");
+                }
+                let balance =
+                    |wallet| Some(self.open_at(wallet, *timestamp)?.balance_at(*timestamp));
+                let due: Vec<_> = wallets.iter().copied().map(balance).collect();
+                let same = balances.iter().copied().map(Some).eq(due.iter().copied());
+                require!(same, Whole, "the ledger had {due:?}");
+            }
+            (&Request::Scan { group, at, scan, limit }, Reply::Page(page)) => {
+                self.page(group, at, scan, limit, page)?;
+            }
+            _ => require!(false, OneReply, "the reply is of the wrong kind"),
+        }
+        Ok(())
+    }
+
+    fn open_at(&self, wallet: WalletId, at: Timestamp) -> Option<&Wallet> {
+        self.ledger.wallets.get(&wallet).filter(|it| it.account.opened_at <= at)
+    }
+
+    fn opened(&self, terms: Terms, wallets: &[WalletId], timestamp: Timestamp) -> Judgement {
+        for &wallet in wallets {
+            let account = self.open_at(wallet, timestamp).map(|it| it.account);
+            require!(account.is_some_and(|it| it.terms == terms), Durable, "found {account:?}");
+        }
+        Ok(())
+    }
+
+    fn is_earned(&self, call: &Call, invalid: Invalid) -> bool {
+        let terms = |wallet| self.ledger.wallets.get(&wallet).map(|it| it.account.terms);
+        match (invalid, &call.request) {
+            (Invalid::UnknownWallet { wallet }, request) => match *request {
+                Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => {
+                    self.open_at(wallet, at).is_none()
+                }
+                Request::Balances { at: ReadAt::Stale(age), .. } => {
+                    let oldest = call.start - age;
+                    call.by_wrong_clock || self.open_at(wallet, oldest).is_none()
+                }
+                // It may be read at any age, also from before the wallet was opened.
+                Request::Balances { at: ReadAt::Unblocked, .. } => true,
+                _ => self.opened.get(&wallet).is_none_or(|&opened| opened >= call.start),
+            },
+            (Invalid::OtherTerms { wallet }, Request::Open { terms: asked, .. }) => {
+                terms(wallet).is_some_and(|terms| terms != *asked)
+            }
+            (Invalid::WrongCurrency { wallet, holds, expected }, Request::Transfer(_)) => {
+                holds != expected && terms(wallet).is_some_and(|terms| terms.currency == holds)
+            }
+            // Pending credits count, so all that can be said is that the wallet is a very rich one.
+            (Invalid::Overflow { wallet }, Request::Transfer(_)) => {
+                terms(wallet).is_some_and(|terms| terms.opening_balance > i64::MAX / 2)
+            }
+            (Invalid::FutureTimestamp { timestamp }, _) => {
+                timestamp > call.start || call.by_wrong_clock
+            }
+            _ => false,
+        }
+    }
+
+    /// The page and whatever its `next` asks for must together be the whole answer.
+    fn page(
+        &self,
+        group: GroupId,
+        at: Timestamp,
+        scan: Scan,
+        limit: u32,
+        page: &Page,
+    ) -> Judgement {
+        fn joins<T: PartialEq + Clone>(page: &[T], rest: &[T], whole: &[T], limit: u32) -> bool {
+            page.len() <= limit as usize && [page, rest].concat() == whole
+        }
+        let whole = self.rows(group, at, scan);
+        let rest = match page.next {
+            Some(next) => self.rows(group, at, next),
+            None => self.rows(group, Timestamp::ZERO, scan),
+        };
+        let complete = match (&page.rows, &rest, &whole) {
+            (Rows::Balances(a), Rows::Balances(b), Rows::Balances(all)) => joins(a, b, all, limit),
+            (Rows::Journal(a), Rows::Journal(b), Rows::Journal(all)) => joins(a, b, all, limit),
+            (Rows::Statement(a), Rows::Statement(b), Rows::Statement(all)) => {
+                joins(a, b, all, limit)
+            }
+            (Rows::Totals(a), Rows::Totals(b), Rows::Totals(all)) => {
+                by_currency(a.iter().chain(b).copied()) == *all
+            }
+            _ => false,
+        };
+        require!(complete && page.next != Some(scan), Whole, "the ledger had {whole:?}");
+        Ok(())
+    }
+
+    fn rows(&self, group: GroupId, at: Timestamp, scan: Scan) -> Rows {
+        let wallets = |from: u32| {
+            let opened = self.ledger.groups[group as usize].iter().skip(from as usize);
+            opened.filter_map(|&id| self.open_at(id, at)).map(|it| (it.account, it.balance_at(at)))
+        };
+        match scan {
+            Scan::Balances { from } => {
+                Rows::Balances(Vec::from_iter(wallets(from).map(|(it, balance)| WalletBalance {
+                    wallet: it.wallet,
+                    currency: it.terms.currency,
+                    balance,
+                })))
+            }
+            Scan::Totals { from } => {
+                Rows::Totals(by_currency(wallets(from).map(|(it, balance)| Total {
+                    currency: it.terms.currency,
+                    wallets: 1,
+                    balance: balance.into(),
+                    opening_balance: it.terms.opening_balance.into(),
+                })))
+            }
+            Scan::Journal { after } => {
+                let sharding = self.world.topology.sharding;
+                let commits = (self.ledger.in_order.iter())
+                    .filter(|it| sharding.group_of(it.transfer.identity.owner) == group)
+                    .filter(|it| it.outcome.verdict == Verdict::Confirmed)
+                    .filter(|it| position_of(it) > after && it.outcome.timestamp <= at)
+                    .map(|it| Commit {
+                        timestamp: it.outcome.timestamp,
+                        transfer: it.transfer.clone(),
+                    });
+                Rows::Journal(commits.collect())
+            }
+            Scan::Statement { wallet, after } => {
+                let lines = self.ledger.wallets.get(&wallet).into_iter().flat_map(|it| &it.lines);
+                let lines = lines.filter(|it| it.position > after && it.position.timestamp <= at);
+                Rows::Statement(lines.copied().collect())
+            }
+        }
+    }
+}
+
+fn by_currency(parts: impl Iterator<Item = Total>) -> Vec<Total> {
+    let mut totals = BTreeMap::<Currency, Total>::new();
+    for part in parts {
+        let add = |total: &mut Total| {
+            total.wallets += part.wallets;
+            total.balance += part.balance;
+            total.opening_balance += part.opening_balance;
+        };
+        totals.entry(part.currency).and_modify(add).or_insert(part);
+    }
+    totals.into_values().collect()
+}

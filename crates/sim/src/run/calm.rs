@@ -1,0 +1,55 @@
+//! What a cluster must reach by itself once faults stop, and the one thing an operator may do for it.
+
+use std::collections::BTreeMap;
+
+use meridian_engine::{GroupStatus, Role};
+use meridian_model::{GroupId, NodeId};
+
+use super::nemesis::Nemesis;
+use crate::{Fault, World, oracle};
+
+impl World {
+    /// What keeps the cluster from being at rest, if anything does. At rest each group is on its
+    /// wanted nodes and no others, led by the first, with no Prepare open and the same books.
+    pub fn unsettled(&self) -> Option<String> {
+        let mut replicas = BTreeMap::<GroupId, Vec<(NodeId, GroupStatus)>>::new();
+        for node in self.node_ids() {
+            for replica in self.replicas_on(node) {
+                replicas.entry(replica.group).or_default().push((node, replica));
+            }
+        }
+        let misplaced = (0..).zip(&self.topology.placement).find_map(|(group, placement)| {
+            let (wanted, found) = (&placement.wanted, replicas.remove(&group).unwrap_or_default());
+            let at_rest = |(node, it): &(NodeId, GroupStatus)| {
+                wanted.contains(node)
+                    && it.role == if *node == wanted[0] { Role::Leader } else { Role::Follower }
+                    && it.voters.len() == wanted.len()
+                    && it.voters.iter().all(|voter| wanted.contains(voter))
+                    && it.learners.is_empty()
+                    && it.open_prepares == 0
+            };
+            let settled = found.len() == wanted.len() && found.iter().all(at_rest);
+            (!settled).then(|| format!("group {group} is wanted on {wanted:?}, and is {found:?}"))
+        });
+        misplaced.or_else(|| oracle::disagreement(self))
+    }
+}
+
+/// The price of rule 4: a replica that restarted waits for a peer that has lost its data, and the
+/// group has no majority without it. Only such a replica is released, and only if its own disk is
+/// good, since then nothing can be lost.
+pub fn release_held_replicas(world: &mut World, nemesis: &Nemesis) {
+    for node in world.node_ids() {
+        for GroupStatus { group, role, waiting_for, .. } in world.replicas_on(node) {
+            if role == Role::Held
+                && !nemesis.is_damaged(node, group)
+                && !waiting_for.is_empty()
+                && waiting_for.iter().all(|&peer| nemesis.is_damaged(peer, group))
+                && world.leader_of(group).is_none()
+            {
+                world.count("released by the operator");
+                world.inject(Fault::Release { node, group });
+            }
+        }
+    }
+}

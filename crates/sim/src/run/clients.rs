@@ -1,0 +1,108 @@
+//! Clients that send requests to any node, and retry as real ones do.
+//!
+//! A write that may have had an effect is resent until its outcome is known. Anything else may be
+//! given up, so that the oracle sees refusals that must have had no effect.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, Failure, NodeId, Page, Reply, Request};
+use meridian_time::{Span, Timestamp};
+
+use crate::dice::{Dice, millis, secs};
+use crate::world::Queue;
+use crate::{CallId, Violation, World};
+
+struct Job {
+    request: Request,
+    /// Where to send it first.
+    node: Option<NodeId>,
+    /// Whether it must be seen through.
+    insist: bool,
+    tries: u32,
+}
+
+pub struct Clients {
+    dice: Dice,
+    jobs: BTreeMap<usize, Job>,
+    submitted: usize,
+    /// Jobs to send, each with the number of tries after which this one was planned.
+    due: Queue<(usize, u32)>,
+    waiting: BTreeMap<CallId, usize>,
+}
+
+impl Clients {
+    pub fn new(dice: Dice) -> Self {
+        let (jobs, waiting) = (BTreeMap::new(), BTreeMap::new());
+        Self { dice, jobs, submitted: 0, due: Queue::default(), waiting }
+    }
+
+    pub fn submit(&mut self, at: Timestamp, request: Request, node: Option<NodeId>, insist: bool) {
+        self.submitted += 1;
+        self.jobs.insert(self.submitted, Job { request, node, insist, tries: 0 });
+        self.due.push(at, (self.submitted, 0));
+    }
+
+    /// A request that has no final answer yet, or a call that has no reply, if there is one.
+    pub fn unfinished(&self) -> Option<String> {
+        let job = self.jobs.values().next();
+        let job = job.map(|it| format!("{:?} is unfinished after {} tries", it.request, it.tries));
+        job.or(self.waiting.keys().next().map(|call| format!("call {call} has no reply")))
+    }
+
+    pub fn run_for(&mut self, world: &mut World, length: Span) -> Result<(), Violation> {
+        let until = world.now() + length;
+        loop {
+            let next = self.due.next_time().map_or(until, |due| due.min(until));
+            if let Some(call) = world.next_reply(next)? {
+                self.take_reply(world, call);
+            } else if let Some((_, (job, tries))) = self.due.pop(next) {
+                self.send(world, job, tries);
+            } else {
+                return Ok(());
+            }
+        }
+    }
+
+    fn send(&mut self, world: &mut World, id: usize, tries: u32) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.tries == tries) else { return };
+        job.tries += 1;
+        let anyone = self.dice.below(world.node_ids().len()) as NodeId;
+        let lane = self.dice.below(world.shape.lanes.into()) as u16;
+        let to = Endpoint { node: job.node.take().unwrap_or(anyone), lane };
+        // A slow node's answer is not waited for, so two tries are often under way at once.
+        let patience = match world.ask(to, job.request.clone()) {
+            Some(call) => {
+                self.waiting.insert(call, id);
+                self.dice.scaled(millis(700), secs(6)) * i64::from(job.tries)
+            }
+            None => self.dice.scaled(millis(1), millis(200)),
+        };
+        self.due.push(world.now() + patience, (id, job.tries));
+    }
+
+    fn take_reply(&mut self, world: &World, call: CallId) {
+        let Some(id) = self.waiting.remove(&call) else { return };
+        let Some(job) = self.jobs.get_mut(&id) else { return };
+        match (world.calls()[call].reply().expect("the call has ended"), &job.request) {
+            (Reply::Failed(failure @ (Failure::Unknown | Failure::Refused(_))), request) => {
+                let writes = matches!(request, Request::Transfer(_) | Request::Open { .. });
+                job.insist |= writes && *failure == Failure::Unknown;
+                if job.insist || self.dice.percent(60) {
+                    let backoff =
+                        self.dice.scaled(millis(1), millis(200)) * job.tries.min(10).into();
+                    self.due.push(world.now() + backoff, (id, job.tries));
+                    return;
+                }
+            }
+            (
+                &Reply::Page(Page { next: Some(scan), .. }),
+                &Request::Scan { group, at, limit, .. },
+            ) => {
+                let (request, insist) = (Request::Scan { group, at, scan, limit }, job.insist);
+                self.submit(world.now(), request, None, insist);
+            }
+            _ => {}
+        }
+        self.jobs.remove(&id);
+    }
+}

@@ -1,0 +1,128 @@
+//! One seed from start to finish: open the wallets, raise a storm, wait for the calm, judge.
+
+mod calm;
+mod campaign;
+mod clients;
+mod large;
+mod nemesis;
+mod workload;
+
+use std::collections::BTreeMap;
+
+use meridian_model::{NodeId, Request};
+use meridian_time::{Span, Timestamp};
+
+use crate::dice::{Dice, micros, millis, secs};
+use crate::{Check, Options, Shape, Violation, World, oracle};
+pub use campaign::{Campaign, Failure, Summary};
+use clients::Clients;
+pub use large::{LargeReport, LargeRun};
+use nemesis::{FAULT_LENGTH_MAX, Nemesis};
+use workload::Workload;
+
+/// How long a cluster without faults may take to finish everything. It needs a small part of this.
+const CALM_MAX: Span = secs(90);
+/// The operator gives the cluster this long after the last fault to mend itself.
+const OPERATOR_PATIENCE: Span = secs(5);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Verdict {
+    pub violation: Option<Violation>,
+    pub coverage: BTreeMap<&'static str, u64>,
+    /// See [`World::digest`].
+    pub digest: u64,
+}
+
+/// A panic in the engine is left to the caller; a [`Campaign`] reports it with its seed.
+pub fn run_seed(seed: u64, options: Options) -> Verdict {
+    let mut dice = Dice::new(seed);
+    let mut world = World::new(Shape::draw(&mut dice), dice.seed(), options);
+    let mut run = Run {
+        clients: Clients::new(Dice::new(dice.seed())),
+        workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),
+        nemesis: Nemesis::new(Dice::new(dice.seed()), &mut world),
+        dice,
+        world,
+    };
+    let violation = run.play().err();
+    Verdict { violation, coverage: run.world.coverage(), digest: run.world.digest() }
+}
+
+struct Run {
+    dice: Dice,
+    world: World,
+    clients: Clients,
+    workload: Workload,
+    nemesis: Nemesis,
+}
+
+impl Run {
+    fn play(&mut self) -> Result<(), Violation> {
+        self.insist_on(self.workload.opening());
+        self.calm(self.world.now(), false)?;
+        let quiet_from = self.storm()?;
+        self.world.narrate(format_args!("the storm is over"));
+        self.world.disarm();
+        self.world.judge_timing()?;
+        self.calm(quiet_from, true)?;
+        self.insist_on(self.workload.closing(self.world.now()));
+        self.calm(self.world.now(), true)?;
+        self.world.judge()?;
+        oracle::second_opinion(&self.world, self.workload.setup.clone())
+    }
+
+    fn insist_on(&mut self, requests: Vec<Request>) {
+        requests.into_iter().for_each(|it| self.clients.submit(self.world.now(), it, None, true));
+    }
+
+    /// Each fault lands in a burst of requests, and others follow while it lasts and as it ends.
+    /// Returns when the last fault will be over.
+    fn storm(&mut self) -> Result<Timestamp, Violation> {
+        let gap_max = self.dice.pick(&[millis(300), secs(1), secs(3)]);
+        for _ in 0..self.dice.between(4, 14) {
+            let spread = self.burst(self.world.now(), None);
+            let into_it = self.dice.up_to(spread * 2);
+            self.clients.run_for(&mut self.world, into_it)?;
+            let strike = self.nemesis.strike(&mut self.world);
+            let now = self.world.now();
+            self.burst(now, Some(strike.victim));
+            let meanwhile = now + self.dice.up_to(strike.length);
+            self.burst(meanwhile, None);
+            self.burst(now + strike.length, Some(strike.victim));
+            let gap = self.dice.scaled(millis(30), gap_max);
+            self.clients.run_for(&mut self.world, gap)?;
+        }
+        Ok(self.world.now() + FAULT_LENGTH_MAX)
+    }
+
+    /// Returns the time over which the requests are spread.
+    fn burst(&mut self, from: Timestamp, node: Option<NodeId>) -> Span {
+        let spread = self.dice.scaled(micros(200), millis(300));
+        for _ in 0..self.dice.pick(&[1, 3, 6, 16]) {
+            let at = from + self.dice.up_to(spread);
+            self.clients.submit(at, self.workload.next(at), node, false);
+        }
+        spread
+    }
+
+    /// Runs until the clients have finished and, if asked, the cluster is at rest.
+    fn calm(&mut self, quiet_from: Timestamp, settle: bool) -> Result<(), Violation> {
+        loop {
+            self.clients.run_for(&mut self.world, millis(200))?;
+            let waited = self.world.now() - quiet_from;
+            self.nemesis.review_damage(&self.world);
+            if waited > OPERATOR_PATIENCE {
+                calm::release_held_replicas(&mut self.world, &self.nemesis);
+            }
+            let unsettled = || self.world.unsettled().filter(|_| settle);
+            match self.clients.unfinished().or_else(unsettled) {
+                None => return Ok(()),
+                Some(what) if waited > CALM_MAX => {
+                    let what = self.world.unsettled().unwrap_or(what);
+                    return Err(Violation { check: Check::Progress, what });
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}

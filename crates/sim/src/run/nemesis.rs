@@ -1,0 +1,319 @@
+//! Chooses a seed's faults, within the fault model and no further.
+//!
+//! Each seed enables only a few kinds, so that those strike often and their rare combinations come
+//! up. Crashes, pauses and partitions are unlimited. The limits are on what the promises assume:
+//! one machine's clock wrong at a time, no more liars than allowed for, and only a minority of any
+//! group's replicas on old or empty disks, or gone, until the group has made up for them.
+
+use meridian_clock::{Fault as ClockFault, Lie};
+use meridian_engine::Role;
+use meridian_model::{GroupId, NodeId};
+use meridian_time::Span;
+
+use crate::dice::{Dice, micros, millis, secs};
+use crate::{Cut, Fault, Loss, Weather, World};
+
+pub const FAULT_LENGTH_MAX: Span = secs(4);
+const NODES_MAX: usize = 8;
+
+type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
+
+const KINDS: [(&str, Plan); 19] = [
+    ("fault: crash", Nemesis::crash),
+    ("fault: whole-cluster restart", Nemesis::blackout),
+    ("fault: old disk", Nemesis::old_disk),
+    ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum),
+    ("fault: empty disk", Nemesis::empty_disk),
+    ("fault: machine replaced", Nemesis::replace),
+    ("fault: slow disk", Nemesis::slow_disk),
+    ("fault: pause", Nemesis::pause),
+    ("fault: freeze", Nemesis::freeze),
+    ("fault: clock stall", Nemesis::stall),
+    ("fault: clock jump", Nemesis::jump),
+    ("fault: clock drift", Nemesis::drift),
+    ("fault: slow path to the masters", Nemesis::slow_time),
+    ("fault: lying masters", Nemesis::liars),
+    ("fault: unlocked or dead masters", Nemesis::sick_masters),
+    ("fault: partition", Nemesis::partition),
+    ("fault: one link cut", Nemesis::cut_link),
+    ("fault: loss, delay and duplication", Nemesis::weather),
+    ("fault: nodes added, drained or pinned", Nemesis::reshape),
+];
+
+pub struct Nemesis {
+    dice: Dice,
+    kinds: Vec<(&'static str, Plan)>,
+    /// Nodes that lost durable data, each with the groups that have not yet made up for it.
+    damaged: Vec<(NodeId, Vec<GroupId>)>,
+    /// Faults that follow from earlier ones, for the next strike.
+    sequel: Option<(NodeId, NodeId)>,
+}
+
+/// What was done: to whom, and for how long.
+pub struct Strike {
+    pub victim: NodeId,
+    pub length: Span,
+}
+
+impl Nemesis {
+    pub fn new(mut dice: Dice, world: &mut World) -> Self {
+        let count = dice.pick(&[1, 2, 3, 4, 6, 9, KINDS.len()]);
+        world.crash_on_book_swap = dice.pick(&[0, 0, 25]);
+        Self { kinds: dice.some(&KINDS, count), dice, damaged: Vec::new(), sequel: None }
+    }
+
+    pub fn strike(&mut self, world: &mut World) -> Strike {
+        self.review_damage(world);
+        let anyone = self.any_node(world);
+        if !world.has_backup(anyone) || self.dice.percent(50) {
+            world.inject(Fault::BackUp { node: anyone });
+        }
+        let group = self.dice.below(world.shape.groups as usize) as GroupId;
+        let leader = world.leader_of(group).filter(|_| self.dice.percent(60));
+        let victim = leader.unwrap_or_else(|| self.any_node(world));
+        let shortest = self.dice.pick(&[millis(2), millis(500)]);
+        let length = self.dice.scaled(shortest, FAULT_LENGTH_MAX);
+        let (name, plan) = match self.sequel {
+            Some(_) => KINDS[3],
+            None => self.dice.pick(&self.kinds),
+        };
+        let faults = plan(self, world, victim, length);
+        if !faults.is_empty() {
+            world.count(name);
+        }
+        faults.into_iter().for_each(|fault| world.inject(fault));
+        Strike { victim, length }
+    }
+
+    /// Whether `group` has yet to make up for what `node` lost.
+    pub fn is_damaged(&self, node: NodeId, group: GroupId) -> bool {
+        self.damaged.iter().any(|(damaged, groups)| *damaged == node && groups.contains(&group))
+    }
+
+    /// A replica counts as failed until it says that it has caught up, or its group does without it.
+    pub fn review_damage(&mut self, world: &World) {
+        for (node, groups) in &mut self.damaged {
+            groups.retain(|&group| {
+                let replica =
+                    |node| world.replicas_on(node).into_iter().find(|it| it.group == group);
+                let Some(leader) = world.leader_of(group).and_then(replica) else { return true };
+                let caught_up = replica(*node).is_some_and(|it| {
+                    matches!(it.role, Role::Follower | Role::Leader) && it.term == leader.term
+                });
+                let counted =
+                    world.node_ids().filter_map(replica).any(|it| it.voters.contains(node));
+                counted && !caught_up
+            });
+        }
+        self.damaged.retain(|(_, groups)| !groups.is_empty());
+    }
+
+    fn damage(&mut self, world: &World, node: NodeId, loss: Loss, length: Span) -> Vec<Fault> {
+        let others = self.damaged.iter().filter(|(other, _)| *other != node).count();
+        if others >= world.shape.replicas as usize / 2 || !world.is_up(node) {
+            return Vec::new();
+        }
+        self.damaged.retain(|(other, _)| *other != node);
+        self.damaged.push((node, (0..world.shape.groups).collect()));
+        vec![Fault::Crash { node, loss, length }]
+    }
+
+    fn any_node(&mut self, world: &World) -> NodeId {
+        self.dice.below(world.node_ids().len()) as NodeId
+    }
+
+    fn some_others(&mut self, world: &World, node: NodeId) -> Vec<NodeId> {
+        world.node_ids().filter(|&other| other != node && self.dice.percent(50)).collect()
+    }
+
+    fn perhaps_mid_turn(&mut self, node: NodeId, fault: Fault) -> Fault {
+        if self.dice.percent(50) { Fault::MidTurn { node, fault: Box::new(fault) } } else { fault }
+    }
+
+    fn crash(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        vec![self.perhaps_mid_turn(node, Fault::Crash { node, loss: Loss::Unsynced, length })]
+    }
+
+    fn blackout(&mut self, world: &World, _: NodeId, length: Span) -> Vec<Fault> {
+        let crash =
+            |node| Fault::Crash { node, loss: Loss::Unsynced, length: self.dice.up_to(length) };
+        world.node_ids().map(crash).collect()
+    }
+
+    fn old_disk(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        if !world.has_backup(node) {
+            return vec![Fault::BackUp { node }];
+        }
+        self.damage(world, node, Loss::SinceBackup, length)
+    }
+
+    /// The case that rule 4 exists for, in two strikes. First a leader is left with a bare majority.
+    /// Then one of that majority forgets, and meets those who never knew while the rest are away.
+    fn old_disk_in_the_quorum(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let everyone: Vec<_> = world.node_ids().collect();
+        if let Some((leader, forgetful)) = self.sequel.take() {
+            let mut faults = self.damage(world, forgetful, Loss::SinceBackup, millis(1));
+            faults.extend(sever(&[leader], &everyone, false, length.max(secs(2))));
+            return faults;
+        }
+        let replicas = world.replicas_on(node);
+        let Some(led) = replicas.iter().find(|it| it.role == Role::Leader) else {
+            return Vec::new();
+        };
+        let followers: Vec<_> = led.voters.iter().copied().filter(|&it| it != node).collect();
+        let left_out = self.dice.some(&followers, followers.len() / 2);
+        let Some(&forgetful) = followers.iter().find(|it| !left_out.contains(it)) else {
+            return Vec::new();
+        };
+        self.sequel = Some((node, forgetful));
+        let mut faults = sever(&[node], &left_out, false, secs(2));
+        faults.push(Fault::BackUp { node: forgetful });
+        faults
+    }
+
+    fn empty_disk(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        self.damage(world, node, Loss::Everything, length)
+    }
+
+    fn replace(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
+        let info = &world.topology.nodes[usize::from(node)];
+        if info.retired || world.node_ids().len() >= NODES_MAX {
+            return Vec::new();
+        }
+        let mut faults = self.damage(world, node, Loss::Everything, Span::MAX);
+        if !faults.is_empty() {
+            faults.extend([Fault::AddNode { region: info.region }, Fault::Retire { node }]);
+        }
+        faults
+    }
+
+    fn slow_disk(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        vec![Fault::SlowDisk { node, length }]
+    }
+
+    /// On waking, a process may hear from clients and some peers well before it hears from others.
+    fn slow_news(&mut self, world: &World, node: NodeId, length: Span) -> Fault {
+        let cut = Cut { from: self.some_others(world, node), to: vec![node], holds: true };
+        Fault::Cut { cut, length: length + self.dice.scaled(millis(1), millis(300)) }
+    }
+
+    fn pause(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let pause = self.perhaps_mid_turn(node, Fault::Pause { node, length });
+        vec![pause, self.slow_news(world, node, length)]
+    }
+
+    /// Keeps to one wrong clock by moving the fault to the machine that is wrong already.
+    fn wrong_clock(world: &World, victim: NodeId) -> Option<NodeId> {
+        let mut candidates = [victim].into_iter().chain(world.node_ids());
+        candidates.find(|&node| world.may_break_clock(node, FAULT_LENGTH_MAX))
+    }
+
+    fn freeze(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
+        let Some(node) = Self::wrong_clock(world, victim) else { return Vec::new() };
+        vec![Fault::Freeze { node, length }, self.slow_news(world, node, length)]
+    }
+
+    fn stall(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
+        Vec::from_iter(Self::wrong_clock(world, victim).map(|node| Fault::Stall { node, length }))
+    }
+
+    fn jump(&mut self, world: &World, victim: NodeId, _: Span) -> Vec<Fault> {
+        let most = self.dice.pick(&[millis(30), secs(5), secs(3 * 365 * 86_400)]);
+        let size = self.dice.scaled(micros(100), most);
+        let by = self.dice.either_way(size);
+        Vec::from_iter(Self::wrong_clock(world, victim).map(|node| Fault::Jump { node, by }))
+    }
+
+    fn drift(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
+        let gained_each_second = self.dice.scaled(micros(250), millis(500));
+        let ppb = self.dice.either_way(gained_each_second).as_nanos();
+        let drift = |node| Fault::Drift { node, ppb, length };
+        Vec::from_iter(Self::wrong_clock(world, victim).map(drift))
+    }
+
+    fn slow_time(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let lag = self.dice.scaled(millis(2), millis(60));
+        vec![Fault::SlowTime { node, lag: self.dice.either_way(lag), length }]
+    }
+
+    /// Only a region's first `liars` masters ever lie, so no window holds more.
+    fn liars(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let region = world.topology.nodes[usize::from(node)].region.into();
+        let most = self.dice.pick(&[world.shape.clock_width + micros(100), secs(100)]);
+        let size = self.dice.scaled(micros(20), most);
+        let off = self.dice.either_way(size);
+        let ppb = off.as_nanos().clamp(-5_000_000, 5_000_000);
+        let lies = [Lie::Offset(off), Lie::Narrow(off), Lie::Slide { ppb }, Lie::Split(size)];
+        let lie = |master| {
+            let fault = Some(ClockFault::Lie(self.dice.pick(&lies)));
+            Fault::Master { region, master, fault, length }
+        };
+        (0..world.shape.liars).map(lie).collect()
+    }
+
+    fn sick_masters(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let region = world.topology.nodes[usize::from(node)].region.into();
+        let masters: Vec<_> = (0..2 * world.shape.liars + 1).collect();
+        let count = self.dice.pick(&[1, 2, masters.len() - 1, masters.len()]);
+        let error = self.dice.scaled(millis(2), millis(40));
+        let faults = [None, Some(ClockFault::LoseReference(error)), Some(ClockFault::Widen(error))];
+        let fault = self.dice.pick(&faults);
+        let sick = self.dice.some(&masters, count);
+        sick.into_iter().map(|master| Fault::Master { region, master, fault, length }).collect()
+    }
+
+    fn partition(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let region = |node: NodeId| world.topology.nodes[usize::from(node)].region;
+        let mut side = match self.dice.below(3) {
+            0 => Vec::new(),
+            1 if world.shape.regions > 1 => {
+                world.node_ids().filter(|&it| region(it) == region(node)).collect()
+            }
+            _ => self.some_others(world, node),
+        };
+        side.push(node);
+        let rest: Vec<_> = world.node_ids().filter(|it| !side.contains(it)).collect();
+        self.sever_somehow(&side, &rest, length)
+    }
+
+    fn cut_link(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let other = self.any_node(world);
+        self.sever_somehow(&[node], &[other], length)
+    }
+
+    fn sever_somehow(&mut self, side: &[NodeId], rest: &[NodeId], length: Span) -> Vec<Fault> {
+        let both = sever(side, rest, self.dice.percent(30), length);
+        let directions = self.dice.pick(&[1, 2, 2]);
+        self.dice.some(&both, directions)
+    }
+
+    fn weather(&mut self, _: &World, _: NodeId, length: Span) -> Vec<Fault> {
+        let mut share = || self.dice.pick(&[0, 2, 10, 35]);
+        let (lost, repeated, delayed) = (share(), share(), share());
+        let delay = self.dice.scaled(millis(1), secs(3));
+        vec![Fault::Weather { weather: Weather { lost, repeated, delayed, delay }, length }]
+    }
+
+    fn reshape(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
+        let nodes = &world.topology.nodes;
+        let active = || nodes.iter().filter(|it| !it.retired);
+        let info = &nodes[usize::from(node)];
+        let spare = active().count()
+            > world.shape.replicas as usize + usize::from(world.shape.shared_machine)
+            && active().filter(|it| it.region == info.region).count() > 1;
+        let group = self.dice.below(world.shape.groups as usize) as GroupId;
+        match self.dice.below(3) {
+            0 if spare && !info.retired => vec![Fault::Retire { node }],
+            0 | 1 if nodes.len() < NODES_MAX => vec![Fault::AddNode { region: info.region }],
+            _ if !info.retired => vec![Fault::Pin { group, node }],
+            _ => Vec::new(),
+        }
+    }
+}
+
+/// Cuts both ways between `side` and those of `rest` that are not on it.
+fn sever(side: &[NodeId], rest: &[NodeId], holds: bool, length: Span) -> Vec<Fault> {
+    let rest: Vec<_> = rest.iter().copied().filter(|node| !side.contains(node)).collect();
+    let ways = [(side.to_vec(), rest.clone()), (rest, side.to_vec())];
+    ways.map(|(from, to)| Fault::Cut { cut: Cut { from, to, holds }, length }).into()
+}

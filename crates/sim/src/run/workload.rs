@@ -1,0 +1,176 @@
+//! What a seed's clients ask for: a few wallets near zero, so that nearly everything contends.
+//!
+//! The euro wallets are opened before the storm, all alike. The dollar wallets are opened during
+//! it, and include an issuer and one that is close to overflowing.
+
+use meridian_history::Setup;
+use meridian_model::{
+    Currency, Identity, Leg, Position, ReadAt, Request, Scan, Sharding, Terms, Transfer, WalletId,
+};
+use meridian_time::Timestamp;
+
+use crate::dice::{Dice, micros, millis, secs};
+
+pub const EUR: Currency = Currency(*b"EUR");
+const USD: Currency = Currency(*b"USD");
+const DOLLAR_WALLETS: [WalletId; 5] = [ISSUER, 102, 103, 104, HOARD];
+const ISSUER: WalletId = 101;
+const HOARD: WalletId = 105;
+
+pub struct Workload {
+    dice: Dice,
+    sharding: Sharding,
+    pub setup: Setup,
+    euro_wallets: Vec<WalletId>,
+    amount_max: i64,
+    /// In percent of requests.
+    transfers: u32,
+    dollars: u32,
+    sent: Vec<Transfer>,
+}
+
+/// One request for each group that holds any of `wallets`.
+pub fn open(
+    sharding: Sharding,
+    terms: Terms,
+    wallets: impl Iterator<Item = WalletId>,
+) -> Vec<Request> {
+    let mut by_group = vec![Vec::new(); sharding.groups as usize];
+    wallets.for_each(|wallet| by_group[sharding.group_of(wallet) as usize].push(wallet));
+    let some = by_group.into_iter().filter(|wallets| !wallets.is_empty());
+    some.map(|wallets| Request::Open { terms, wallets }).collect()
+}
+
+impl Workload {
+    pub fn new(mut dice: Dice, sharding: Sharding) -> Self {
+        let setup = Setup::new(dice.pick(&[3, 5, 8, 24]), dice.pick(&[2, 10, 10, 100]));
+        Self {
+            euro_wallets: (1..=setup.wallets).collect(),
+            amount_max: dice.pick(&[2, 6, 12]),
+            transfers: dice.pick(&[35, 60, 85]),
+            dollars: dice.pick(&[0, 15, 50]),
+            sent: Vec::new(),
+            setup,
+            sharding,
+            dice,
+        }
+    }
+
+    pub fn opening(&self) -> Vec<Request> {
+        let terms =
+            Terms { currency: EUR, opening_balance: self.setup.balance, overdraft_limit: 0 };
+        open(self.sharding, terms, self.euro_wallets.iter().copied())
+    }
+
+    /// Reads everything, so that a loss shows in a reply as well as in the books.
+    pub fn closing(&self, at: Timestamp) -> Vec<Request> {
+        let wallets = self.euro_wallets.iter().copied().collect();
+        let after = Position::end_of(Timestamp::ZERO);
+        let scans = (0..self.sharding.groups).flat_map(|group| {
+            let scans = [Scan::Totals { from: 0 }, Scan::Journal { after }];
+            scans.map(|scan| Request::Scan { group, at, scan, limit: 50 })
+        });
+        scans.chain([Request::Balances { wallets, at: ReadAt::Strong }]).collect()
+    }
+
+    pub fn next(&mut self, now: Timestamp) -> Request {
+        let in_dollars = self.dice.percent(self.dollars);
+        let wallets = if in_dollars { DOLLAR_WALLETS.to_vec() } else { self.euro_wallets.clone() };
+        if in_dollars && self.dice.percent(15) {
+            return self.open_dollar_wallet();
+        }
+        if self.dice.percent(self.transfers) {
+            return Request::Transfer(self.transfer(&wallets, in_dollars));
+        }
+        match self.dice.below(10) {
+            0 => Request::Now,
+            1 | 2 => Request::Lookup(match self.recent() {
+                Some(transfer) => transfer.identity,
+                None => Identity { owner: 1, id: 0 },
+            }),
+            3 | 4 => self.scan(&wallets, now),
+            _ => {
+                let count = self.dice.pick(&[0, 1, 1, 2, 2, 3, wallets.len()]);
+                let wallets = self.dice.some(&wallets, count).into_iter().collect();
+                let at = match self.dice.below(8) {
+                    0 => ReadAt::Unblocked,
+                    1 => ReadAt::Stale(self.dice.scaled(millis(1), secs(4))),
+                    2 | 3 => ReadAt::Timestamp(self.near(now)),
+                    _ => ReadAt::Strong,
+                };
+                Request::Balances { wallets, at }
+            }
+        }
+    }
+
+    fn recent(&mut self) -> Option<Transfer> {
+        let reach = self.dice.pick(&[1, 4, usize::MAX]).min(self.sent.len());
+        (reach > 0).then(|| self.dice.pick(&self.sent[self.sent.len() - reach..]))
+    }
+
+    fn near(&mut self, now: Timestamp) -> Timestamp {
+        match self.dice.below(20) {
+            0 => now + secs(3_600),
+            1..4 => now + self.dice.scaled(micros(10), millis(500)),
+            _ => now - self.dice.scaled(micros(10), secs(8)),
+        }
+    }
+
+    fn open_dollar_wallet(&mut self) -> Request {
+        let wallet = self.dice.pick(&DOLLAR_WALLETS);
+        let (opening_balance, overdraft_limit) = match wallet {
+            ISSUER => (0, 25),
+            HOARD => (i64::MAX - 10, 0),
+            // Now and then two clients want the same wallet on different terms.
+            _ => (self.dice.pick(&[3, 3, 3, 4]), 0),
+        };
+        let terms = Terms { currency: USD, opening_balance, overdraft_limit };
+        Request::Open { terms, wallets: vec![wallet] }
+    }
+
+    fn transfer(&mut self, wallets: &[WalletId], in_dollars: bool) -> Transfer {
+        let earlier = self.recent();
+        if let Some(repeat) = earlier.clone().filter(|_| self.dice.percent(10)) {
+            return repeat;
+        }
+        let count = self.dice.pick(&[2, 2, 2, 3, 3, 5]);
+        let mut parties = self.dice.some(wallets, count);
+        let mut id = self.sent.len() as u128 + 1;
+        let mut owner = self.dice.percent(25).then(|| self.dice.pick(&parties));
+        let rival = earlier.filter(|it| wallets.contains(&it.identity.owner));
+        if let Some(Transfer { identity, .. }) = rival.filter(|_| self.dice.percent(6)) {
+            (id, owner) = (identity.id, Some(identity.owner));
+            if !parties.contains(&identity.owner) {
+                parties[0] = identity.owner;
+            }
+        } else if in_dollars && self.dice.percent(5) {
+            (parties[0], owner) = (self.dice.pick(&self.euro_wallets), None);
+        }
+        let mut changes = vec![self.dice.between(1, self.amount_max)];
+        changes.extend(
+            (2..parties.len()).map(|_| self.dice.between(-self.amount_max, self.amount_max)),
+        );
+        changes.push(-changes.iter().sum::<i64>());
+        let legs = parties.into_iter().zip(changes).map(|(wallet, change)| Leg { wallet, change });
+
+        // The history format knows only legs, so nothing else may tell two euro transfers apart.
+        let currency = (in_dollars && self.dice.percent(30)).then_some(USD);
+        let reference = if id.is_multiple_of(4) { "rent" } else { "" };
+        let transfer = Transfer::new(id, owner, legs.collect(), currency, reference.into());
+        self.sent.push(transfer.expect("the legs balance"));
+        self.sent[self.sent.len() - 1].clone()
+    }
+
+    fn scan(&mut self, wallets: &[WalletId], now: Timestamp) -> Request {
+        let (wallet, at) = (self.dice.pick(wallets), self.near(now));
+        let after = Position::end_of(at - self.dice.scaled(millis(10), secs(20)));
+        let scan = self.dice.pick(&[
+            Scan::Balances { from: 0 },
+            Scan::Totals { from: 0 },
+            Scan::Journal { after },
+            Scan::Statement { wallet, after },
+        ]);
+        let limit = self.dice.pick(&[3, 20, 1_000]);
+        Request::Scan { group: self.sharding.group_of(wallet), at, scan, limit }
+    }
+}

@@ -1,0 +1,153 @@
+//! What is fixed for the length of one run.
+
+use std::path::Path;
+use std::str::FromStr;
+
+use meridian_cluster::{ClusterFile, LOOPBACK, Node, Settings};
+use meridian_engine::Limits;
+use meridian_model::{Admission, CommitWait};
+use meridian_time::Span;
+
+use crate::dice::{Dice, micros, millis};
+
+/// A defence to remove, to show that the checks notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    Engine(meridian_engine::Safeguard),
+    LiarFilter,
+}
+
+impl Safeguard {
+    pub const ALL: [(&str, Self); 5] = [
+        ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
+        ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
+        ("lease", Self::Engine(meridian_engine::Safeguard::Lease)),
+        ("liar-filter", Self::LiarFilter),
+        ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
+    ];
+}
+
+impl FromStr for Safeguard {
+    type Err = String;
+    fn from_str(name: &str) -> Result<Self, String> {
+        let found = Self::ALL.iter().find(|(known, _)| *known == name).map(|(_, it)| *it);
+        found.ok_or_else(|| format!("expected one of {}", Self::ALL.map(|it| it.0).join(", ")))
+    }
+}
+
+/// How to run a seed. Only `without` changes what happens in it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    pub without: Option<Safeguard>,
+    /// 1 tells the story on stderr: faults, requests, replies and changes of role. 2 adds every
+    /// message and log write.
+    pub trace: u8,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub regions: u16,
+    pub nodes: u16,
+    /// Whether the first two nodes of the first region share a machine, and so a clock.
+    pub shared_machine: bool,
+    pub replicas: u32,
+    pub groups: u32,
+    pub lanes: u16,
+    pub admission: Admission,
+    pub commit_wait: CommitWait,
+    pub limits: Limits,
+    /// Each region has twice as many masters and one more.
+    pub liars: usize,
+    /// The width of an honest master's interval.
+    pub clock_width: Span,
+    /// One way. Each message takes between this and twice this.
+    pub lan_delay: Span,
+    /// One way, on top of that, between regions.
+    pub wan_delay: Span,
+    pub sync_delay: Span,
+    pub checkpoint_delay: Span,
+    /// The longest that a lane takes to notice an input, which is what makes batches.
+    pub wake_delay: Span,
+}
+
+impl Default for Shape {
+    /// Three healthy nodes on a quick network.
+    fn default() -> Self {
+        Self {
+            regions: 1,
+            nodes: 3,
+            shared_machine: false,
+            replicas: 3,
+            groups: 3,
+            lanes: 1,
+            admission: Admission::Escrow,
+            commit_wait: CommitWait::TwoClocks,
+            limits: Limits::default(),
+            liars: 2,
+            clock_width: millis(1),
+            lan_delay: micros(100),
+            wan_delay: millis(30),
+            sync_delay: micros(500),
+            checkpoint_delay: millis(20),
+            wake_delay: micros(50),
+        }
+    }
+}
+
+impl Shape {
+    pub(crate) fn draw(dice: &mut Dice) -> Self {
+        let regions = dice.pick(&[1, 1, 3]);
+        let replicas = dice.pick(&[3, 3, 3, 5]);
+        let nodes = replicas as u16 + dice.pick(&[0, 0, 1, 1, 2]);
+        let unsaved_bytes = dice.pick(&[500, 4_000, 30_000, Limits::default().unsaved_bytes]);
+        Self {
+            regions,
+            nodes,
+            shared_machine: nodes > 3 && dice.percent(25),
+            replicas,
+            groups: if regions == 1 { dice.pick(&[1, 2, 2, 3, 4]) } else { dice.pick(&[3, 3, 6]) },
+            lanes: dice.pick(&[1, 1, 2]),
+            admission: if dice.percent(80) { Admission::Escrow } else { Admission::Locks },
+            commit_wait: if dice.percent(85) {
+                CommitWait::TwoClocks
+            } else {
+                CommitWait::EveryNode
+            },
+            limits: Limits {
+                requests: dice.pick(&[8, 1_000, 1_000, 1_000]),
+                unsaved_bytes,
+                retained_bytes: unsaved_bytes * dice.pick(&[1, 2, 8]),
+            },
+            liars: dice.pick(&[1, 2, 2]),
+            clock_width: dice.scaled(micros(50), millis(16)),
+            lan_delay: dice.scaled(micros(20), millis(1)),
+            wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),
+            sync_delay: dice.scaled(micros(50), millis(10)),
+            checkpoint_delay: dice.scaled(millis(1), millis(500)),
+            wake_delay: dice.scaled(micros(5), micros(500)),
+        }
+    }
+
+    /// Only its placement is used, so that groups land and move as they would in a real cluster.
+    pub(crate) fn cluster_file(&self) -> ClusterFile {
+        let mut nodes: Vec<_> =
+            (0..self.nodes).map(|id| self.node(id, id % self.regions)).collect();
+        if self.shared_machine {
+            nodes[usize::from(self.regions)].machine = nodes[0].machine.clone();
+        }
+        let shape = meridian_cluster::Shape {
+            regions: self.regions.into(),
+            shards: self.groups,
+            groups: Some(self.groups),
+            replicas: self.replicas,
+            settings: Settings::default(),
+            secure: false,
+        };
+        ClusterFile::found(Path::new(""), shape, None, Vec::new(), nodes)
+    }
+
+    pub(crate) fn node(&self, id: u16, region: u16) -> Node {
+        let name = format!("node{id}");
+        Node { machine: name.clone(), lanes: self.lanes, ..Node::on(&name, region, LOOPBACK, 0) }
+    }
+}

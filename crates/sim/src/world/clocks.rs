@@ -1,0 +1,243 @@
+//! Oscillators, time masters and each node's clock, and which clocks can be held to the truth.
+//!
+//! A broken oscillator excuses the clocks on its machine until nothing that they measured with it
+//! is left in their windows. Every other reading must hold true time.
+
+use meridian_clock::ntp::Datagram;
+use meridian_clock::{Client, ClientOptions, Estimate, Master, Moment, Oscillator, SourceOptions};
+use meridian_engine::Reading;
+use meridian_model::NodeId;
+use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
+
+use super::{Event, START, World};
+use crate::dice::{Dice, micros, millis, secs};
+use crate::{Check, Safeguard, Shape};
+
+const POLL: Span = millis(100);
+/// A client still takes answers to its last four rounds.
+const ROUNDS_TO_FLUSH_REQUESTS: usize = 5;
+/// The client's window of eight polls, and room for drift.
+const WINDOW: Span = secs(1);
+
+pub struct Machine {
+    pub oscillator: Oscillator,
+    pub healthy_drift_ppb: i64,
+    /// When its oscillator last ran, or will have last run, outside the assumptions.
+    pub broken_until: Timestamp,
+    /// When one of its clocks was last read while excused.
+    pub last_excused: Timestamp,
+}
+
+impl Machine {
+    pub fn new(now: Timestamp, dice: &mut Dice) -> Self {
+        let anywhere = dice.between(-200_000, 200_000);
+        let healthy_drift_ppb = dice.pick(&[-199_900, anywhere, 199_900]);
+        let mut oscillator = Oscillator::default();
+        oscillator.set_drift(raw(now), healthy_drift_ppb);
+        oscillator.jump(dice.up_to(secs(1_000_000)));
+        let never = Timestamp::ZERO;
+        Self { oscillator, healthy_drift_ppb, broken_until: never, last_excused: never }
+    }
+}
+
+/// A perfect counter.
+pub fn raw(now: Timestamp) -> Monotonic {
+    Monotonic::ZERO + (now - START)
+}
+
+pub struct TimeMaster {
+    pub logic: Master,
+    /// How far below and above true time its honest interval reaches.
+    reach: (Span, Span),
+    pub faulty_until: Timestamp,
+    pub dead: bool,
+}
+
+impl TimeMaster {
+    /// One region's masters. They err the same way, so that true time is often near an end of the
+    /// agreed interval, where a missing wait shows.
+    pub fn for_region(shape: &Shape, dice: &mut Dice) -> Vec<Self> {
+        let anywhere = dice.up_to(shape.clock_width);
+        let below = dice.pick(&[Span::ZERO, anywhere, shape.clock_width]);
+        let master = |_| Self {
+            logic: Master::new(None),
+            reach: (below + dice.up_to(micros(20)), shape.clock_width - below),
+            faulty_until: Timestamp::ZERO,
+            dead: false,
+        };
+        (0..2 * shape.liars + 1).map(master).collect()
+    }
+
+    fn answer(&mut self, request: &[u8], client: NodeId, arrival: Timestamp) -> Option<Datagram> {
+        let now = raw(arrival);
+        if arrival >= self.faulty_until {
+            self.dead = false;
+            self.logic.inject(meridian_clock::Fault::Heal, now);
+        }
+        let interval =
+            Interval { earliest: arrival - self.reach.0, latest: arrival + self.reach.1 };
+        let moment = Moment { received: now, now, estimate: Some(Estimate { at: now, interval }) };
+        self.logic.answer(request, client.into(), moment).filter(|_| !self.dead)
+    }
+}
+
+/// How far a clock is from being rid of what it measured with a broken oscillator.
+#[derive(Clone, Copy, PartialEq)]
+enum Taint {
+    None,
+    /// This many requests must leave before those that straddle the fault are forgotten.
+    OpenRequests(usize),
+    /// An agreement reached after this moment rests on sound samples only.
+    Samples(Timestamp),
+}
+
+pub struct NodeClock {
+    client: Client,
+    wake: Timestamp,
+    taint: Taint,
+}
+
+impl World {
+    pub(super) fn counter(&self, node: NodeId) -> Monotonic {
+        self.machines[self.machine_of(node)].oscillator.read(raw(self.now))
+    }
+
+    pub(crate) fn machine_of(&self, node: NodeId) -> usize {
+        self.topology.nodes[usize::from(node)].machine as usize
+    }
+
+    pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
+        let source = SourceOptions { name: String::new(), key: None };
+        let sources = vec![source; 2 * self.shape.liars + 1];
+        let options = ClientOptions::new(sources, self.shape.liars, POLL, self.dice.seed());
+        assert!(options.window() < WINDOW);
+        let mut client = Client::new(options, self.counter(node));
+        if self.options.without == Some(Safeguard::LiarFilter) {
+            client.remove_liar_filter();
+        }
+        let broken = self.now <= self.machines[self.machine_of(node)].broken_until;
+        let taint = if broken { self.fresh_taint() } else { Taint::None };
+        NodeClock { client, wake: Timestamp::MAX, taint }
+    }
+
+    fn fresh_taint(&self) -> Taint {
+        Taint::OpenRequests(ROUNDS_TO_FLUSH_REQUESTS * (2 * self.shape.liars + 1))
+    }
+
+    /// Excuses the clocks of `node`'s machine, whose oscillator is about to misbehave for `length`.
+    pub(super) fn break_oscillator(&mut self, node: NodeId, length: Span) -> &mut Oscillator {
+        let taint = self.fresh_taint();
+        for neighbour in self.nodes_on_machine_of(node) {
+            if let Some(process) = &mut self.nodes[usize::from(neighbour)].process {
+                process.clock.taint = taint;
+            }
+        }
+        let machine = self.machine_of(node);
+        let machine = &mut self.machines[machine];
+        machine.broken_until = machine.broken_until.max(self.now + length);
+        &mut machine.oscillator
+    }
+
+    pub(crate) fn clock_is_excused(&self, node: NodeId) -> bool {
+        let process = self.nodes[usize::from(node)].process.as_ref();
+        process.is_some_and(|process| process.clock.taint != Taint::None)
+    }
+
+    /// Whether `node`'s machine may go wrong without there being two wrong clocks at once. A wrong
+    /// reading still counts while it may be on its way to someone, which takes up to `grace`.
+    pub(crate) fn may_break_clock(&self, node: NodeId, grace: Span) -> bool {
+        self.node_ids().filter(|&it| self.machine_of(it) != self.machine_of(node)).all(|other| {
+            let machine = &self.machines[self.machine_of(other)];
+            !self.clock_is_excused(other)
+                && machine.broken_until.max(machine.last_excused) + grace < self.now
+        })
+    }
+
+    pub(super) fn read_clock(&mut self, node: NodeId) -> Reading {
+        let (counter, now) = (self.counter(node), self.now);
+        let interval = self.process(node).clock.client.read(counter);
+        let excused = self.clock_is_excused(node);
+        if excused {
+            let machine = self.machine_of(node);
+            self.machines[machine].last_excused = now;
+        }
+        match interval {
+            Ok(interval) if interval.error_bound() > ERROR_BOUND_MAX => {
+                self.object(Check::Honest, format!("node {node} was given {interval:?}"));
+            }
+            Ok(interval) if interval.contains(now) => {}
+            Ok(_) if excused => self.count("turns with a wrong clock"),
+            Ok(interval) => {
+                self.object(Check::Clock, format!("node {node} read {interval:?} at {now}"));
+            }
+            Err(_) => self.count("turns with a refusing clock"),
+        }
+        Reading { counter, interval }
+    }
+
+    pub(super) fn resync(&mut self, node: NodeId) {
+        let counter = self.counter(node);
+        self.process(node).clock.client.resync(counter);
+        self.poll_masters(node);
+    }
+
+    pub(super) fn wake_clock(&mut self, node: NodeId, due: Timestamp) {
+        if self.process(node).clock.wake == due {
+            self.process(node).clock.wake = Timestamp::MAX;
+            self.poll_masters(node);
+        }
+    }
+
+    pub(super) fn take_time_answer(&mut self, node: NodeId, master: usize, answer: &[u8]) {
+        let (counter, now) = (self.counter(node), self.now);
+        let clock = &mut self.process(node).clock;
+        let before = clock.client.estimate();
+        clock.client.receive(Some(master), answer, counter, counter);
+        if matches!(clock.taint, Taint::Samples(sound_from) if now > sound_from)
+            && clock.client.estimate() != before
+        {
+            clock.taint = Taint::None;
+        }
+        self.poll_masters(node);
+    }
+
+    pub(super) fn poll_masters(&mut self, node: NodeId) {
+        let (counter, now) = (self.counter(node), self.now);
+        let mended = now > self.machines[self.machine_of(node)].broken_until;
+        while let Some((master, request)) = self.process(node).clock.client.poll_transmit(counter) {
+            let clock = &mut self.process(node).clock;
+            clock.taint = match clock.taint {
+                Taint::OpenRequests(0) => Taint::Samples(now + WINDOW),
+                Taint::OpenRequests(left) if mended => Taint::OpenRequests(left - 1),
+                unchanged => unchanged,
+            };
+            self.ask_master(node, master, &request);
+        }
+        let clock = &mut self.process(node).clock;
+        let due = now + (clock.client.next_deadline() - counter).clamp(millis(1), POLL * 2);
+        if due + millis(1) < clock.wake {
+            clock.wake = due;
+            self.schedule_for(node, due, Event::ClockWake { due });
+        }
+    }
+
+    /// Masters keep no state, so the answer can be worked out as the request leaves.
+    fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
+        let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
+        let (lag, until) = self.nodes[usize::from(node)].time_lag;
+        if self.now < until {
+            *(if lag < Span::ZERO { &mut back } else { &mut there }) += lag.max(lag * -1);
+        }
+        let weather = self.network.weather(self.now);
+        if self.dice.percent(weather.delayed) {
+            back += self.dice.up_to(weather.delay);
+        }
+        let region = usize::from(self.topology.nodes[usize::from(node)].region);
+        let answer = self.masters[region][master].answer(request, node, self.now + there);
+        if let Some(answer) = answer.filter(|_| !self.dice.percent(weather.lost)) {
+            for _ in 0..1 + usize::from(self.dice.percent(weather.repeated)) {
+                self.schedule_for(node, self.now + there + back, Event::Time { master, answer });
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! Everything that can be done to a world. Each fault ends by itself.
+//!
+//! Nothing here keeps to the fault model: a script may go beyond it, and a seed's nemesis does not.
+
+use std::sync::Arc;
+
+use meridian_cluster::Pin;
+use meridian_engine::Input;
+use meridian_model::{GroupId, NodeId};
+use meridian_time::Span;
+
+use super::clocks::raw;
+use super::{Cut, Event, Weather, World};
+use crate::dice::millis;
+use crate::disk::MemoryDisk;
+
+/// What a crashed node's disk has lost when it comes back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    /// Any suffix of the writes that were not synced, and unfinished checkpoints.
+    Unsynced,
+    /// Everything since its last [`Fault::BackUp`].
+    SinceBackup,
+    Everything,
+}
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// With a length of [`Span::MAX`] the node never returns.
+    Crash {
+        node: NodeId,
+        loss: Loss,
+        length: Span,
+    },
+    BackUp {
+        node: NodeId,
+    },
+    /// The process stops and its counter runs on.
+    Pause {
+        node: NodeId,
+        length: Span,
+    },
+    /// The machine's processes and its counter all stop, like a paused virtual machine.
+    Freeze {
+        node: NodeId,
+        length: Span,
+    },
+    /// The machine's counter stops and its processes run on.
+    Stall {
+        node: NodeId,
+        length: Span,
+    },
+    Jump {
+        node: NodeId,
+        by: Span,
+    },
+    Drift {
+        node: NodeId,
+        ppb: i64,
+        length: Span,
+    },
+    /// The node's requests for the time are late, or with a negative `lag` the answers are.
+    SlowTime {
+        node: NodeId,
+        lag: Span,
+        length: Span,
+    },
+    SlowDisk {
+        node: NodeId,
+        length: Span,
+    },
+    /// Holds the inner fault back until `node` is half-way through the effects of a turn.
+    MidTurn {
+        node: NodeId,
+        fault: Box<Fault>,
+    },
+    Cut {
+        cut: Cut,
+        length: Span,
+    },
+    Weather {
+        weather: Weather,
+        length: Span,
+    },
+    /// With no `fault` the master is dead.
+    Master {
+        region: usize,
+        master: usize,
+        fault: Option<meridian_clock::Fault>,
+        length: Span,
+    },
+    AddNode {
+        region: u16,
+    },
+    Retire {
+        node: NodeId,
+    },
+    Pin {
+        group: GroupId,
+        node: NodeId,
+    },
+    /// The operator's word for a replica that rule 4 holds.
+    Release {
+        node: NodeId,
+        group: GroupId,
+    },
+}
+
+impl World {
+    pub fn inject(&mut self, fault: Fault) {
+        self.narrate(format_args!("{fault:?}"));
+        let now = self.now;
+        match fault {
+            Fault::Crash { node, loss, length } => self.crash(node, loss, length),
+            Fault::BackUp { node } => {
+                let node = &mut self.nodes[usize::from(node)];
+                node.backup = Some(node.disk.image(0));
+            }
+            Fault::Pause { node, length } => self.pause(node, length),
+            Fault::Freeze { node, length } => {
+                self.break_oscillator(node, length).stall(raw(now), length);
+                self.nodes_on_machine_of(node).into_iter().for_each(|it| self.pause(it, length));
+            }
+            Fault::Stall { node, length } => {
+                self.break_oscillator(node, length).stall(raw(now), length);
+            }
+            Fault::Jump { node, by } => self.break_oscillator(node, Span::ZERO).jump(by),
+            Fault::Drift { node, ppb, length } => {
+                self.break_oscillator(node, length).set_drift(raw(now), ppb);
+                self.schedule(now + length, node, Event::DriftEnds);
+            }
+            Fault::SlowTime { node, lag, length } => {
+                self.nodes[usize::from(node)].time_lag = (lag, now + length);
+            }
+            Fault::SlowDisk { node, length } => {
+                self.nodes[usize::from(node)].disk_stalled_until = now + length;
+            }
+            Fault::MidTurn { node, fault } => {
+                if let Some(process) = &mut self.nodes[usize::from(node)].process {
+                    process.ambush = Some(*fault);
+                }
+            }
+            Fault::Cut { cut, length } => self.network.cut(cut, now, length),
+            Fault::Weather { weather, length } => self.network.set_weather(weather, now + length),
+            Fault::Master { region, master, fault, length } => {
+                let master = &mut self.masters[region][master];
+                (master.dead, master.faulty_until) = (fault.is_none(), now + length);
+                master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), raw(now));
+            }
+            Fault::AddNode { region } => {
+                let (id, joined) = (self.nodes.len() as NodeId, self.file.epoch + 1);
+                self.file
+                    .nodes
+                    .push(meridian_cluster::Node { joined, ..self.shape.node(id, region) });
+                self.publish_file();
+                self.add_hardware();
+                // The others may hear from it before they hear of it.
+                let at = now + self.dice.up_to(millis(300));
+                self.schedule(at, id, Event::Start);
+            }
+            Fault::Retire { node } => {
+                self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);
+                self.publish_file();
+            }
+            Fault::Pin { group, node } => {
+                let node = self.file.nodes[usize::from(node)].name.clone();
+                self.file.pins.push(Pin { epoch: self.file.epoch + 1, group, node });
+                self.publish_file();
+            }
+            Fault::Release { node, group } => {
+                self.deliver(self.topology.endpoint(node, group), Input::Release { group });
+            }
+        }
+    }
+
+    /// Calls off the faults that are waiting for their moment.
+    pub(crate) fn disarm(&mut self) {
+        self.crash_on_book_swap = 0;
+        self.nodes.iter_mut().flat_map(|node| &mut node.process).for_each(|it| it.ambush = None);
+    }
+
+    pub(crate) fn has_backup(&self, node: NodeId) -> bool {
+        self.nodes[usize::from(node)].backup.is_some()
+    }
+
+    fn crash(&mut self, id: NodeId, loss: Loss, length: Span) {
+        let Some(process) = self.nodes[usize::from(id)].process.take() else { return };
+        for (name, count) in process.lanes.iter().flat_map(|lane| lane.engine.status().counters) {
+            *self.coverage.entry(name).or_default() += count;
+        }
+        self.drop_calls_on(id);
+        let at_risk = self.nodes[usize::from(id)].disk.batches_at_risk();
+        let lucky = self.dice.below(at_risk + 1);
+        if lucky < at_risk {
+            self.count("crashes that lost writes");
+        }
+        let node = &mut self.nodes[usize::from(id)];
+        node.disk = match loss {
+            Loss::Unsynced => node.disk.image(lucky),
+            Loss::SinceBackup => node.backup.as_ref().expect("the node was backed up").image(0),
+            Loss::Everything => MemoryDisk::default(),
+        };
+        self.schedule(self.now + length, id, Event::Start);
+    }
+
+    fn pause(&mut self, node: NodeId, length: Span) {
+        if let Some(process) = &mut self.nodes[usize::from(node)].process {
+            process.paused_until = process.paused_until.max(self.now + length);
+        }
+    }
+
+    /// Each node notices the new cluster file in its own time.
+    fn publish_file(&mut self) {
+        self.file.epoch += 1;
+        self.topology = Arc::new(self.file.topology());
+        let wanted: Vec<_> = self.topology.placement.iter().map(|it| &it.wanted).collect();
+        self.narrate(format_args!("epoch {} wants {wanted:?}", self.file.epoch));
+        for node in self.node_ids() {
+            let at = self.now + self.dice.scaled(millis(1), millis(1_000));
+            for lane in 0..self.shape.lanes {
+                let input = Input::Topology(self.topology.clone());
+                self.schedule_for(node, at, Event::Input { lane, input });
+            }
+        }
+    }
+}

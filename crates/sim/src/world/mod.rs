@@ -1,0 +1,303 @@
+//! A cluster and everything around it, moved on by one queue of events in true time.
+//!
+//! Invariant: what happens depends only on the shape, the seed and the calls made on the [`World`].
+
+mod calls;
+mod clocks;
+mod fault;
+mod narrate;
+mod network;
+mod node;
+mod queue;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::hash::Hasher;
+use std::sync::Arc;
+
+use meridian_clock::ntp::Datagram;
+use meridian_cluster::ClusterFile;
+use meridian_engine::{Engine, Input, Role};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
+use meridian_time::{Span, Timestamp};
+use rustc_hash::FxHasher;
+
+use crate::dice::{Dice, micros};
+use crate::disk::{MemoryBook, MemoryDisk};
+use crate::{Check, Options, Shape, Violation};
+pub use calls::{Call, CallId};
+use clocks::{Machine, TimeMaster, raw};
+pub use fault::{Fault, Loss};
+use network::Network;
+pub use network::{Cut, Weather};
+use node::Node;
+pub(crate) use queue::Queue;
+
+/// Round, so that a timestamp can be read against the trace by eye.
+pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
+
+/// Something that happens to one node.
+enum Event {
+    Start,
+    DriftEnds,
+    Frame {
+        from: Endpoint,
+        lane: u16,
+        frame: Vec<u8>,
+    },
+    Input {
+        lane: u16,
+        input: Input<MemoryBook>,
+    },
+    /// Void unless `due` is still the lane's, or the clock's, next waking.
+    Turn {
+        lane: u16,
+        due: Timestamp,
+    },
+    ClockWake {
+        due: Timestamp,
+    },
+    Time {
+        master: usize,
+        answer: Datagram,
+    },
+    Written {
+        lane: u16,
+        number: u64,
+        serial: u64,
+    },
+    Saved(MemoryBook),
+    Fetch {
+        lane: u16,
+        group: GroupId,
+        from: NodeId,
+    },
+}
+
+/// What one node has sent to others and asked of its disk.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Traffic {
+    pub frames: u64,
+    pub bytes: u64,
+    pub syncs: u64,
+}
+
+pub struct World {
+    pub(crate) shape: Shape,
+    pub(crate) topology: Arc<Topology>,
+    /// In percent: a book is swapped in the middle of a turn, which is a bad moment to die.
+    pub(crate) crash_on_book_swap: u32,
+    pub(crate) traffic: Vec<Traffic>,
+    options: Options,
+    file: ClusterFile,
+    now: Timestamp,
+    /// With the life of the node that the event belongs to, if it cannot outlast a crash.
+    queue: Queue<(NodeId, Option<u32>, Event)>,
+    dice: Dice,
+    nodes: Vec<Node>,
+    machines: Vec<Machine>,
+    /// By region.
+    masters: Vec<Vec<TimeMaster>>,
+    network: Network,
+    calls: Vec<Call>,
+    /// Calls that have ended, and have not been passed on by [`World::next_reply`].
+    ended: VecDeque<CallId>,
+    violation: Option<Violation>,
+    coverage: BTreeMap<&'static str, u64>,
+    turns: u64,
+    digest: FxHasher,
+    narrated: BTreeMap<(NodeId, GroupId), String>,
+}
+
+impl World {
+    /// A newly founded cluster, at the moment its nodes start.
+    pub fn new(shape: Shape, seed: u64, options: Options) -> Self {
+        let (file, mut dice) = (shape.cluster_file(), Dice::new(seed));
+        let mut world = Self {
+            masters: (0..shape.regions)
+                .map(|_| TimeMaster::for_region(&shape, &mut dice))
+                .collect(),
+            topology: Arc::new(file.topology()),
+            shape,
+            crash_on_book_swap: 0,
+            traffic: Vec::new(),
+            options,
+            file,
+            now: START,
+            queue: Queue::default(),
+            dice,
+            nodes: Vec::new(),
+            machines: Vec::new(),
+            network: Network::default(),
+            calls: Vec::new(),
+            ended: VecDeque::new(),
+            violation: None,
+            coverage: BTreeMap::new(),
+            turns: 0,
+            digest: FxHasher::default(),
+            narrated: BTreeMap::new(),
+        };
+        world.narrate(format_args!("{shape:?}"));
+        world.add_hardware();
+        for node in world.node_ids() {
+            let disk = MemoryDisk::default();
+            disk.queue(Engine::<MemoryDisk>::founding_writes(&world.topology, node));
+            world.nodes[usize::from(node)].disk = disk.image(1);
+            world.schedule(START, node, Event::Start);
+        }
+        world
+    }
+
+    /// Gives every node in the topology a machine and an empty disk, if it has none.
+    fn add_hardware(&mut self) {
+        let nodes = &self.topology.nodes;
+        let machines = nodes.iter().map(|node| node.machine as usize + 1).max().unwrap_or(0);
+        self.machines.resize_with(machines, || Machine::new(self.now, &mut self.dice));
+        self.nodes.resize_with(nodes.len(), Node::default);
+        self.traffic.resize(nodes.len(), Traffic::default());
+    }
+
+    pub fn now(&self) -> Timestamp {
+        self.now
+    }
+
+    pub fn topology(&self) -> &Topology {
+        &self.topology
+    }
+
+    pub fn node_ids(&self) -> std::ops::Range<NodeId> {
+        0..self.nodes.len() as NodeId
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.nodes[usize::from(node)].process.is_some()
+    }
+
+    /// The node that says it serves `group` in the highest term.
+    pub fn leader_of(&self, group: GroupId) -> Option<NodeId> {
+        let claims = self.node_ids().filter_map(|node| {
+            let replica = self.replicas_on(node).into_iter().find(|it| it.group == group)?;
+            (replica.role == Role::Leader).then_some((replica.term, node))
+        });
+        claims.max().map(|(_, node)| node)
+    }
+
+    pub(crate) fn book(&self, node: NodeId, group: GroupId) -> Option<MemoryBook> {
+        self.nodes[usize::from(node)].disk.book(group)
+    }
+
+    /// Runs until a call ends, or until `until` if none does.
+    pub fn next_reply(&mut self, until: Timestamp) -> Result<Option<CallId>, Violation> {
+        loop {
+            if let Some(violation) = self.violation.take() {
+                return Err(violation);
+            }
+            if let Some(call) = self.ended.pop_front() {
+                return Ok(Some(call));
+            }
+            let Some((at, (node, life, event))) = self.queue.pop(until) else {
+                self.now = self.now.max(until);
+                return Ok(None);
+            };
+            self.now = at;
+            self.handle(node, life, event);
+        }
+    }
+
+    pub fn run_for(&mut self, length: Span) -> Result<(), Violation> {
+        let until = self.now + length;
+        while self.next_reply(until)?.is_some() {}
+        Ok(())
+    }
+
+    fn handle(&mut self, node: NodeId, life: Option<u32>, event: Event) {
+        let state = &self.nodes[usize::from(node)];
+        let paused_until = match (&state.process, &event) {
+            (_, Event::Start | Event::DriftEnds) => self.now,
+            (Some(process), _) if life.is_none_or(|it| it == state.life) => process.paused_until,
+            _ => return,
+        };
+        let at = |lane| Endpoint { node, lane };
+        match event {
+            // A paused process's threads wake in any order, and its inputs pile up meanwhile.
+            Event::Turn { .. } | Event::ClockWake { .. } | Event::Time { .. }
+                if self.now < paused_until =>
+            {
+                let lag = self.dice.scaled(micros(1), micros(2_000));
+                self.schedule_for(node, paused_until + lag, event);
+            }
+            Event::Start => self.start(node),
+            Event::DriftEnds => {
+                let machine = self.machine_of(node);
+                let machine = &mut self.machines[machine];
+                machine.oscillator.set_drift(raw(self.now), machine.healthy_drift_ppb);
+            }
+            Event::Frame { from, lane, frame } => {
+                self.deliver(at(lane), Input::Frame { from, frame: frame.into() });
+            }
+            Event::Input { lane, input } => self.deliver(at(lane), input),
+            Event::Turn { lane, due } => self.turn(at(lane), due),
+            Event::ClockWake { due } => self.wake_clock(node, due),
+            Event::Time { master, answer } => self.take_time_answer(node, master, &answer),
+            Event::Written { lane, number, serial } => {
+                state.disk.write_through(serial);
+                self.deliver(at(lane), Input::Persisted { batch: number });
+            }
+            Event::Saved(book) => {
+                book.finish_checkpoint();
+                self.count("checkpoints finished");
+            }
+            Event::Fetch { lane, group, from } => self.fetch(at(lane), group, from),
+        }
+    }
+
+    fn schedule(&mut self, at: Timestamp, node: NodeId, event: Event) {
+        self.queue.push(at, (node, None, event));
+    }
+
+    /// Schedules an event that is void once `node` has crashed.
+    fn schedule_for(&mut self, node: NodeId, at: Timestamp, event: Event) {
+        self.queue.push(at, (node, Some(self.nodes[usize::from(node)].life), event));
+    }
+
+    fn lan_delay(&mut self) -> Span {
+        self.shape.lan_delay + self.dice.up_to(self.shape.lan_delay)
+    }
+
+    fn delay_between(&mut self, from: NodeId, to: NodeId) -> Span {
+        let region = |node: NodeId| self.topology.nodes[usize::from(node)].region;
+        match (from == to, region(from) == region(to)) {
+            (true, _) => micros(2),
+            (false, true) => self.lan_delay(),
+            (false, false) => self.lan_delay() + self.shape.wan_delay,
+        }
+    }
+
+    fn nodes_on_machine_of(&self, node: NodeId) -> Vec<NodeId> {
+        self.node_ids().filter(|&it| self.machine_of(it) == self.machine_of(node)).collect()
+    }
+
+    fn object(&mut self, check: Check, what: String) {
+        self.violation.get_or_insert(Violation { check, what });
+    }
+
+    pub(crate) fn count(&mut self, path: &'static str) {
+        *self.coverage.entry(path).or_default() += 1;
+    }
+
+    /// How often each path was taken, in the engines of every life and in the world itself.
+    pub fn coverage(&self) -> BTreeMap<&'static str, u64> {
+        let mut coverage = self.coverage.clone();
+        let lanes = self.nodes.iter().flat_map(|node| &node.process).flat_map(|it| &it.lanes);
+        for (name, count) in lanes.flat_map(|lane| lane.engine.status().counters) {
+            let total = coverage.entry(name).or_default();
+            *total = total.saturating_add(count);
+        }
+        coverage.insert("turns", self.turns);
+        coverage
+    }
+
+    /// A hash of every message and of when each reply left. Two runs that share it were the same.
+    pub fn digest(&self) -> u64 {
+        self.digest.finish()
+    }
+}

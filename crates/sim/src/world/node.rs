@@ -1,0 +1,231 @@
+//! A node's process: it drives each lane's engine as the daemon does, and keeps the driver's duties.
+
+use std::hash::Hash;
+
+use meridian_engine::{Book, Config, Effect, Engine, GroupStatus, Input, LogBatch};
+use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_time::{Span, Timestamp};
+
+use super::clocks::NodeClock;
+use super::{Event, Fault, Loss, World};
+use crate::Safeguard;
+use crate::dice::{micros, millis};
+use crate::disk::{MemoryBook, MemoryDisk};
+
+#[derive(Default)]
+pub struct Node {
+    pub process: Option<Process>,
+    pub disk: MemoryDisk,
+    pub backup: Option<MemoryDisk>,
+    /// Counts its starts, so that one life's events do not reach the next.
+    pub life: u32,
+    /// Extra delay to its masters (or, if negative, from them), and until when.
+    pub time_lag: (Span, Timestamp),
+    pub disk_stalled_until: Timestamp,
+}
+
+pub struct Process {
+    pub clock: NodeClock,
+    pub lanes: Vec<Lane>,
+    pub paused_until: Timestamp,
+    /// A fault that waits for the middle of a turn.
+    pub ambush: Option<Fault>,
+    log_busy_until: Timestamp,
+}
+
+pub struct Lane {
+    pub engine: Engine<MemoryDisk>,
+    inbox: Vec<Input<MemoryBook>>,
+    /// What a pause kept the last turn from doing.
+    unfinished: Vec<Effect>,
+    wake: Timestamp,
+    /// Turns in a row in which nothing came in or went out.
+    idle_turns: u32,
+}
+
+impl World {
+    pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
+        self.nodes[usize::from(node)].process.as_mut().expect("the node is up")
+    }
+
+    pub(super) fn start(&mut self, id: NodeId) {
+        self.narrate(format_args!("node {id} starts"));
+        let disk = self.nodes[usize::from(id)].disk.clone();
+        let mut stored = disk.open();
+        let lane = |lane| {
+            let me = Endpoint { node: id, lane };
+            let config = Config {
+                me,
+                topology: self.topology.clone(),
+                commit_wait: self.shape.commit_wait,
+                admission: self.shape.admission,
+                limits: self.shape.limits,
+                seed: self.dice.seed(),
+            };
+            let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
+            let mut engine = Engine::new(config, disk.clone(), own.collect());
+            if let Some(Safeguard::Engine(safeguard)) = self.options.without {
+                engine.remove_safeguard(safeguard);
+            }
+            let wake = Timestamp::MAX;
+            Lane { engine, inbox: Vec::new(), unfinished: Vec::new(), wake, idle_turns: 0 }
+        };
+        let lanes = (0..self.shape.lanes).map(lane).collect();
+        let (clock, now) = (self.new_clock(id), self.now);
+        let node = &mut self.nodes[usize::from(id)];
+        node.life += 1;
+        node.process =
+            Some(Process { clock, lanes, paused_until: now, ambush: None, log_busy_until: now });
+        self.poll_masters(id);
+        for lane in 0..self.shape.lanes {
+            self.wake_lane(Endpoint { node: id, lane }, now);
+        }
+    }
+
+    pub(super) fn deliver(&mut self, to: Endpoint, input: Input<MemoryBook>) {
+        self.lane(to).inbox.push(input);
+        let at = self.now + self.dice.up_to(self.shape.wake_delay);
+        self.wake_lane(to, at);
+    }
+
+    fn lane(&mut self, at: Endpoint) -> &mut Lane {
+        &mut self.process(at.node).lanes[usize::from(at.lane)]
+    }
+
+    fn wake_lane(&mut self, endpoint: Endpoint, due: Timestamp) {
+        let lane = self.lane(endpoint);
+        if due < lane.wake {
+            lane.wake = due;
+            self.schedule_for(endpoint.node, due, Event::Turn { lane: endpoint.lane, due });
+        }
+    }
+
+    pub(super) fn turn(&mut self, me: Endpoint, due: Timestamp) {
+        if self.lane(me).wake != due {
+            return;
+        }
+        self.lane(me).wake = Timestamp::MAX;
+        for effect in std::mem::take(&mut self.lane(me).unfinished) {
+            self.carry_out(me, effect);
+        }
+        let reading = self.read_clock(me.node);
+        let (lane, mut effects) = (self.lane(me), Vec::new());
+        let had_input = !lane.inbox.is_empty();
+        let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);
+        lane.idle_turns = if had_input || !effects.is_empty() { 0 } else { lane.idle_turns + 1 };
+        // Timers may be late. Without that, waiting on a stalled counter would spin.
+        let least = micros(1) * (1 << lane.idle_turns.min(11));
+        self.wake_lane(me, self.now + wait.max(least));
+        self.turns += 1;
+        self.narrate_roles(me);
+        for effect in &effects {
+            if let Effect::Reply { ticket, reply } = effect {
+                self.inspect_reply(*ticket as usize, reply, reading);
+            }
+        }
+        let disk = self.nodes[usize::from(me.node)].disk.clone();
+        for book in disk.take_started_checkpoints() {
+            let done = self.disk_free(me.node) + self.dice.up_to(self.shape.checkpoint_delay);
+            self.schedule_for(me.node, done, Event::Saved(book));
+        }
+        let ambush = self.ambush(me.node, disk.take_swapped_a_book(), !effects.is_empty());
+        if ambush.is_some() {
+            self.lane(me).unfinished = effects.split_off(self.dice.below(effects.len() + 1));
+            self.wake_lane(me, self.now);
+        }
+        effects.into_iter().for_each(|effect| self.carry_out(me, effect));
+        if let Some(fault) = ambush {
+            self.inject(fault);
+        }
+    }
+
+    /// The fault, if any, that strikes between a turn's reading and some of its effects.
+    fn ambush(&mut self, node: NodeId, swapped_a_book: bool, busy: bool) -> Option<Fault> {
+        if swapped_a_book && self.dice.percent(self.crash_on_book_swap) {
+            self.count("crashes while swapping a book");
+            return Some(Fault::Crash { node, loss: Loss::Unsynced, length: millis(50) });
+        }
+        self.process(node).ambush.take_if(|_| busy)
+    }
+
+    fn carry_out(&mut self, me: Endpoint, effect: Effect) {
+        match effect {
+            Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
+            Effect::Send { to, frame } => self.send(me, to, frame),
+            Effect::Persist(batch) => self.persist(me, batch),
+            Effect::Fetch { group, from } => {
+                self.narrate(format_args!("node {} fetches group {group} from {from}", me.node));
+                let at = self.now + self.delay_between(me.node, from);
+                self.schedule_for(me.node, at, Event::Fetch { lane: me.lane, group, from });
+            }
+            Effect::Resync => {
+                self.narrate(format_args!("node {} resynchronises its clock", me.node));
+                self.resync(me.node);
+            }
+            Effect::Note(note) => self.narrate(format_args!(
+                "node {} group {} term {}: {}",
+                me.node, note.group, note.term, note.what
+            )),
+        }
+    }
+
+    fn send(&mut self, from: Endpoint, to: Endpoint, frame: Vec<u8>) {
+        (self.now, to, &frame).hash(&mut self.digest);
+        self.narrate_frame(from, to, &frame);
+        if from.node != to.node {
+            let traffic = &mut self.traffic[usize::from(from.node)];
+            traffic.frames += 1;
+            traffic.bytes += frame.len() as u64;
+        }
+        let delay = self.delay_between(from.node, to.node);
+        let [first, copy] =
+            self.network.arrivals((from.node, to.node), self.now, delay, &mut self.dice);
+        if let Some(at) = copy {
+            self.schedule(at, to.node, Event::Frame { from, lane: to.lane, frame: frame.clone() });
+        }
+        if let Some(at) = first {
+            self.schedule(at, to.node, Event::Frame { from, lane: to.lane, frame });
+        }
+    }
+
+    fn disk_free(&self, node: NodeId) -> Timestamp {
+        self.now.max(self.nodes[usize::from(node)].disk_stalled_until)
+    }
+
+    fn persist(&mut self, me: Endpoint, batch: LogBatch) {
+        self.narrate_batch(me, &batch);
+        self.traffic[usize::from(me.node)].syncs += u64::from(batch.sync);
+        let cost = if batch.sync { self.shape.sync_delay } else { micros(10) };
+        let done = self.disk_free(me.node) + cost + self.dice.up_to(cost);
+        let busy_until = &mut self.process(me.node).log_busy_until;
+        *busy_until = done.max(*busy_until);
+        let (done, number) = (*busy_until, batch.number);
+        let serial = self.nodes[usize::from(me.node)].disk.queue(batch);
+        self.schedule_for(me.node, done, Event::Written { lane: me.lane, number, serial });
+    }
+
+    pub(super) fn fetch(&mut self, me: Endpoint, group: GroupId, from: NodeId) {
+        let reachable = self.is_running(from)
+            && !self.network.is_cut((from, me.node), self.now)
+            && !self.dice.percent(self.network.weather(self.now).lost);
+        let source = self.nodes[usize::from(from)].disk.book(group);
+        let book =
+            source.filter(|it| reachable && it.saved().is_some()).map(|it| it.at_checkpoint());
+        self.count(if book.is_some() { "copies fetched" } else { "copies failed" });
+        let at = self.now + self.dice.up_to(self.shape.checkpoint_delay);
+        let input = Input::Fetched { group, book };
+        self.schedule_for(me.node, at, Event::Input { lane: me.lane, input });
+    }
+
+    /// Up and not paused.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        let process = self.nodes[usize::from(node)].process.as_ref();
+        process.is_some_and(|process| process.paused_until <= self.now)
+    }
+
+    /// The replicas on `node`, if it is up.
+    pub fn replicas_on(&self, node: NodeId) -> Vec<GroupStatus> {
+        let lanes = self.nodes[usize::from(node)].process.iter().flat_map(|it| &it.lanes);
+        lanes.flat_map(|lane| lane.engine.status().groups).collect()
+    }
+}
