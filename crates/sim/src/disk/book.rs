@@ -1,20 +1,19 @@
 //! A [`Book`] in memory. It panics when the engine breaks the trait's contract.
 
-use std::cell::{Ref, RefCell};
 use std::collections::BTreeMap;
-use std::rc::Rc;
 use std::sync::Arc;
 
 use meridian_engine::{Account, Book, Decision, Slot};
 use meridian_model::{Commit, Identity, Position, StatementLine, Terms, Verdict, WalletId};
 use meridian_time::Timestamp;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Contents {
     pub accounts: Vec<Account>,
     /// Indexed by slot.
     pub postings: Vec<BTreeMap<Position, i64>>,
-    pub decisions: BTreeMap<Identity, Rc<Decision>>,
+    pub decisions: BTreeMap<Identity, Arc<Decision>>,
 }
 
 pub struct Checkpoint {
@@ -25,36 +24,36 @@ pub struct Checkpoint {
 #[derive(Default)]
 struct Pages {
     live: Contents,
-    saving: Option<Rc<Checkpoint>>,
+    saving: Option<Arc<Checkpoint>>,
     /// Whether the world has been asked to finish `saving`.
     scheduled: bool,
-    saved: Option<Rc<Checkpoint>>,
+    saved: Option<Arc<Checkpoint>>,
 }
 
 /// Clones are handles on one book: the engine writes through its own, and the world looks on.
 #[derive(Clone, Default)]
-pub struct MemoryBook(Rc<RefCell<Pages>>);
+pub struct MemoryBook(Arc<Mutex<Pages>>);
 
 impl MemoryBook {
     /// A separate book, as a restart or another node would find this one.
     pub fn at_checkpoint(&self) -> Self {
-        let saved = self.0.borrow().saved.clone();
+        let saved = self.0.lock().saved.clone();
         let live = saved.as_ref().map(|it| it.contents.clone()).unwrap_or_default();
-        Self(Rc::new(RefCell::new(Pages { live, saved, ..Pages::default() })))
+        Self(Arc::new(Mutex::new(Pages { live, saved, ..Pages::default() })))
     }
 
-    pub fn contents(&self) -> Ref<'_, Contents> {
-        Ref::map(self.0.borrow(), |pages| &pages.live)
+    pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
+        MutexGuard::map(self.0.lock(), |pages| &mut pages.live)
     }
 
     /// True once for each checkpoint that the engine starts.
     pub fn take_started(&self) -> bool {
-        let mut pages = self.0.borrow_mut();
+        let mut pages = self.0.lock();
         pages.saving.is_some() && !std::mem::replace(&mut pages.scheduled, true)
     }
 
     pub fn finish_checkpoint(&self) {
-        let mut pages = self.0.borrow_mut();
+        let mut pages = self.0.lock();
         pages.saved = pages.saving.take();
         pages.scheduled = false;
     }
@@ -76,7 +75,7 @@ impl Book for MemoryBook {
     fn open(&mut self, opened_at: Timestamp, terms: Terms, wallets: &[WalletId]) {
         for &wallet in wallets {
             assert_eq!(self.find(wallet), None, "wallet {wallet} was opened twice");
-            let live = &mut self.0.borrow_mut().live;
+            let live = &mut self.0.lock().live;
             live.accounts.push(Account {
                 wallet,
                 terms,
@@ -88,7 +87,7 @@ impl Book for MemoryBook {
     }
 
     fn post(&mut self, slot: Slot, position: Position, change: i64) {
-        let live = &mut self.0.borrow_mut().live;
+        let live = &mut self.0.lock().live;
         let earlier = live.postings[slot as usize].insert(position, change);
         assert_eq!(earlier, None, "{position:?} was posted twice");
         let balance = &mut live.accounts[slot as usize].balance;
@@ -120,8 +119,8 @@ impl Book for MemoryBook {
     }
 
     fn decide(&mut self, decision: &Decision) {
-        let decisions = &mut self.0.borrow_mut().live.decisions;
-        let earlier = decisions.insert(decision.transfer.identity, Rc::new(decision.clone()));
+        let decisions = &mut self.0.lock().live.decisions;
+        let earlier = decisions.insert(decision.transfer.identity, Arc::new(decision.clone()));
         assert_eq!(earlier, None, "decided again, as {decision:?}");
     }
 
@@ -136,7 +135,7 @@ impl Book for MemoryBook {
             .filter(|it| position_of(it) > after)
             .collect();
         found.sort_by_key(|it| position_of(it));
-        let commit = |it: &Rc<Decision>| Commit {
+        let commit = |it: &Arc<Decision>| Commit {
             timestamp: it.outcome.timestamp,
             transfer: it.transfer.clone(),
         };
@@ -144,13 +143,13 @@ impl Book for MemoryBook {
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {
-        let mut pages = self.0.borrow_mut();
+        let mut pages = self.0.lock();
         assert!(pages.saving.is_none(), "a checkpoint was started before the last was saved");
-        pages.saving = Some(Rc::new(Checkpoint { contents: pages.live.clone(), state }));
+        pages.saving = Some(Arc::new(Checkpoint { contents: pages.live.clone(), state }));
     }
 
     fn saved(&self) -> Option<Arc<[u8]>> {
-        self.0.borrow().saved.as_ref().map(|checkpoint| checkpoint.state.clone())
+        self.0.lock().saved.as_ref().map(|checkpoint| checkpoint.state.clone())
     }
 }
 

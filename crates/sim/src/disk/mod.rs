@@ -6,12 +6,12 @@
 
 mod book;
 
-use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use meridian_engine::{Disk, Entry, EntryInfo, LogBatch, LogWrite, ReplicaState, Stored};
 use meridian_model::GroupId;
+use parking_lot::Mutex;
 
 pub use book::{Contents, MemoryBook, position_of};
 
@@ -86,39 +86,39 @@ impl Platter {
 
 /// Clones are handles on one disk.
 #[derive(Clone, Default)]
-pub struct MemoryDisk(Rc<RefCell<Platter>>);
+pub struct MemoryDisk(Arc<Mutex<Platter>>);
 
 impl MemoryDisk {
     /// Returns the number to pass to [`Self::write_through`].
     pub fn queue(&self, batch: LogBatch) -> u64 {
-        let mut platter = self.0.borrow_mut();
+        let mut platter = self.0.lock();
         platter.at_risk.push_back(batch);
         platter.queued += 1;
         platter.queued
     }
 
     pub fn write_through(&self, serial: u64) {
-        self.0.borrow_mut().write_through(serial);
+        self.0.lock().write_through(serial);
     }
 
     pub fn batches_at_risk(&self) -> usize {
-        self.0.borrow().at_risk.len()
+        self.0.lock().at_risk.len()
     }
 
     /// A separate disk, as a crash now would leave this one if it spared `lucky` of the batches at
     /// risk.
     pub fn image(&self, lucky: usize) -> Self {
-        let platter = self.0.borrow();
+        let platter = self.0.lock();
         let mut log = platter.durable.clone();
         platter.at_risk.iter().take(lucky).for_each(|batch| log.write(batch));
         let books = platter.books.iter().map(|(&group, book)| (group, book.at_checkpoint()));
         let (durable, books) = (log.clone(), books.collect());
-        Self(Rc::new(RefCell::new(Platter { durable, written: log, books, ..Platter::default() })))
+        Self(Arc::new(Mutex::new(Platter { durable, written: log, books, ..Platter::default() })))
     }
 
     /// What a starting node finds. A book without a replica's state is dropped.
     pub fn open(&self) -> Vec<Stored<MemoryBook>> {
-        let Platter { written, books, .. } = &mut *self.0.borrow_mut();
+        let Platter { written, books, .. } = &mut *self.0.lock();
         books.retain(|group, _| written.0.get(group).is_some_and(|log| log.state.is_some()));
         let info =
             |it: &Entry| EntryInfo { index: it.index, term: it.term, bytes: it.data.len() as u32 };
@@ -134,17 +134,17 @@ impl MemoryDisk {
     }
 
     pub fn book(&self, group: GroupId) -> Option<MemoryBook> {
-        self.0.borrow().books.get(&group).cloned()
+        self.0.lock().books.get(&group).cloned()
     }
 
     /// The books whose checkpoints began since the last call.
     pub fn take_started_checkpoints(&self) -> Vec<MemoryBook> {
-        self.0.borrow().books.values().filter(|book| book.take_started()).cloned().collect()
+        self.0.lock().books.values().filter(|book| book.take_started()).cloned().collect()
     }
 
     /// Whether a book was reset or installed since the last call.
     pub fn take_swapped_a_book(&self) -> bool {
-        std::mem::take(&mut self.0.borrow_mut().swapped_a_book)
+        std::mem::take(&mut self.0.lock().swapped_a_book)
     }
 }
 
@@ -152,7 +152,7 @@ impl Disk for MemoryDisk {
     type Book = MemoryBook;
 
     fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {
-        let platter = self.0.borrow();
+        let platter = self.0.lock();
         let held = &platter.written.0[&group].entries;
         let first = held.front().map_or(0, |entry| entry.index);
         let last = first + held.len() as u64;
@@ -171,11 +171,11 @@ impl Disk for MemoryDisk {
 
     fn reset(&mut self, group: GroupId) -> MemoryBook {
         let book = MemoryBook::default();
-        self.0.borrow_mut().swap_book(group, book.clone());
+        self.0.lock().swap_book(group, book.clone());
         book
     }
 
     fn install(&mut self, group: GroupId, book: &mut MemoryBook) {
-        self.0.borrow_mut().swap_book(group, book.clone());
+        self.0.lock().swap_book(group, book.clone());
     }
 }

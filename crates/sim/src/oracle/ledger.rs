@@ -1,7 +1,7 @@
 //! The ledger as it must be: the owners' decisions, replayed in order. Promise P5 is checked here.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use meridian_engine::{Account, Decision};
 use meridian_model::{GroupId, Identity, StatementLine, Verdict, WalletId};
@@ -28,9 +28,9 @@ pub struct Ledger {
     pub wallets: BTreeMap<WalletId, Wallet>,
     /// Each group's wallets in the order of opening.
     pub groups: Vec<Vec<WalletId>>,
-    pub decisions: BTreeMap<Identity, Rc<Decision>>,
+    pub decisions: BTreeMap<Identity, Arc<Decision>>,
     /// The decisions again, by position.
-    pub in_order: Vec<Rc<Decision>>,
+    pub in_order: Vec<Arc<Decision>>,
 }
 
 /// A group whose wanted replicas do not all hold the same book, if there is one.
