@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod clock;
 mod common;
+mod ledger;
 mod node;
 mod operate;
 mod sim;
@@ -66,7 +67,8 @@ enum Command {
     /// Tell the time from a region's masters, and say which of them are doubted and why.
     Clock(clock::ClockArgs),
     // The client API.
-
+    #[command(flatten)]
+    Ledger(ledger::Command),
     // Measuring and checking.
     /// Send open-loop load, measure it, and check every answer.
     Bench(bench::Args),
@@ -100,7 +102,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fault(args) => clock::fault(args),
         Command::Clock(args) => clock::show(args),
         // The client API.
-
+        Command::Ledger(command) => ledger::run(command),
         // Measuring and checking.
         Command::Bench(args) => bench::run(args),
         Command::BenchMerge(args) => bench::merge(args),

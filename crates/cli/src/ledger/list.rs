@@ -1,0 +1,363 @@
+//! `statement`, `journal` and `audit`: answers too long to hold, printed as they arrive.
+//!
+//! One that is cut short must not look whole. Its text lacks the closing line, its JSON has `error`
+//! in place of `ts`, and the exit code is 1.
+
+use std::fmt;
+use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
+
+use anyhow::ensure;
+use indicatif::ProgressBar;
+use meridian_client::{Client, Error, Period, Role};
+use meridian_model::{
+    Commit, Position, StatementLine, Transfer, TransferId, WalletBalance, WalletId,
+};
+use meridian_time::Timestamp;
+use serde::Serialize;
+
+use super::times::{self, Moment, date, read_at};
+use super::{Failed, Session, explain, progress};
+use crate::common::table;
+
+#[derive(clap::Args)]
+struct PeriodArgs {
+    /// Only what happened after this. [default: the beginning]
+    #[arg(long, value_name = "TIME", alias = "from")]
+    after: Option<Moment>,
+    /// Only what happened up to and including this. [default: now]
+    #[arg(long, value_name = "TIME", alias = "to")]
+    until: Option<Moment>,
+}
+
+impl PeriodArgs {
+    async fn resolve(&self, client: &Client) -> Result<Period, Error> {
+        let after = match self.after {
+            Some(moment) => Position::end_of(moment.resolve(client).await?),
+            None => Period::all().after,
+        };
+        Ok(Period { after, until: read_at(self.until, client).await? })
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = times::HELP)]
+pub struct Statement {
+    wallet: WalletId,
+    #[command(flatten)]
+    period: PeriodArgs,
+    #[command(flatten)]
+    session: Session,
+}
+
+impl Statement {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (client, _) = self.session.connect(Role::Auditor)?;
+        let period = self.session.settle(self.period.resolve(&client).await)?;
+        let header =
+            format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
+        let mut listing = Listing::new(&self.session, "postings", header);
+        let each = |lines: Vec<StatementLine>| listing.add(lines.iter().map(Posting::from));
+        let until = client.statement(self.wallet, period, each).await;
+        listing.finish(until.map(|ts| Complete { ts }))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = times::HELP)]
+pub struct Journal {
+    #[command(flatten)]
+    period: PeriodArgs,
+    #[command(flatten)]
+    session: Session,
+}
+
+impl Journal {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (client, _) = self.session.connect(Role::Auditor)?;
+        let period = self.session.settle(self.period.resolve(&client).await)?;
+        let mut listing =
+            Listing::new(&self.session, "commits", format!("{:30}  transfer", "time"));
+        let each =
+            |commits: Vec<Commit>| {
+                listing.add(commits.iter().map(|commit| Entry {
+                    ts: commit.timestamp,
+                    content: (&commit.transfer).into(),
+                }));
+            };
+        let until = client.journal(period, each).await;
+        listing.finish(until.map(|ts| Complete { ts }))
+    }
+}
+
+#[derive(clap::Args)]
+#[command(after_help = times::HELP)]
+pub struct Audit {
+    /// Audit the past. By default the snapshot has every transfer confirmed so far.
+    #[arg(long, value_name = "TIME")]
+    at: Option<Moment>,
+    /// List every wallet, in no particular order, before the totals.
+    #[arg(long)]
+    balances: bool,
+    #[command(flatten)]
+    session: Session,
+}
+
+impl Audit {
+    pub async fn run(self) -> anyhow::Result<()> {
+        let (client, _) = self.session.connect(Role::Auditor)?;
+        let at = self.session.settle(read_at(self.at, &client).await)?;
+        let adds_up;
+        if self.balances {
+            let header = format!("{:>20}  currency  {:>16}", "wallet", "balance");
+            let mut listing = Listing::new(&self.session, "balances", header);
+            let each = |rows: Vec<WalletBalance>| listing.add(rows.iter().map(Holding::from));
+            let totals = client.audit_balances(at, each).await.map(Totals::from);
+            adds_up = totals.as_ref().is_ok_and(|totals| totals.adds_up);
+            listing.finish(totals)?;
+        } else {
+            let bar = progress("{spinner} adding up, {elapsed}");
+            let totals = client.audit(at).await.map(Totals::from);
+            bar.finish_and_clear();
+            let totals = self.session.settle(totals)?;
+            adds_up = totals.adds_up;
+            self.session.output.print(&totals, Totals::to_string)?;
+        }
+        ensure!(
+            adds_up,
+            "money is not conserved\nStop payments, keep every data folder, and report this."
+        );
+        Ok(())
+    }
+}
+
+/// Prints rows as lines under a header, or as a list in one JSON object.
+struct Listing {
+    out: BufWriter<StdoutLock<'static>>,
+    json: bool,
+    /// The list's key in JSON.
+    what: &'static str,
+    header: String,
+    rows: u64,
+    bar: ProgressBar,
+}
+
+impl Listing {
+    fn new(session: &Session, what: &'static str, header: String) -> Self {
+        // On a terminal the rows themselves show progress, and a bar would garble them.
+        let bar = if io::stdout().is_terminal() {
+            ProgressBar::hidden()
+        } else {
+            progress("{spinner} {human_pos} {msg} in {elapsed}").with_message(what)
+        };
+        let out = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+        Self { out, json: session.output.json, what, header, rows: 0, bar }
+    }
+
+    fn add(&mut self, mut rows: impl Iterator<Item = impl Serialize + fmt::Display>) {
+        // The client has no way to be told to stop, and nothing is left to clean up.
+        if let Err(error) = rows.try_for_each(|row| self.write(&row)) {
+            self.bar.finish_and_clear();
+            if error.kind() != io::ErrorKind::BrokenPipe {
+                eprintln!("error: cannot write the output: {error}");
+            }
+            std::process::exit(1);
+        }
+        self.bar.set_position(self.rows);
+    }
+
+    fn write(&mut self, row: &(impl Serialize + fmt::Display)) -> io::Result<()> {
+        self.rows += 1;
+        match (self.json, self.rows) {
+            (false, 1) => return writeln!(self.out, "{}\n{row}", self.header),
+            (false, _) => return writeln!(self.out, "{row}"),
+            (true, 1) => write!(self.out, "{{\"{}\":[", self.what)?,
+            (true, _) => self.out.write_all(b",")?,
+        }
+        Ok(serde_json::to_writer(&mut self.out, row)?)
+    }
+
+    /// The fields of `ending` follow the list.
+    fn finish(
+        mut self,
+        ending: Result<impl Serialize + fmt::Display, Error>,
+    ) -> anyhow::Result<()> {
+        self.bar.finish_and_clear();
+        if self.json {
+            let object = match &ending {
+                Ok(ending) => serde_json::to_string(ending)?,
+                Err(error) => serde_json::to_string(&Failed::from(error))?,
+            };
+            if self.rows == 0 {
+                write!(self.out, "{{\"{}\":[", self.what)?;
+            }
+            writeln!(self.out, "],{}", object.trim_start_matches('{'))?;
+        } else if let Ok(ending) = &ending {
+            writeln!(self.out, "{} {}\n{ending}", self.rows, self.what)?;
+        }
+        self.out.flush()?;
+        ending.map(drop).map_err(|error| match self.rows {
+            0 => explain(error),
+            rows => {
+                explain(error).context(format!("the list is incomplete after {rows} {}", self.what))
+            }
+        })
+    }
+}
+
+#[derive(Serialize)]
+struct Complete {
+    ts: Timestamp,
+}
+
+impl fmt::Display for Complete {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "complete up to {} ({})", date(self.ts), self.ts)
+    }
+}
+
+/// A transfer, with its legs as a trace has them.
+#[derive(Serialize)]
+pub struct Content<'a> {
+    owner: WalletId,
+    id: TransferId,
+    legs: Vec<(WalletId, i64)>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    currency: Option<String>,
+    #[serde(skip_serializing_if = "str::is_empty")]
+    reference: &'a str,
+}
+
+impl<'a> From<&'a Transfer> for Content<'a> {
+    fn from(transfer: &'a Transfer) -> Self {
+        Self {
+            owner: transfer.identity.owner,
+            id: transfer.identity.id,
+            legs: transfer.legs.iter().map(|leg| (leg.wallet, leg.change)).collect(),
+            currency: transfer.currency.map(|currency| currency.to_string()),
+            reference: &transfer.reference,
+        }
+    }
+}
+
+impl fmt::Display for Content<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "owner {} id {} ", self.owner, self.id)?;
+        self.legs.iter().try_for_each(|(wallet, change)| write!(f, " {wallet}:{change:+}"))?;
+        self.currency.iter().try_for_each(|currency| write!(f, " {currency}"))?;
+        // Escaped, because a payer wrote it and this is an auditor's terminal.
+        if self.reference.is_empty() { Ok(()) } else { write!(f, "  {:?}", self.reference) }
+    }
+}
+
+#[derive(Serialize)]
+struct Entry<'a> {
+    ts: Timestamp,
+    #[serde(flatten)]
+    content: Content<'a>,
+}
+
+impl fmt::Display for Entry<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{}  {}", date(self.ts), self.content)
+    }
+}
+
+#[derive(Serialize)]
+struct Posting {
+    ts: Timestamp,
+    owner: WalletId,
+    id: TransferId,
+    change: i64,
+    balance: i64,
+}
+
+impl From<&StatementLine> for Posting {
+    fn from(&StatementLine { position, change, balance_after }: &StatementLine) -> Self {
+        let Position { timestamp, identity } = position;
+        Self {
+            ts: timestamp,
+            owner: identity.owner,
+            id: identity.id,
+            change,
+            balance: balance_after,
+        }
+    }
+}
+
+impl fmt::Display for Posting {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Self { ts, owner, id, change, balance } = self;
+        write!(f, "{}  {change:>+14}  {balance:>16}  {owner:>10}  {id}", date(*ts))
+    }
+}
+
+#[derive(Serialize)]
+struct Holding {
+    wallet: WalletId,
+    currency: String,
+    balance: i64,
+}
+
+impl From<&WalletBalance> for Holding {
+    fn from(row: &WalletBalance) -> Self {
+        Self { wallet: row.wallet, currency: row.currency.to_string(), balance: row.balance }
+    }
+}
+
+impl fmt::Display for Holding {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:>20}  {:8}  {:>16}", self.wallet, self.currency, self.balance)
+    }
+}
+
+#[derive(Serialize)]
+struct Totals {
+    ts: Timestamp,
+    adds_up: bool,
+    /// These two are over all currencies, as in a history's audit line.
+    wallets: u64,
+    total: i128,
+    currencies: Vec<CurrencyTotal>,
+}
+
+#[derive(Serialize)]
+struct CurrencyTotal {
+    currency: String,
+    wallets: u64,
+    total: i128,
+    opened_with: i128,
+}
+
+impl From<meridian_client::Audit> for Totals {
+    fn from(audit: meridian_client::Audit) -> Self {
+        let currencies = audit.totals.iter().map(|total| CurrencyTotal {
+            currency: total.currency.to_string(),
+            wallets: total.wallets,
+            total: total.balance,
+            opened_with: total.opening_balance,
+        });
+        Self {
+            ts: audit.timestamp,
+            adds_up: audit.adds_up(),
+            wallets: audit.totals.iter().map(|total| total.wallets).sum(),
+            total: audit.totals.iter().map(|total| total.balance).sum(),
+            currencies: currencies.collect(),
+        }
+    }
+}
+
+impl fmt::Display for Totals {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let rows = self.currencies.iter().map(|row| {
+            [
+                row.currency.clone(),
+                row.wallets.to_string(),
+                row.total.to_string(),
+                row.opened_with.to_string(),
+            ]
+        });
+        let table = table(["currency", "wallets", "total", "opened with"], rows);
+        let verdict = if self.adds_up { "adds up" } else { "DOES NOT ADD UP" };
+        write!(f, "{table}{verdict} as of {} ({})", date(self.ts), self.ts)
+    }
+}

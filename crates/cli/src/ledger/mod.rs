@@ -1,0 +1,150 @@
+//! The client API as commands: [`write`] changes the ledger, [`read`] and [`list`] look at it.
+//!
+//! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
+//! `refused` or `unknown`. Only the last may have had an effect.
+
+mod list;
+mod read;
+mod times;
+mod write;
+
+use std::time::Duration;
+
+use anyhow::anyhow;
+use indicatif::{ProgressBar, ProgressStyle};
+use meridian_client::{Cause, Client, Error, Options, Role, SetupError};
+use meridian_cluster::{ClusterFile, TOKEN_VARIABLE};
+use meridian_model::{Failure, Invalid, Refusal};
+use serde::Serialize;
+
+use crate::common::{ClusterArg, Output, Usage};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show an interval that contains true time.
+    Now(read::Now),
+    /// Open wallets. Repeating it does no harm.
+    Open(write::Open),
+    /// Move money between wallets, exactly once for each id.
+    Transfer(write::Transfer),
+    /// Find out what became of a transfer.
+    Lookup(read::Lookup),
+    /// Show some wallets' balances in one snapshot, now or in the past.
+    Balance(read::Balance),
+    /// List one wallet's postings, with its balance after each.
+    Statement(list::Statement),
+    /// List every confirmed transfer, on all shards, in order.
+    Journal(list::Journal),
+    /// Add up all wallets in one snapshot, and check that money is conserved.
+    Audit(list::Audit),
+}
+
+pub fn run(command: Command) -> anyhow::Result<()> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        match command {
+            Command::Now(args) => args.run().await,
+            Command::Open(args) => args.run().await,
+            Command::Transfer(args) => args.run().await,
+            Command::Lookup(args) => args.run().await,
+            Command::Balance(args) => args.run().await,
+            Command::Statement(args) => args.run().await,
+            Command::Journal(args) => args.run().await,
+            Command::Audit(args) => args.run().await,
+        }
+    })
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection and output")]
+struct Session {
+    #[command(flatten)]
+    cluster: ClusterArg,
+    /// The region that you are in. Reads go to its nodes.
+    #[arg(long)]
+    region: Option<u16>,
+    /// How long to keep trying.
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl Session {
+    fn connect(&self, role: Role) -> anyhow::Result<(Client, ClusterFile)> {
+        let cluster = self.cluster.load()?;
+        let options =
+            Options { region: self.region, role, deadline: self.timeout, ..Options::default() };
+        match Client::new(&cluster, options) {
+            Ok(client) => Ok((client, cluster)),
+            Err(error @ SetupError::Region(_)) => Err(Usage(error.to_string()).into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Passes a success on. A failure is printed, if JSON is wanted, and explained.
+    fn settle<T>(&self, result: Result<T, Error>) -> anyhow::Result<T> {
+        if let (Err(error), true) = (&result, self.output.json) {
+            self.output.print(&Failed::from(error), |_| String::new())?;
+        }
+        result.map_err(explain)
+    }
+}
+
+#[derive(Serialize)]
+struct Failed {
+    outcome: &'static str,
+    error: String,
+}
+
+impl From<&Error> for Failed {
+    fn from(error: &Error) -> Self {
+        let outcome = match error {
+            Error::Invalid(_) => "invalid",
+            Error::Conflict => "conflict",
+            Error::Denied(_) => "denied",
+            Error::Refused(_) => "refused",
+            Error::Unknown(_) => "unknown",
+        };
+        Self { outcome, error: error.to_string() }
+    }
+}
+
+/// The error, and what to do next.
+fn explain(error: Error) -> anyhow::Error {
+    let advice = match &error {
+        Error::Invalid(Invalid::UnknownWallet { wallet }) => {
+            &format!("Check the number and the time, or open it with `meridian open {wallet}`.")
+        }
+        Error::Invalid(Invalid::Unbalanced { .. }) => "Write debits as negative: 1:-50 2:50.",
+        Error::Invalid(Invalid::FutureTimestamp { .. }) => {
+            "`meridian now` gives the cluster's time."
+        }
+        Error::Invalid(Invalid::OtherTerms { .. }) => {
+            "A wallet's terms never change. Others in the list may have been opened."
+        }
+        Error::Invalid(_) => "Nothing changed.",
+        Error::Conflict => "`meridian lookup` shows that transfer. Give this one a new --id.",
+        Error::Denied(_) => {
+            &format!("Check {TOKEN_VARIABLE}, or the tokens in the cluster's secrets folder.")
+        }
+        Error::Refused(Cause::Node(Failure::Refused(Refusal::Clock(_) | Refusal::NoWitness))) => {
+            "Nothing changed. `meridian status` shows each node's clock; try again once they serve."
+        }
+        Error::Refused(Cause::Connection(_) | Cause::NoAnswer) => {
+            "Nothing changed. Is the cluster running? See `meridian status`."
+        }
+        Error::Refused(_) => "Nothing changed. Try again, perhaps with a longer --timeout.",
+        Error::Unknown(_) => {
+            "It may have taken effect. Send the same request again: it applies at most once."
+        }
+    };
+    anyhow!("{error}\n{advice}")
+}
+
+/// Drawn on stderr, and only on a terminal.
+fn progress(template: &'static str) -> ProgressBar {
+    let style = ProgressStyle::with_template(template).expect("the templates are valid");
+    let bar = ProgressBar::no_length().with_style(style);
+    bar.enable_steady_tick(Duration::from_millis(200));
+    bar
+}
