@@ -1,1 +1,346 @@
+//! The dispatcher against scripted nodes, in virtual time.
 
+use std::sync::Arc;
+
+use meridian_api::{AnswersBuilder, pb};
+use meridian_cluster::LocalLayout;
+use meridian_model::*;
+use meridian_time::{ClockRefusal, Monotonic, Span, Timestamp};
+
+use super::dispatch::{Dispatcher, Event, Wires};
+use super::{Completion, Item};
+use crate::retry::Budget;
+use crate::routes::Routes;
+use crate::{Cause, Error, Options};
+
+const MILLISECOND: Span = Span::from_millis(1);
+
+#[derive(Clone, PartialEq)]
+enum Mood {
+    Healthy,
+    /// Connections are refused.
+    Dead,
+    /// Takes everything in and says nothing.
+    Paused,
+    /// Answers pings, and holds on to every item.
+    Holding,
+    Failing(Failure),
+}
+
+struct Node {
+    mood: Mood,
+    held: Vec<(u64, Request)>,
+    received: usize,
+}
+
+struct Nodes {
+    nodes: Vec<Node>,
+    events: Vec<(NodeId, Event)>,
+    hints: pb::RoutesReply,
+}
+
+impl Nodes {
+    fn answer(&mut self, id: NodeId) {
+        let (node, mut answers) = (&mut self.nodes[usize::from(id)], AnswersBuilder::default());
+        let timestamp = Timestamp::from_nanos(id.into());
+        for (tag, request) in node.held.extract_if(.., |_| node.mood != Mood::Holding) {
+            let reply = match (&node.mood, request) {
+                (Mood::Failing(failure), _) => Reply::Failed(failure.clone()),
+                (_, Request::Balances { wallets, .. }) => {
+                    Reply::Balances { timestamp, balances: wallets.iter().map(|_| 0).collect() }
+                }
+                _ => Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }),
+            };
+            answers.push(tag, reply);
+        }
+        self.events.push((id, Event::Answers(Box::new(answers.take()))));
+    }
+}
+
+fn reset() -> Event {
+    Event::Broke(Cause::Connection("reset".into()))
+}
+
+impl Wires for Nodes {
+    fn open(&mut self, node: NodeId) {
+        match self.nodes[usize::from(node)].mood {
+            Mood::Dead => self.events.push((node, reset())),
+            Mood::Paused => {}
+            _ => self.events.push((node, Event::Opened)),
+        }
+    }
+
+    fn close(&mut self, node: NodeId) {
+        self.nodes[usize::from(node)].held.clear();
+    }
+
+    fn has_room(&self, _: NodeId) -> bool {
+        true
+    }
+
+    fn send(&mut self, id: NodeId, batch: pb::Batch) {
+        let node = &mut self.nodes[usize::from(id)];
+        node.received += batch.items();
+        batch.for_each_request(|tag, request| node.held.push((tag, request.unwrap()))).unwrap();
+        if ![Mood::Paused, Mood::Dead].contains(&node.mood) {
+            self.answer(id);
+        }
+    }
+
+    fn ask_routes(&mut self, node: NodeId) {
+        self.events.push((node, Event::Routes(self.hints.clone())));
+    }
+}
+
+struct World {
+    now: Monotonic,
+    topology: Arc<Topology>,
+    dispatcher: Dispatcher<Monotonic>,
+    wires: Nodes,
+    /// With how long each took.
+    done: Vec<(Span, Completion<Monotonic>)>,
+}
+
+impl World {
+    fn new() -> Self {
+        Self::with(LocalLayout::default(), Options::default())
+    }
+
+    fn with(layout: LocalLayout, options: Options) -> Self {
+        let topology = Arc::new(layout.found("unused".as_ref(), 1_000).topology());
+        let node = |_| Node { mood: Mood::Healthy, held: Vec::new(), received: 0 };
+        let nodes = topology.nodes.iter().map(node).collect();
+        Self {
+            now: Monotonic::ZERO,
+            dispatcher: Dispatcher::new(Routes::new(topology.clone(), options.region), &options, 1),
+            topology,
+            wires: Nodes { nodes, events: Vec::new(), hints: Default::default() },
+            done: Vec::new(),
+        }
+    }
+
+    fn set(&mut self, node: NodeId, mood: Mood) {
+        self.wires.nodes[usize::from(node)].mood = mood.clone();
+        match mood {
+            Mood::Dead => self.wires.events.push((node, reset())),
+            Mood::Paused => {}
+            _ if self.wires.nodes[usize::from(node)].held.is_empty() => {}
+            _ => self.wires.answer(node),
+        }
+    }
+
+    fn set_all(&mut self, mood: Mood) {
+        (0..3).for_each(|node| self.set(node, mood.clone()));
+    }
+
+    /// Submits what `load` gives, every millisecond.
+    fn run(&mut self, millis: u32, mut load: impl FnMut() -> Vec<Item>) {
+        for _ in 0..millis {
+            self.now += MILLISECOND;
+            let (now, events) = (self.now, std::mem::take(&mut self.wires.events));
+            self.dispatcher.turn(
+                now,
+                events,
+                load().into_iter().map(|item| (now, item)),
+                &mut self.wires,
+            );
+            self.done
+                .extend(self.dispatcher.completed().drain(..).map(|done| (now - done.tag, done)));
+        }
+    }
+
+    fn submit(&mut self, item: Item) {
+        self.run(1, || vec![item.clone()]);
+        self.run(3, Vec::new);
+    }
+
+    /// Runs until the only item under way ends.
+    fn result(&mut self) -> Result<super::Answer, Error> {
+        while !self.dispatcher.is_empty() {
+            self.run(1, Vec::new);
+        }
+        let (took, done) = self.done.pop().unwrap();
+        assert!(took <= Span::from(Options::default().deadline) + MILLISECOND, "took {took}");
+        done.result
+    }
+
+    fn wallet_led_by(&self, node: NodeId) -> WalletId {
+        let leader = |wallet| {
+            self.topology.placement[self.topology.sharding.group_of(wallet) as usize].wanted[0]
+        };
+        (1..).find(|&wallet| leader(wallet) == node).unwrap()
+    }
+
+    fn transfer_to(&self, node: NodeId) -> Item {
+        let legs =
+            [Leg { wallet: self.wallet_led_by(node), change: -1 }, Leg { wallet: 0, change: 1 }];
+        Item::Transfer(Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap())
+    }
+
+    fn received(&self) -> Vec<usize> {
+        self.wires.nodes.iter().map(|node| node.received).collect()
+    }
+
+    fn slowest_success(&self) -> Span {
+        assert!(self.done.iter().all(|(_, done)| done.result.is_ok()));
+        self.done.iter().map(|&(took, _)| took).max().unwrap()
+    }
+}
+
+fn overloaded(millis: i64) -> Mood {
+    Mood::Failing(Refusal::Overloaded { retry_after: Span::from_millis(millis) }.into())
+}
+
+#[test]
+fn a_transfer_goes_to_its_leader_and_follows_it_when_it_moves() {
+    let mut world = World::new();
+    let item = world.transfer_to(2);
+    world.run(100, || vec![item.clone()]);
+    assert_eq!(world.received(), [0, 0, 100]);
+
+    let group = world.topology.sharding.group_of(world.wallet_led_by(2));
+    world.wires.hints = pb::RoutesReply { groups: vec![group], leaders: vec![1], terms: vec![5] };
+    world.run(700, || vec![item.clone()]);
+    world.wires.hints = pb::RoutesReply { groups: vec![group], leaders: vec![0], terms: vec![4] };
+    let before = world.received();
+    world.run(2_000, || vec![item.clone()]);
+    assert_eq!(world.received(), [0, before[1] + 2_000, before[2]], "an older hint is ignored");
+}
+
+#[test]
+fn a_read_stays_in_the_callers_region() {
+    let mut layout = LocalLayout { nodes: 9, ..LocalLayout::default() };
+    layout.shape.regions = 3;
+    let mut world = World::with(layout, Options { region: Some(1), ..Options::default() });
+    (0..50).for_each(|wallet| {
+        world.submit(Item::Read { wallets: [wallet].into_iter().collect(), at: ReadAt::Strong })
+    });
+    let by_node = world.received().into_iter().zip(&world.topology.nodes);
+    assert_eq!(
+        by_node.filter(|(_, node)| node.region == 1).map(|(count, _)| count).sum::<usize>(),
+        50
+    );
+}
+
+#[test]
+fn a_paused_or_killed_node_costs_little_and_is_used_again_when_it_returns() {
+    for (mood, limit) in [(Mood::Paused, 400), (Mood::Dead, 10)] {
+        let mut world = World::new();
+        let item = world.transfer_to(0);
+        world.run(100, || vec![item.clone()]);
+        world.set(0, mood);
+        world.run(3_000, || vec![item.clone()]);
+        assert!(world.received()[0] < 100 + limit as usize, "it was avoided");
+        world.set(0, Mood::Healthy);
+        world.run(500, || vec![item.clone()]);
+        let before = world.received()[0];
+        world.run(100, || vec![item.clone()]);
+        world.run(10, Vec::new);
+        assert_eq!(world.received()[0], before + 100);
+        assert_eq!(world.done.len(), 3_700, "each item completes once");
+        assert!(world.slowest_success() <= Span::from_millis(limit));
+    }
+}
+
+#[test]
+fn a_slow_node_keeps_its_work_through_a_failover_but_not_for_ever() {
+    let mut world = World::new();
+    world.set(0, Mood::Holding);
+    world.submit(world.transfer_to(0));
+    world.run(900, Vec::new);
+    assert_eq!(world.received(), [1, 0, 0]);
+    assert!(world.result().is_ok());
+}
+
+#[test]
+fn a_pause_of_the_client_itself_condemns_no_node() {
+    let mut world = World::new();
+    world.submit(world.transfer_to(0));
+    world.set(0, Mood::Paused);
+    world.submit(world.transfer_to(0));
+    world.run(60, Vec::new);
+    world.now += Span::from_millis(600);
+    world.run(5, Vec::new);
+    assert_eq!(world.received(), [2, 0, 0]);
+}
+
+#[test]
+fn a_node_with_a_bad_clock_is_left_at_once() {
+    let mut world = World::new();
+    world.set(0, Mood::Failing(Refusal::Clock(ClockRefusal::Unsynchronised).into()));
+    world.submit(world.transfer_to(0));
+    world.run(5, Vec::new);
+    assert!(world.slowest_success() < Span::from_millis(10));
+}
+
+#[test]
+fn a_transfer_is_refused_if_no_try_left_or_every_one_was_refused() {
+    for mood in [Mood::Dead, Mood::Paused, overloaded(100)] {
+        let mut world = World::new();
+        world.set_all(mood);
+        world.submit(world.transfer_to(0));
+        assert!(matches!(world.result(), Err(Error::Refused(_))));
+    }
+}
+
+#[test]
+fn one_lost_try_makes_a_transfer_unknown_whatever_later_ones_hear() {
+    let invalid = Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into());
+    for later in [Mood::Dead, overloaded(100), invalid] {
+        let mut world = World::new();
+        world.set_all(later);
+        world.set(0, Mood::Holding);
+        world.wires.events.clear();
+        world.submit(world.transfer_to(0));
+        world.set(0, Mood::Dead);
+        assert!(matches!(world.result(), Err(Error::Unknown(_))));
+    }
+}
+
+#[test]
+fn a_late_answer_to_an_abandoned_try_still_counts() {
+    let mut world = World::new();
+    world.submit(world.transfer_to(0));
+    world.set_all(overloaded(60_000));
+    world.set(0, Mood::Paused);
+    world.submit(world.transfer_to(0));
+    world.run(3_000, Vec::new);
+    world.set(0, Mood::Healthy);
+    assert!(world.result().is_ok());
+}
+
+#[test]
+fn an_invalid_transfer_is_not_retried() {
+    let mut world = World::new();
+    world.set_all(Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+    world.submit(world.transfer_to(0));
+    assert_eq!(world.result(), Err(Invalid::UnknownWallet { wallet: 0 }.into()));
+    assert_eq!(world.received(), [1, 0, 0]);
+}
+
+#[test]
+fn a_retry_waits_for_the_nodes_hint() {
+    let mut world = World::new();
+    world.set(0, overloaded(700));
+    world.submit(world.transfer_to(0));
+    world.run(690, Vec::new);
+    assert_eq!(world.received(), [1, 0, 0]);
+    world.set(0, Mood::Healthy);
+    assert!(world.result().is_ok());
+}
+
+#[test]
+fn overload_is_not_amplified_and_its_backlog_drains_afterwards() {
+    let mut world = World::new();
+    world.set_all(overloaded(1));
+    let load = vec![world.transfer_to(0); 50];
+    world.run(2_000, || load.clone());
+    let retries = world.received()[0] - 100_000;
+    assert!(retries <= Budget::RETRIES_MAX as usize + 500, "{retries} retries");
+
+    world.set_all(Mood::Healthy);
+    world.run(1_000, || load.clone());
+    world.run(5, Vec::new);
+    assert_eq!(world.done.len(), 150_000);
+    world.slowest_success();
+}

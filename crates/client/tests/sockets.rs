@@ -1,0 +1,102 @@
+//! The client over real sockets, against a stand-in that misbehaves on demand.
+
+mod support;
+
+use std::time::Duration;
+
+use meridian_client::{Answer, Client, Error, Item, Options, Period};
+use meridian_model::{ReadAt, Terms};
+use support::{COMMITS, Cut, StandIn, payment};
+
+fn patient() -> Options {
+    Options { deadline: Duration::from_secs(60), ..Options::default() }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pipeline_gives_each_item_its_own_answer_and_holds_no_more_than_its_backlog() {
+    let client =
+        Client::new(&StandIn::default().serve(), Options { backlog: 1_000, ..patient() }).unwrap();
+    let (sender, completions) = std::sync::mpsc::channel();
+    let pipeline = client
+        .pipeline(move |done| done.drain(..).for_each(|done| sender.send(done).unwrap()))
+        .unwrap();
+    let mut items: Vec<_> =
+        (0..20_000).map(|id| (id, Item::Transfer(payment(id as u128)))).collect();
+    pipeline.submit(&mut items);
+    assert_eq!(items.len(), 19_000);
+    while !items.is_empty() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        pipeline.submit(&mut items);
+    }
+    pipeline.finish();
+    let answered = completions.iter().map(|done| match done.result {
+        Ok(Answer::Transfer(outcome)) if outcome.timestamp.as_nanos() == done.tag => done.tag,
+        other => panic!("{other:?} for {}", done.tag),
+    });
+    let mut answered: Vec<_> = answered.collect();
+    answered.sort_unstable();
+    assert!(answered.into_iter().eq(0..20_000));
+}
+
+#[tokio::test]
+async fn a_node_that_accepts_connections_and_says_nothing_is_passed_over() {
+    let mut cluster = StandIn::default().serve();
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    cluster.nodes[..2]
+        .iter_mut()
+        .for_each(|node| node.api.port = mute.local_addr().unwrap().port());
+    let client = Client::new(&cluster, patient()).unwrap();
+    for id in 0..10 {
+        client.transfer(payment(id)).await.unwrap();
+    }
+    client.journal(Period::all(), drop).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_denied_transfer_does_not_take_reads_down_with_it() {
+    let cluster = StandIn { denies_transfers: true, ..Default::default() }.serve();
+    let client = Client::new(&cluster, patient()).unwrap();
+    let wallets = [payment(1).identity.owner];
+    let (paid, read) =
+        tokio::join!(client.transfer(payment(1)), client.balances(&wallets, ReadAt::Strong));
+    assert!(matches!(paid, Err(Error::Denied(_))), "{paid:?}");
+    assert_eq!(read.unwrap().balances[..], [wallets[0] as i64]);
+}
+
+#[tokio::test]
+async fn a_journal_that_is_cut_short_goes_on_at_the_same_timestamp() {
+    let node = StandIn::default();
+    node.cuts.lock().unwrap().extend([Cut::Error, Cut::Quietly]);
+    let client = Client::new(&node.serve(), patient()).unwrap();
+    let mut commits = Vec::new();
+    let until = client.journal(Period::all(), |part| commits.extend(part)).await.unwrap();
+    assert!(commits.iter().map(|commit| commit.timestamp.as_nanos()).eq(1..=COMMITS));
+    assert_eq!(until.as_nanos(), 98);
+}
+
+#[tokio::test]
+async fn an_audit_without_its_end_never_looks_complete() {
+    let node = StandIn::default();
+    node.cuts.lock().unwrap().push(Cut::Quietly);
+    let client = Client::new(&node.serve(), patient()).unwrap();
+    assert!(client.audit_balances(ReadAt::Strong, drop).await.is_err());
+    assert!(client.audit_balances(ReadAt::Strong, drop).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_write_is_unknown_once_it_has_left_and_refused_if_it_never_did() {
+    let terms = Terms { currency: "EUR".parse().unwrap(), opening_balance: 0, overdraft_limit: 0 };
+    let options = Options { deadline: Duration::from_secs(2), ..Options::default() };
+    let mut cluster = StandIn::default().serve();
+    let reachable = Client::new(&cluster, options).unwrap();
+    // Nothing listens on the port reserved for TCP's own multiplexer.
+    cluster.nodes.iter_mut().for_each(|node| node.api.port = 1);
+    let unreachable = Client::new(&cluster, options).unwrap();
+    let wallets = [1..=9];
+    let (sent, unsent) = tokio::join!(
+        reachable.open_wallets(terms, &wallets, drop),
+        unreachable.open_wallets(terms, &wallets, drop)
+    );
+    assert!(matches!(sent, Err(Error::Unknown(_))), "{sent:?}");
+    assert!(matches!(unsent, Err(Error::Refused(_))), "{unsent:?}");
+}

@@ -1,0 +1,175 @@
+//! A stand-in for a node, with real sockets and no ledger: it confirms everything at once. It can
+//! do on demand what a real node does only by accident, such as cutting an answer short.
+
+use std::pin::Pin;
+use std::sync::{Arc, Mutex};
+
+use futures_util::{Stream, StreamExt, stream};
+use meridian_api::{AnswersBuilder, Period, journal_parts, pb};
+use meridian_cluster::{ClusterFile, LocalLayout};
+use meridian_model::{
+    self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer, Verdict,
+};
+use meridian_time::Timestamp;
+use tonic::transport::server::{Server, TcpIncoming};
+use tonic::{Request, Response, Status, Streaming};
+
+type Answer<T> = Result<Response<T>, Status>;
+type Parts<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
+
+/// The journal has one commit at each timestamp from 1 to this.
+pub const COMMITS: i64 = 10;
+
+/// What happens to a long answer after its first parts.
+#[derive(Clone, Copy)]
+pub enum Cut {
+    Error,
+    /// The stream ends with OK and no end marker, as a careless proxy might end it.
+    Quietly,
+}
+
+#[derive(Clone, Default)]
+pub struct StandIn {
+    /// Each long answer suffers one of these, while they last.
+    pub cuts: Arc<Mutex<Vec<Cut>>>,
+    pub denies_transfers: bool,
+}
+
+impl StandIn {
+    /// A cluster whose three nodes are all this one, served on the current runtime.
+    pub fn serve(&self) -> ClusterFile {
+        let mut cluster = LocalLayout::default().found("unused".as_ref(), 1_000);
+        cluster.secrets = None;
+        for node in &mut cluster.nodes {
+            let incoming =
+                TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap().with_nodelay(Some(true));
+            node.api.port = incoming.local_addr().unwrap().port();
+            let service = pb::ledger_server::LedgerServer::new(self.clone());
+            tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+        }
+        cluster
+    }
+
+    fn maybe_cut<T: Send + 'static>(&self, parts: Vec<T>) -> Answer<Parts<T>> {
+        let mut parts: Vec<_> = parts.into_iter().map(Ok).collect();
+        if let Some(cut) = self.cuts.lock().unwrap().pop() {
+            parts.truncate(2);
+            parts.extend(matches!(cut, Cut::Error).then(|| Err(Status::internal("cut"))));
+        }
+        Ok(Response::new(stream::iter(parts).boxed()))
+    }
+}
+
+pub fn payment(id: u128) -> Transfer {
+    let payer = model::scatter(id as u64) % 40_000_000;
+    let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payer + 1, change: 1 }];
+    Transfer::new(id, None, legs.into_iter().collect(), None, "".into()).unwrap()
+}
+
+fn confirmed(transfer: &Transfer) -> Outcome {
+    Outcome {
+        verdict: Verdict::Confirmed,
+        timestamp: Timestamp::from_nanos(transfer.identity.id as i64),
+    }
+}
+
+fn answer(batch: pb::Batch) -> Result<pb::Answers, Status> {
+    let mut answers = AnswersBuilder::default();
+    batch.for_each_request(|tag, request| {
+        let reply = match request.unwrap() {
+            model::Request::Transfer(transfer) => Reply::Transfer(confirmed(&transfer)),
+            model::Request::Balances { wallets, .. } => Reply::Balances {
+                timestamp: Timestamp::ZERO,
+                balances: wallets.iter().map(|&wallet| wallet as i64).collect(),
+            },
+            other => unreachable!("{other:?}"),
+        };
+        answers.push(tag, reply);
+    })?;
+    Ok(answers.take())
+}
+
+#[tonic::async_trait]
+impl pb::ledger_server::Ledger for StandIn {
+    type ExchangeStream = Parts<pb::Answers>;
+    type StatementStream = Parts<pb::StatementPart>;
+    type JournalStream = Parts<pb::JournalPart>;
+    type AuditStream = Parts<pb::AuditPart>;
+
+    async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
+        let denies = self.denies_transfers;
+        let answers = request.into_inner().map(move |batch| match batch? {
+            batch if denies && batch.has_transfers() => {
+                Err(Status::permission_denied("reads only"))
+            }
+            batch => answer(batch),
+        });
+        Ok(Response::new(answers.boxed()))
+    }
+
+    async fn transfer(&self, request: Request<pb::Transfer>) -> Answer<pb::TransferReply> {
+        Ok(Response::new(confirmed(&request.into_inner().try_into()?).into()))
+    }
+
+    async fn journal(
+        &self,
+        request: Request<pb::JournalRequest>,
+    ) -> Answer<Parts<pb::JournalPart>> {
+        let period = Period::try_from(request.into_inner().period.unwrap_or_default())?;
+        // Time moves on between tries, so a client that does not pin its timestamp is found out.
+        let until = match period.until {
+            ReadAt::Timestamp(until) => until,
+            _ => Timestamp::from_nanos(100 - self.cuts.lock().unwrap().len() as i64),
+        };
+        let commits = (1..=COMMITS)
+            .map(|at| Commit {
+                timestamp: Timestamp::from_nanos(at),
+                transfer: payment(at as u128),
+            })
+            .filter(|c| {
+                Position { timestamp: c.timestamp, identity: c.transfer.identity } > period.after
+            });
+        let mut parts: Vec<_> =
+            commits.flat_map(|commit| journal_parts(until, &[commit])).collect();
+        let end = Some(pb::End { rows: parts.len() as u64 });
+        parts.push(pb::JournalPart { timestamp: until.as_nanos(), commits: Vec::new(), end });
+        self.maybe_cut(parts)
+    }
+
+    async fn audit(&self, _: Request<pb::AuditRequest>) -> Answer<Parts<pb::AuditPart>> {
+        let row = model::WalletBalance { wallet: 1, currency: "EUR".parse().unwrap(), balance: 1 };
+        let mut parts = vec![pb::AuditPart::listing(Timestamp::ZERO, &[row]); 3];
+        parts[2].end = Some(pb::End { rows: 3 });
+        self.maybe_cut(parts)
+    }
+
+    async fn routes(&self, _: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+        Ok(Response::new(Default::default()))
+    }
+
+    async fn open_wallets(
+        &self,
+        _: Request<pb::OpenWalletsRequest>,
+    ) -> Answer<pb::OpenWalletsReply> {
+        Err(Status::unavailable("a proxy lost the answer"))
+    }
+
+    async fn now(&self, _: Request<pb::NowRequest>) -> Answer<pb::Interval> {
+        Err(Status::unimplemented("Now"))
+    }
+
+    async fn lookup(&self, _: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {
+        Err(Status::unimplemented("Lookup"))
+    }
+
+    async fn balances(&self, _: Request<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
+        Err(Status::unimplemented("Balances"))
+    }
+
+    async fn statement(
+        &self,
+        _: Request<pb::StatementRequest>,
+    ) -> Answer<Parts<pb::StatementPart>> {
+        Err(Status::unimplemented("Statement"))
+    }
+}
