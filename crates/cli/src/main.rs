@@ -3,6 +3,7 @@
 mod bench;
 mod check;
 mod clock;
+mod clock_bench;
 mod common;
 mod ledger;
 mod node;
@@ -78,6 +79,8 @@ enum Command {
     Check(check::Args),
     /// Simulate clusters under faults, a seed each, and check every promise against true time.
     Sim(sim::Args),
+    /// Measure the clock: many clients on real masters, every reading checked against true time.
+    ClockBench(clock_bench::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -108,6 +111,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::BenchMerge(args) => bench::merge(args),
         Command::Check(args) => check::run(args),
         Command::Sim(args) => sim::run(args),
+        Command::ClockBench(args) => clock_bench::run(args),
     }
 }
 

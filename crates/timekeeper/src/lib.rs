@@ -3,6 +3,7 @@
 //! Time flows from the [`Reference`] to each [`MasterServer`] to each node's [`Clock`]. All three
 //! are configured with plain options; [`cluster`] fills those in from a cluster file.
 
+pub mod bench;
 mod clock;
 pub mod cluster;
 mod control;
