@@ -10,7 +10,7 @@ use meridian_timekeeper::cluster::inject;
 use meridian_timekeeper::{Fault, Lie};
 
 use crate::fleet::PATIENCE;
-use crate::{Findings, Fleet, Goal, Load, Surveyor, Traffic, block_on};
+use crate::{Findings, Fleet, Goal, Load, Surveyor, Traffic, Workload, block_on};
 
 const LOAD_WALLETS: u64 = 10_000;
 const LOAD_SECONDS: u32 = 15;
@@ -38,7 +38,13 @@ pub fn demo(fleet: &mut Fleet, rate: u32) -> Result<Findings> {
         Terms { currency: "GBP".parse()?, opening_balance: OPENING_BALANCE, overdraft_limit: 0 };
     block_on(client.open_wallets(terms, &[alice..=alice, bob..=bob], drop))?;
 
-    let load = Load { wallets: LOAD_WALLETS, rate, seconds: LOAD_SECONDS, seed: rand::random() };
+    let load = Load {
+        workload: Workload::Peak,
+        wallets: LOAD_WALLETS,
+        rate,
+        seconds: LOAD_SECONDS,
+        seed: rand::random(),
+    };
     let traffic = Traffic::start(fleet, load)?;
     eprintln!(
         "{rate} transfers a second now run between {LOAD_WALLETS} wallets, with every answer"

@@ -16,4 +16,4 @@ pub use fleet::{Fleet, PATIENCE};
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
 pub use survey::{Goal, Survey, Surveyor, block_on};
-pub use traffic::{Audits, Findings, Load, Measured, Traffic};
+pub use traffic::{Audits, Findings, Load, Measured, Traffic, Workload};

@@ -19,9 +19,17 @@ use crate::{Fleet, Lifetime, Surveyor, block_on, spawn};
 
 const AUDIT_PERIOD: Duration = Duration::from_millis(500);
 
-/// A run of the `peak` workload.
+#[derive(Clone, Copy, Debug)]
+pub enum Workload {
+    Peak,
+    /// Few wallets near zero, with conflicts and past reads: more to get wrong.
+    Contended,
+}
+
+/// A run of one of `bench`'s workloads.
 #[derive(Clone, Copy, Debug)]
 pub struct Load {
+    pub workload: Workload,
     pub wallets: u64,
     pub rate: u32,
     pub seconds: u32,
@@ -69,10 +77,14 @@ impl Traffic {
     /// Returns once transfers are being confirmed.
     pub fn start(fleet: &Fleet, load: Load) -> Result<Self> {
         let folder = fleet.cluster().folder().to_owned();
-        let Load { wallets, rate, seconds, seed } = load;
+        let Load { workload, wallets, rate, seconds, seed } = load;
         let flags = format!("--wallets {wallets} --rate {rate} --seconds {seconds} --seed {seed}");
+        let workload = match workload {
+            Workload::Peak => "peak",
+            Workload::Contended => "contended",
+        };
         let mut command = fleet.command("bench");
-        command.args(flags.split(' ')).args(["--workload", "peak", "--json", "--history"]);
+        command.args(flags.split(' ')).args(["--workload", workload, "--json", "--history"]);
         command.arg(folder.join("history.jsonl")).stdout(File::create(folder.join("bench.json"))?);
         command.stderr(File::create(fleet.log_path("bench"))?);
         let binary = command.get_program().into();

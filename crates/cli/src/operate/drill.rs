@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use meridian_fleet::{Fleet, Lifetime, Load, block_on, disk};
+use meridian_fleet::{Fleet, Lifetime, Load, Workload, block_on, disk};
 
 use super::local::LayoutArgs;
 use crate::common::Output;
@@ -27,9 +27,12 @@ pub struct ChaosArgs {
     /// Transfers a second, of the `peak` workload.
     #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u32).range(1..))]
     rate: u32,
-    /// Fewer wallets means more contention.
-    #[arg(long, default_value_t = 2_000)]
-    wallets: u64,
+    /// In place of `peak`: few wallets near zero, with conflicts and past reads.
+    #[arg(long)]
+    contended: bool,
+    /// [default: 2,000, or 50 if contended]
+    #[arg(long)]
+    wallets: Option<u64>,
     /// Keep the cluster's logs and history here. [default: a temporary folder, kept on failure]
     #[arg(long)]
     dir: Option<PathBuf>,
@@ -53,7 +56,15 @@ pub fn demo(args: DemoArgs) -> Result<()> {
 pub fn chaos(args: ChaosArgs) -> Result<()> {
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     eprintln!("Seed {seed}.");
-    let load = Load { wallets: args.wallets, rate: args.rate, seconds: args.seconds, seed };
+    let (workload, wallets) =
+        if args.contended { (Workload::Contended, 50) } else { (Workload::Peak, 2_000) };
+    let load = Load {
+        workload,
+        wallets: args.wallets.unwrap_or(wallets),
+        rate: args.rate,
+        seconds: args.seconds,
+        seed,
+    };
     with_cluster(args.dir.as_deref(), &args.layout, |fleet| {
         let report = meridian_fleet::chaos(fleet, load)?;
         args.output.print(&report, |report| {

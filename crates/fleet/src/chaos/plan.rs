@@ -120,7 +120,10 @@ fn resize(cluster: &ClusterFile, victim: String) -> Trouble {
         let room = cluster.nodes.len() < founders + ADDITIONS_MAX;
         return if room { Trouble::AddNode } else { Trouble::Kill(victim) };
     }
-    if cluster.active_nodes().filter(|(_, node)| node.region == region).count() > 1 {
+    // The load knows only the founders' addresses, so two of them stay.
+    let staying = || cluster.active_nodes().map(|it| it.1).filter(|node| node.name != victim);
+    if staying().any(|it| it.region == region) && staying().filter(|it| it.joined == 0).count() > 1
+    {
         Trouble::Drain(victim)
     } else {
         Trouble::Kill(victim)

@@ -1,0 +1,95 @@
+//! The commands that make, start and stop a cluster, as a user runs them.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
+
+use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_fleet::{Fleet, Lifetime, Ports, disk, running, spawn};
+
+use crate::harness::{BINARY, eventually, meridian};
+
+#[test]
+fn up_starts_only_what_is_not_running_and_never_formats_twice() {
+    let (folder, ports) = (tempfile::tempdir().unwrap(), Ports::reserve(64).unwrap());
+    let (dir, file) = (folder.path().display(), folder.path().join(FILE_NAME));
+    let up = format!("up --dir {dir} --shards 6 --base-port {} --detach --json", ports.base);
+    assert_eq!(meridian(&up).json()["started"].as_array().unwrap().len(), 1 + 5 + 3);
+    let mut fleet = Fleet::of(BINARY.as_ref(), ClusterFile::load(&file).unwrap(), Lifetime::Tied);
+    let run = |line: &str| meridian(&format!("{line} --cluster {}", file.display()));
+    run("open 1-2 --balance 100").succeeds();
+    run("transfer --id 1 1:-5 2:5").succeeds();
+
+    let status = run("status --wait settled --json").json();
+    let (node, master) = (&status["nodes"][1], &status["masters"][0]);
+    assert_eq!(node["pid"], fleet.process("node1").unwrap().pid);
+    assert_eq!(node["data_dir"].as_str(), fleet.data_dir("node1").unwrap().to_str());
+    assert_eq!(master["pid"], fleet.process("master0").unwrap().pid);
+
+    fleet.kill("node1").unwrap();
+    disk::erase(&fleet.data_dir("node1").unwrap()).unwrap();
+    assert_eq!(run("status --json").json()["nodes"][1]["serving"], false);
+    assert_eq!(meridian(&up).json()["started"], serde_json::json!(["node1"]));
+    meridian(&up.replace("--shards 6", "--shards 7")).fails(2, "another --shards");
+
+    assert_eq!(meridian(&format!("down --dir {dir} --json")).json()["stopped"], 9);
+    assert!(running(&file).is_empty());
+    meridian(&format!("up --dir {dir} --detach")).succeeds();
+    assert!(run("balance 1").succeeds().contains("95"));
+
+    // With every disk gone there is nothing to serve, and an empty ledger would be a lie.
+    fleet.kill_all().unwrap();
+    disk::erase(&folder.path().join("data")).unwrap();
+    fleet.start_missing().unwrap();
+    run("status --wait led --timeout-s 3").fails(1, "have no leader");
+}
+
+#[test]
+fn killing_up_leaves_no_orphans() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["up", "--shards", "3", "--dir"]).arg(folder.path()).stdout(Stdio::piped());
+    let mut up = spawn(command, Lifetime::Tied).unwrap();
+    let first_line = BufReader::new(up.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
+    assert!(first_line.starts_with("Serving"));
+    let file = folder.path().join(FILE_NAME);
+    assert_eq!(running(&file).len(), 9);
+    up.kill().unwrap();
+    up.wait().unwrap();
+    eventually("its processes end", || running(&file).is_empty());
+}
+
+#[test]
+fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, hosts) = (folder.path().join("cluster"), folder.path().join("hosts"));
+    let masters = (0..15).map(|n| format!("master host{n}.example region={}\n", n % 3));
+    let nodes = (0..600).map(|n| format!("node host{n}.example region={} # a remark\n", n % 3));
+    let list: String =
+        ["reference host0.example\n".to_owned()].into_iter().chain(masters).chain(nodes).collect();
+    let init = format!("init --dir {} --hosts {} --shards 2000", dir.display(), hosts.display());
+
+    std::fs::write(&hosts, format!("{list}node x colour=red")).unwrap();
+    meridian(&init).fails(2, "line 617 of the list of hosts: a node has no key `colour`");
+    assert!(!dir.exists());
+    std::fs::write(&hosts, list).unwrap();
+    meridian(&init).succeeds();
+    meridian(&init).fails(1, "exists");
+    meridian(&format!("up --dir {}", dir.display())).fails(2, "for other hosts");
+
+    let cluster = ClusterFile::load(dir.join(FILE_NAME)).unwrap();
+    assert_eq!((cluster.regions, cluster.settings.liars), (3, 2));
+    assert!(!cluster.settings.allow_faults);
+    let add = format!("add-node --cluster {} --host new.example --no-wait", cluster.path.display());
+    meridian(&add).succeeds();
+    cluster.check_successor(&ClusterFile::load(&cluster.path).unwrap()).unwrap();
+    cluster.secrets().unwrap().peer_tls("node600").unwrap();
+}
+
+#[test]
+fn the_demo_ends_well_and_cleans_up() {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut demo = Command::new(BINARY);
+    let demo = demo.arg("demo").env("TMPDIR", scratch.path()).output().unwrap();
+    assert!(crate::harness::Ran(demo).succeeds().contains("every promise held"));
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
+}

@@ -1,0 +1,10 @@
+//! Tests on real processes, each with a cluster of its own. They assert what happens and never how
+//! fast, so their waits are long. A test that fails keeps its folder, and says where it is.
+
+mod access;
+mod bad_input;
+mod commands;
+mod faults;
+mod harness;
+mod ledger;
+mod resizing;

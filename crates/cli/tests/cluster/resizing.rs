@@ -1,0 +1,54 @@
+//! Adding, draining and replacing nodes while money moves.
+
+use meridian_cluster::{Change, LocalLayout};
+use meridian_fleet::{Goal, block_on, disk};
+use meridian_model::ReadAt;
+
+use crate::harness::{Cluster, assert_sound, eventually, small};
+
+#[test]
+fn doubling_and_then_draining_under_load_loses_nothing() {
+    let mut cluster = Cluster::start();
+    let traffic = cluster.load(12);
+    let added = cluster.run("add-node --count 3 --timeout-s 120 --json").json();
+    assert_eq!(added["added"], serde_json::json!(["node3", "node4", "node5"]));
+    cluster.run("drain node0 node4 --timeout-s 120").succeeds();
+    cluster.fleet.reload().unwrap();
+    assert!(cluster.fleet.process("node0").is_none());
+    cluster.run("drain node1 node2").fails(2, "3 replicas need as many nodes");
+    assert_sound(traffic);
+
+    // What is left is enough, even from cold, and nothing lingers where it does not belong.
+    let before = block_on(cluster.client.audit(ReadAt::Strong)).unwrap();
+    cluster.fleet.kill_all().unwrap();
+    assert!(!cluster.fleet.up().unwrap().contains(&"node0".to_owned()));
+    assert_eq!(block_on(cluster.client.audit(ReadAt::Strong)).unwrap().totals, before.totals);
+    let surveyor = cluster.surveyor();
+    eventually("each group has just three replicas", || {
+        let replicas = surveyor.survey().nodes.iter().flatten().flat_map(|it| &it.groups).count();
+        replicas as u32 == 3 * cluster.fleet.cluster().groups
+    });
+}
+
+#[test]
+fn a_dead_node_is_replaced_under_load_and_its_successor_counts() {
+    let mut cluster = Cluster::start();
+    let traffic = cluster.load(8);
+    cluster.fleet.kill("node1").unwrap();
+    disk::erase(&cluster.fleet.data_dir("node1").unwrap()).unwrap();
+    cluster.run("replace node1 --timeout-s 120").succeeds();
+    cluster.fleet.kill("node0").unwrap();
+    assert_sound(traffic);
+}
+
+#[test]
+fn a_pinned_group_is_led_where_it_is_pinned() {
+    let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
+    let wanted = cluster.fleet.cluster().topology().placement[0].wanted.clone();
+    let outsider = (0..4).find(|node| !wanted.contains(node)).unwrap();
+    cluster.fleet.change(&Change { pin: vec![(0, outsider)], ..Change::default() }).unwrap();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("it leads", || surveyor.survey().leader(0).is_some_and(|it| it.0 == outsider));
+    assert!(cluster.run("rebalance --seconds 1 --dry-run --json").json()["pins"].is_array());
+}
