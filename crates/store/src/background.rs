@@ -1,0 +1,135 @@
+//! Threads for the work that a lane must never wait for.
+//!
+//! Each kind of work has threads of its own, so that a long merge delays no checkpoint. The queues
+//! are bounded by their callers: a book has at most one checkpoint, and one merge a level, under way.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::system;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+/// Tells long jobs that the store is closing.
+#[derive(Default)]
+pub struct Closing {
+    closing: Mutex<bool>,
+    changed: Condvar,
+}
+
+impl Closing {
+    pub fn begin(&self) {
+        *self.closing.lock() = true;
+        self.changed.notify_all();
+    }
+
+    pub fn has_begun(&self) -> bool {
+        *self.closing.lock()
+    }
+
+    pub fn check(&self) -> io::Result<()> {
+        if self.has_begun() { Err(io::Error::other("the store is closing")) } else { Ok(()) }
+    }
+
+    /// Sleeps, and fails as soon as the store starts to close.
+    pub fn pause(&self, duration: Duration) -> io::Result<()> {
+        self.changed.wait_while_for(&mut self.closing.lock(), |closing| !*closing, duration);
+        self.check()
+    }
+}
+
+struct Queue {
+    /// `None` once closed.
+    jobs: Mutex<Option<VecDeque<Job>>>,
+    changed: Condvar,
+}
+
+impl Queue {
+    fn take(&self) -> Option<Job> {
+        let mut jobs = self.jobs.lock();
+        self.changed.wait_while(&mut jobs, |jobs| jobs.as_ref().is_some_and(VecDeque::is_empty));
+        jobs.as_mut()?.pop_front()
+    }
+}
+
+pub struct Workers {
+    queue: Arc<Queue>,
+    threads: Mutex<Vec<JoinHandle<()>>>,
+}
+
+impl Workers {
+    pub fn start(name: &str, count: usize, niceness: i32) -> io::Result<Self> {
+        let jobs = Mutex::new(Some(VecDeque::new()));
+        let queue = Arc::new(Queue { jobs, changed: Condvar::new() });
+        let spawn = |_| {
+            let queue = queue.clone();
+            thread::Builder::new().name(name.into()).spawn(move || {
+                system::lower_priority(niceness);
+                while let Some(job) = queue.take() {
+                    job();
+                }
+            })
+        };
+        let threads = (0..count).map(spawn).collect::<io::Result<_>>()?;
+        Ok(Self { queue, threads: Mutex::new(threads) })
+    }
+
+    /// After [`Workers::close`] the job is dropped.
+    pub fn run(&self, job: impl FnOnce() + Send + 'static) {
+        if let Some(jobs) = self.queue.jobs.lock().as_mut() {
+            jobs.push_back(Box::new(job));
+        }
+        self.queue.changed.notify_one();
+    }
+
+    /// Drops the jobs that have not started, as a crash would, and waits for the others.
+    pub fn close(&self) {
+        let abandoned = self.queue.jobs.lock().take();
+        self.queue.changed.notify_all();
+        drop(abandoned);
+        for thread in self.threads.lock().drain(..) {
+            thread.join().expect("a background job panicked");
+        }
+    }
+}
+
+pub struct Background {
+    /// Several, because with thousands of small books they mostly wait for syncs.
+    pub checkpoints: Workers,
+    pub short_merges: Workers,
+    pub long_merges: Workers,
+    /// Frees memory and deletes files.
+    pub disposal: Workers,
+    /// Two jobs that never end: the log's upkeep and the scrubbing of runs.
+    pub upkeep: Workers,
+}
+
+impl Background {
+    pub fn start() -> io::Result<Self> {
+        Ok(Self {
+            // Memory grows while a checkpoint waits, so it gives way less than the rest.
+            checkpoints: Workers::start("store-save", 4, 3)?,
+            short_merges: Workers::start("store-merge", 2, 10)?,
+            long_merges: Workers::start("store-merge", 1, 10)?,
+            disposal: Workers::start("store-dispose", 1, 3)?,
+            // Not lowered: the log's upkeep takes locks that the log's writer needs.
+            upkeep: Workers::start("store-upkeep", 2, 0)?,
+        })
+    }
+
+    pub fn dispose(&self, garbage: impl Send + 'static) {
+        self.disposal.run(move || drop(garbage));
+    }
+
+    pub fn close(&self) {
+        let Self { checkpoints, short_merges, long_merges, disposal, upkeep } = self;
+        for workers in [checkpoints, short_merges, long_merges, upkeep, disposal] {
+            workers.close();
+        }
+    }
+}

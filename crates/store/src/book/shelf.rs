@@ -1,0 +1,189 @@
+//! The durable side of a book, shared between its lane and the background.
+//!
+//! Every change to an archive takes the same steps: write and sync new data that nothing names yet,
+//! put the new manifest in the log, publish the new edition, and only then let old data go. A crash
+//! at any point leaves one whole edition, and garbage that the next start sweeps up.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use meridian_model::GroupId;
+use parking_lot::Mutex;
+
+use super::{Archive, Archives};
+use crate::background::{Background, Closing};
+use crate::failure::stop;
+use crate::log::Writer;
+use crate::memory::Memtable;
+use crate::stats::Counters;
+
+/// What all the books of a node share.
+pub struct Services {
+    pub folder: PathBuf,
+    pub log: Writer,
+    pub archives: Archives,
+    pub background: Background,
+    pub closing: Arc<Closing>,
+    pub counters: Arc<Counters>,
+}
+
+impl Services {
+    /// A background job may fail only because the store is closing.
+    pub fn finish(&self, job: io::Result<()>) {
+        if let Err(error) = job
+            && !self.closing.has_begun()
+        {
+            stop(&self.folder, &error);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct Edition {
+    /// Rises with every checkpoint and every merge since the book was loaded.
+    pub number: u64,
+    pub checkpoints: u64,
+    pub archive: Archive,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    /// Not yet the group's book.
+    Staged,
+    Own,
+    /// Replaced. Jobs still under way must not touch the group's manifest.
+    Retired,
+}
+
+pub struct Shelf {
+    pub group: GroupId,
+    pub services: Arc<Services>,
+    /// Held across the write of a manifest, which puts those writes in order.
+    standing: Mutex<Standing>,
+    /// Never held across I/O, because the lane takes it.
+    edition: Mutex<Edition>,
+    edition_number: AtomicU64,
+    /// The levels at which a merge is under way.
+    merging: Mutex<Vec<u8>>,
+}
+
+impl Shelf {
+    pub fn staged(services: &Arc<Services>, group: GroupId, archive: Archive) -> Arc<Self> {
+        Arc::new(Self {
+            group,
+            services: services.clone(),
+            standing: Mutex::new(Standing::Staged),
+            edition: Mutex::new(Edition { number: 0, checkpoints: 0, archive }),
+            edition_number: AtomicU64::new(0),
+            merging: Mutex::default(),
+        })
+    }
+
+    pub fn edition(&self) -> Edition {
+        self.edition.lock().clone()
+    }
+
+    #[inline]
+    pub fn edition_number(&self) -> u64 {
+        self.edition_number.load(Ordering::Acquire)
+    }
+
+    /// For a book whose manifest is already the one in the log.
+    pub fn resume(self: &Arc<Self>) {
+        let was = std::mem::replace(&mut *self.standing.lock(), Standing::Own);
+        assert!(was == Standing::Staged, "group {} installs a book twice", self.group);
+        self.edition().archive.set_kept(true);
+        self.start_merges();
+    }
+
+    /// Durably makes this the group's book.
+    pub fn replace(self: &Arc<Self>, old: Option<&Shelf>) {
+        let old = old.map(|old| {
+            *old.standing.lock() = Standing::Retired;
+            old.edition().archive
+        });
+        let manifest = self.edition().archive.manifest();
+        // A node that starts on an empty disk resets thousands of books that it never had.
+        if !manifest.is_empty() || old.as_ref().is_some_and(|old| old.state().is_some()) {
+            self.services.log.set_manifest(self.group, manifest);
+        }
+        old.inspect(|old| old.set_kept(false));
+        self.resume();
+    }
+
+    fn amend(&self, change: impl FnOnce(&mut Edition)) {
+        let standing = self.standing.lock();
+        assert!(*standing != Standing::Staged, "a book is installed before it is checkpointed");
+        if *standing == Standing::Retired {
+            return;
+        }
+        let old = self.edition();
+        let mut new = Edition { number: old.number + 1, ..old.clone() };
+        change(&mut new);
+        self.services.log.set_manifest(self.group, new.archive.manifest());
+        old.archive.set_kept(false);
+        new.archive.set_kept(true);
+        *self.edition.lock() = new;
+        self.edition_number.store(old.number + 1, Ordering::Release);
+    }
+
+    pub fn save(self: &Arc<Self>, memtable: Arc<Memtable>, state: Arc<[u8]>) {
+        let shelf = self.clone();
+        let job = move || shelf.services.finish(shelf.save_now(&memtable, state));
+        self.services.background.checkpoints.run(job);
+    }
+
+    fn save_now(self: &Arc<Self>, memtable: &Memtable, state: Arc<[u8]>) -> io::Result<()> {
+        match self.edition().archive {
+            Archive::Runs(archive) => {
+                let run = archive.write(memtable)?;
+                self.amend(|edition| {
+                    edition.checkpoints += 1;
+                    // A merge may have changed the archive since it was read above.
+                    if let Archive::Runs(archive) = &mut edition.archive {
+                        archive.append(run, state);
+                    }
+                });
+            }
+            Archive::Fjall(archive) => {
+                let archive = archive.insert(memtable, state)?;
+                self.amend(|edition| {
+                    edition.checkpoints += 1;
+                    edition.archive = Archive::Fjall(archive);
+                });
+            }
+        }
+        self.services.counters.checkpoints.add(1);
+        self.start_merges();
+        Ok(())
+    }
+
+    fn start_merges(self: &Arc<Self>) {
+        if *self.standing.lock() != Standing::Own {
+            return;
+        }
+        let mut merging = self.merging.lock();
+        let Archive::Runs(archive) = self.edition().archive else { return };
+        while let Some(merge) = archive.next_merge(&merging) {
+            merging.push(merge.level());
+            let background = &self.services.background;
+            let workers =
+                if merge.is_long() { &background.long_merges } else { &background.short_merges };
+            let shelf = self.clone();
+            workers.run(move || {
+                shelf.services.finish(merge.write().map(|merged| {
+                    shelf.amend(|edition| {
+                        if let Archive::Runs(archive) = &mut edition.archive {
+                            archive.substitute(&merge, merged);
+                        }
+                    });
+                    shelf.services.counters.merges.add(1);
+                    shelf.merging.lock().retain(|level| *level != merge.level());
+                    shelf.start_merges();
+                }));
+            });
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! What happens when the disk cannot be trusted. Carrying on could give a wrong answer, and the
+//! other replicas hold the same data, so the node says why and stops.
+
+use std::fmt::Display;
+use std::io::{self, Write};
+use std::panic;
+use std::path::{Path, PathBuf};
+use std::sync::Once;
+
+/// The exit code of a process that stopped because it could not trust or write its disk.
+pub const EXIT_DISK_FAILED: i32 = 74;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the data folder {0} is in use by another process")]
+    InUse(PathBuf),
+    #[error("the data folder {0} already holds a node's data")]
+    AlreadyFormatted(PathBuf),
+    #[error("the data folder {folder} belongs to another {what}: it has {found}, not {expected}")]
+    Foreign { folder: PathBuf, what: &'static str, found: String, expected: String },
+    #[error("{}", explain(.folder, .error))]
+    Failed { folder: PathBuf, error: io::Error },
+}
+
+fn explain(folder: &Path, error: &io::Error) -> String {
+    use io::ErrorKind::*;
+    let folder = folder.display();
+    match error.kind() {
+        StorageFull | FileTooLarge | QuotaExceeded => format!(
+            "the disk is full under {folder}: {error}. Nothing confirmed is lost. Make room and \
+             start the node again."
+        ),
+        InvalidData | UnexpectedEof | NotFound => format!(
+            "the data in {folder} is corrupt or missing: {error}. Empty the folder and start the \
+             node again: it rebuilds from its peers."
+        ),
+        _ => format!(
+            "the disk failed under {folder}: {error}. Mend the cause and start the node again. If \
+             the disk is bad, give the node an empty folder: it rebuilds from its peers."
+        ),
+    }
+}
+
+/// Ends the process at once, so that no other thread acts on what may not have been written.
+pub(crate) fn stop(folder: &Path, error: &io::Error) -> ! {
+    let message = format!("meridian: stopping, because {}\n", explain(folder, error));
+    // Standard error may be a file on the same full disk.
+    let _ = io::stderr().write_all(message.as_bytes());
+    // SAFETY: `_exit` has no preconditions.
+    unsafe { libc::_exit(EXIT_DISK_FAILED) }
+}
+
+/// The storage libraries panic on some kinds of damage, on threads of their own. This makes such a
+/// panic a stop with advice. The advice names the first folder opened, which in a node is the only one.
+pub(crate) fn explain_library_panics(folder: &Path) {
+    static ONCE: Once = Once::new();
+    ONCE.call_once(|| {
+        let (folder, report) = (folder.to_owned(), panic::take_hook());
+        panic::set_hook(Box::new(move |panic| {
+            report(panic);
+            let file = panic.location().map_or("", |location| location.file());
+            if ["/raft-engine", "/fjall", "/lsm-tree"].iter().any(|name| file.contains(name)) {
+                stop(&folder, &damaged(panic.payload_as_str().unwrap_or("a check failed")));
+            }
+        }));
+    });
+}
+
+pub(crate) fn damaged(what: impl Display) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what.to_string())
+}
+
+pub(crate) fn ensure(holds: bool, otherwise: &str) -> io::Result<()> {
+    if holds { Ok(()) } else { Err(damaged(otherwise)) }
+}
+
+pub(crate) trait Outcome<T> {
+    fn or_stop(self, folder: &Path) -> T;
+    /// Names the file in the error.
+    fn in_file(self, path: &Path) -> io::Result<T>;
+}
+
+impl<T> Outcome<T> for io::Result<T> {
+    #[inline]
+    fn or_stop(self, folder: &Path) -> T {
+        self.unwrap_or_else(|error| stop(folder, &error))
+    }
+
+    #[inline]
+    fn in_file(self, path: &Path) -> io::Result<T> {
+        self.map_err(|error| io::Error::new(error.kind(), format!("{}: {error}", path.display())))
+    }
+}

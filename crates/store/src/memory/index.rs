@@ -1,0 +1,141 @@
+//! A hash index of row numbers that never stalls: extendible hashing.
+//!
+//! An ordinary table doubles all at once, which takes seconds at 40M keys. This one is a directory
+//! of small tables, and a full one splits in two, in microseconds. Keys stay in the caller's rows.
+//! A cell holds 32 bits of the hash and the row's number, so splitting never looks at a row.
+
+use super::arena::{CHUNK_WORDS, Chunk, give_back, take_chunk};
+
+/// At four fifths full, a miss reads about two cache lines.
+const CELLS_USED_MAX: u32 = CHUNK_WORDS as u32 * 4 / 5;
+const EMPTY: u64 = 0;
+
+struct Segment {
+    cells: Chunk,
+    used: u32,
+    /// How many leading bits all its hashes share.
+    depth: u32,
+}
+
+impl Segment {
+    fn new(depth: u32) -> Self {
+        let cells = take_chunk();
+        cells.fill(EMPTY);
+        Self { cells, used: 0, depth }
+    }
+
+    #[inline]
+    fn insert(&mut self, cell: u64) {
+        let mut at = home(cell);
+        while self.cells[at] != EMPTY {
+            at = (at + 1) % CHUNK_WORDS;
+        }
+        self.cells[at] = cell;
+        self.used += 1;
+    }
+}
+
+/// The directory uses the top of the stored half of the hash, and this the bottom.
+#[inline]
+fn home(hash: u64) -> usize {
+    (hash >> 32) as usize % CHUNK_WORDS
+}
+
+#[derive(Default)]
+pub struct HashIndex {
+    /// Segment numbers, by the leading `depth` bits of the hash.
+    directory: Vec<u32>,
+    depth: u32,
+    segments: Vec<Segment>,
+}
+
+impl HashIndex {
+    #[inline]
+    fn entry(&self, hash: u64) -> usize {
+        ((hash >> 32) >> (32 - self.depth)) as usize
+    }
+
+    #[inline]
+    fn segment(&self, hash: u64) -> Option<&Segment> {
+        Some(&self.segments[*self.directory.get(self.entry(hash))? as usize])
+    }
+
+    #[inline]
+    pub fn prefetch(&self, hash: u64) {
+        if let Some(segment) = self.segment(hash) {
+            crate::system::prefetch(&segment.cells[home(hash)]);
+        }
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u64, is_wanted: impl Fn(u32) -> bool) -> Option<u32> {
+        let cells = &self.segment(hash)?.cells;
+        let mut at = home(hash);
+        while cells[at] != EMPTY {
+            let row = (cells[at] as u32).wrapping_sub(1);
+            if cells[at] >> 32 == hash >> 32 && is_wanted(row) {
+                return Some(row);
+            }
+            at = (at + 1) % CHUNK_WORDS;
+        }
+        None
+    }
+
+    #[inline]
+    pub fn insert(&mut self, hash: u64, row: u32) {
+        while self.segment(hash).is_none_or(|segment| segment.used >= CELLS_USED_MAX) {
+            self.grow(hash);
+        }
+        let number = self.directory[self.entry(hash)];
+        self.segments[number as usize].insert((hash >> 32 << 32) | u64::from(row + 1));
+    }
+
+    #[cold]
+    fn grow(&mut self, hash: u64) {
+        let Some(depth) = self.segment(hash).map(|segment| segment.depth + 1) else {
+            self.directory.push(0);
+            self.segments.push(Segment::new(0));
+            return;
+        };
+        assert!(depth <= 24, "a keyed hash does not pile up like this");
+        if depth > self.depth {
+            self.directory = self.directory.iter().flat_map(|&number| [number; 2]).collect();
+            self.depth = depth;
+        }
+        let entry = self.entry(hash);
+        let number = self.directory[entry] as usize;
+        let mut halves = [Segment::new(depth), Segment::new(depth)];
+        for &cell in self.segments[number].cells.iter().filter(|cell| **cell != EMPTY) {
+            halves[(cell >> (64 - depth)) as usize & 1].insert(cell);
+        }
+        let [lower, upper] = halves;
+        let width = 1 << (self.depth - depth);
+        let start = (entry | width) & !(width - 1);
+        self.directory[start..start + width].fill(self.segments.len() as u32);
+        self.segments.push(upper);
+        give_back([std::mem::replace(&mut self.segments[number], lower).cells]);
+    }
+}
+
+impl Drop for HashIndex {
+    fn drop(&mut self) {
+        give_back(self.segments.drain(..).map(|segment| segment.cells));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::scatter;
+
+    use super::*;
+
+    #[test]
+    fn every_row_is_found_after_many_splits_and_among_equal_hashes() {
+        let hash = |row: u32| scatter(u64::from(row / 3));
+        let mut index = HashIndex::default();
+        (0..200_000).for_each(|row| index.insert(hash(row), row));
+        for row in 0..220_000 {
+            assert_eq!(index.find(hash(row), |found| found == row), (row < 200_000).then_some(row));
+        }
+    }
+}

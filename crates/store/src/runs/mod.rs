@@ -1,0 +1,230 @@
+//! History as a list of immutable, sorted runs, oldest first.
+//!
+//! A ledger never updates or deletes, so there are no versions or tombstones to reconcile, and no
+//! write-ahead log besides Raft's. A checkpoint writes one run. [`FAN_IN`] neighbours of one level
+//! become one of the next, like the digits of a counter, so n checkpoints leave O(log n) runs and
+//! have written each row O(log n) times. Runs stay in order of age, so a read of the recent past
+//! skips all the old ones.
+//!
+//! Known gap: with random ids, every new transfer asks every run's filter. Filters take 2.7 bytes a
+//! decision of page cache, and once they outgrow it a miss reads from the disk.
+
+mod file;
+mod filter;
+mod run;
+mod table;
+mod write;
+
+use std::io::{self, Read, Write};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::{Decision, Slot};
+use meridian_model::{Commit, GroupId, Identity, Position};
+
+use crate::background::Closing;
+use crate::book::Firsts;
+use crate::failure::{Outcome, ensure};
+use crate::memory::{IdentityHasher, Memtable, Wallets};
+use file::PIECE_BYTES;
+pub use file::RunFolder;
+use run::{Run, Summary, Table};
+use table::Cursor;
+
+const FAN_IN: usize = 8;
+/// Merges of more than this have a thread of their own, so that small runs never pile up behind one.
+const SHORT_MERGE_BYTES_MAX: u64 = 1 << 30;
+const SCRUB_BYTES_PER_SECOND: f64 = 32e6;
+const SCRUB_PERIOD: Duration = Duration::from_secs(24 * 3_600);
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Manifest {
+    hasher: IdentityHasher,
+    state: Option<Arc<[u8]>>,
+    /// Each run's file number, and its summary.
+    runs: Vec<(u64, Summary)>,
+}
+
+/// A lane's place in the postings of each run of one archive. An audit goes through the slots in
+/// order, and so reads each block once.
+#[derive(Default)]
+pub struct Bookmarks(Vec<Cursor>);
+
+#[derive(Clone)]
+pub struct RunArchive {
+    folder: Arc<RunFolder>,
+    group: GroupId,
+    pub hasher: IdentityHasher,
+    pub state: Option<Arc<[u8]>>,
+    runs: Vec<Arc<Run>>,
+}
+
+impl RunArchive {
+    pub fn empty(folder: &Arc<RunFolder>, group: GroupId) -> Self {
+        let hasher = IdentityHasher::random();
+        Self { folder: folder.clone(), group, hasher, state: None, runs: Vec::new() }
+    }
+
+    pub fn manifest(&self) -> Vec<u8> {
+        let runs = self.runs.iter().map(|run| (run.file.number, run.summary.clone())).collect();
+        let manifest = Manifest { hasher: self.hasher, state: self.state.clone(), runs };
+        borsh::to_vec(&manifest).expect("a vector takes any write")
+    }
+
+    pub fn open(folder: &Arc<RunFolder>, group: GroupId, manifest: &[u8]) -> io::Result<Self> {
+        let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
+        let open = |(number, summary): (u64, Summary)| {
+            Run::new(folder.claim(group, number, summary.bytes)?, summary).map(Arc::new)
+        };
+        let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
+        Ok(Self { folder: folder.clone(), group, hasher, state, runs })
+    }
+
+    pub fn set_kept(&self, kept: bool) {
+        self.runs.iter().for_each(|run| run.file.kept.store(kept, SeqCst));
+    }
+
+    pub fn runs(&self) -> Vec<Weak<Run>> {
+        self.runs.iter().map(Arc::downgrade).collect()
+    }
+
+    pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
+        self.runs.iter().try_for_each(|run| run.restore(wallets))
+    }
+
+    /// The runs that may hold something above `after`.
+    fn reaching(&self, after: Position) -> impl Iterator<Item = (usize, &Arc<Run>)> {
+        self.runs.iter().enumerate().filter(move |(_, run)| run.summary.newest >= after.timestamp)
+    }
+
+    pub fn sum_above(&self, slot: Slot, after: Position, marks: &mut Bookmarks) -> io::Result<i64> {
+        if marks.0.is_empty() {
+            marks.0.extend(self.runs.iter().map(|run| run.cursor(Table::Postings)));
+        }
+        self.reaching(after).try_fold(0i64, |sum, (number, run)| {
+            Ok(sum.wrapping_add(run.sum_above(&mut marks.0[number], slot, after)?))
+        })
+    }
+
+    pub fn statement(&self, slot: Slot, firsts: &mut Firsts<i64>) -> io::Result<()> {
+        self.reaching(firsts.after).try_for_each(|(_, run)| run.statement(slot, firsts))
+    }
+
+    pub fn journal(&self, firsts: &mut Firsts<Commit>) -> io::Result<()> {
+        self.reaching(firsts.after).try_for_each(|(_, run)| run.journal(firsts))
+    }
+
+    #[inline]
+    pub fn prefetch_decision(&self, hash: u64, identity: Identity) {
+        let filters = self.runs.iter().filter_map(|run| run.filter_for(identity));
+        filters.for_each(|filter| filter.prefetch(hash));
+    }
+
+    #[inline]
+    pub fn decision(&self, hash: u64, identity: Identity) -> io::Result<Option<Decision>> {
+        for run in self.runs.iter().rev() {
+            if let Some(filter) = run.filter_for(identity)
+                && filter.may_hold(hash).in_file(&run.file.path)?
+                && let Some(decision) = run.decision(hash, identity)?
+            {
+                return Ok(Some(decision));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Writes a durable run that is not yet part of any archive.
+    pub fn write(&self, memtable: &Memtable) -> io::Result<Option<Run>> {
+        if memtable.is_empty() {
+            return Ok(None);
+        }
+        write::from_memtable(self.folder.create(self.group)?, memtable).map(Some)
+    }
+
+    pub fn append(&mut self, run: Option<Run>, state: Arc<[u8]>) {
+        self.runs.extend(run.map(Arc::new));
+        self.state = Some(state);
+    }
+
+    /// The oldest neighbours that are due for merging, at a level that is not `busy`.
+    pub fn next_merge(&self, busy: &[u8]) -> Option<Merge> {
+        let mut levels = self.runs.chunk_by(|a, b| a.summary.level == b.summary.level);
+        let due =
+            levels.find(|runs| runs.len() >= FAN_IN && !busy.contains(&runs[0].summary.level))?;
+        Some(Merge { folder: self.folder.clone(), group: self.group, runs: due[..FAN_IN].to_vec() })
+    }
+
+    pub fn substitute(&mut self, merge: &Merge, merged: Run) {
+        let first = self.runs.iter().position(|run| Arc::ptr_eq(run, &merge.runs[0]));
+        let first = first.expect("only its own merge removes a run");
+        self.runs.splice(first..first + merge.runs.len(), [Arc::new(merged)]);
+    }
+
+    /// Sends the manifest and then each file as it is.
+    pub fn send(&self, stream: &mut impl Write) -> io::Result<()> {
+        stream.write_all(&self.manifest())?;
+        for run in &self.runs {
+            run.read_whole(|piece| stream.write_all(piece)).or_stop(&self.folder.data_folder)?;
+        }
+        Ok(())
+    }
+
+    pub fn receive(
+        folder: &Arc<RunFolder>,
+        group: GroupId,
+        stream: &mut impl Read,
+    ) -> io::Result<Self> {
+        let Manifest { hasher, state, runs: summaries } = Manifest::deserialize_reader(stream)?;
+        let (mut runs, mut buffer) = (Vec::new(), vec![0; PIECE_BYTES]);
+        for (_, summary) in summaries {
+            let mut file = folder.create(group).or_stop(&folder.data_folder);
+            while file.offset() < summary.bytes {
+                let bytes = (summary.bytes - file.offset()).min(PIECE_BYTES as u64) as usize;
+                stream.read_exact(&mut buffer[..bytes])?;
+                file.append(&buffer[..bytes]).or_stop(&folder.data_folder);
+            }
+            let (file, checksum) = file.finish().or_stop(&folder.data_folder);
+            ensure(checksum == summary.checksum, "a run of the copy fails its checksum")?;
+            let run = Run::new(file, summary)?;
+            run.filter.as_ref().inspect(|filter| filter.warm());
+            runs.push(Arc::new(run));
+        }
+        Ok(Self { folder: folder.clone(), group, hasher, state, runs })
+    }
+}
+
+pub struct Merge {
+    folder: Arc<RunFolder>,
+    group: GroupId,
+    runs: Vec<Arc<Run>>,
+}
+
+impl Merge {
+    pub fn level(&self) -> u8 {
+        self.runs[0].summary.level
+    }
+
+    pub fn is_long(&self) -> bool {
+        self.runs.iter().map(|run| run.summary.bytes).sum::<u64>() > SHORT_MERGE_BYTES_MAX
+    }
+
+    pub fn write(&self) -> io::Result<Run> {
+        write::from_runs(self.folder.create(self.group)?, &self.runs)
+    }
+}
+
+/// Slowly reads every run, at start and then daily, so that damage to old history is found while
+/// the other replicas are still sound. Returns only with damage, or when the store closes.
+pub fn scrub(all_runs: impl Fn() -> Vec<Weak<Run>>, closing: &Closing) -> io::Result<()> {
+    let pace = |piece: &[u8]| {
+        closing.pause(Duration::from_secs_f64(piece.len() as f64 / SCRUB_BYTES_PER_SECOND))
+    };
+    loop {
+        for run in all_runs().iter().filter_map(Weak::upgrade) {
+            run.read_whole(pace)??;
+        }
+        closing.pause(SCRUB_PERIOD)?;
+    }
+}

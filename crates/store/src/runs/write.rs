@@ -1,0 +1,213 @@
+//! Making a run, from a memtable or from older runs. A merge is one pass in constant memory.
+
+use std::io;
+use std::sync::Arc;
+
+use meridian_engine::Slot;
+use meridian_model::TransferId;
+use meridian_time::Timestamp;
+
+use super::file::FileWriter;
+use super::filter::FilterWriter;
+use super::run::{Run, Summary, Table, remaining};
+use super::table::{Cursor, TableWriter};
+use crate::codec::{self, Input, POSTING_KEY_BYTES};
+use crate::memory::Memtable;
+
+const TOTALS_ROW_BYTES: usize = 2_048;
+
+struct RunWriter {
+    file: FileWriter,
+    tables: [TableWriter; 5],
+    summary: Summary,
+    /// The row of totals being filled, with its first slot and its last.
+    totals: (Vec<u8>, Slot, Slot),
+}
+
+impl RunWriter {
+    fn new(file: FileWriter, level: u8) -> Self {
+        use Table::*;
+        let tables = [Openings, Postings, Totals, Decisions, Identities];
+        let summary = Summary {
+            level,
+            bytes: 0,
+            checksum: 0,
+            newest: Timestamp::from_nanos(i64::MIN),
+            decisions: 0,
+            lowest_id: TransferId::MAX,
+            highest_id: 0,
+            filter_offset: 0,
+            roots: [None; 5],
+        };
+        let tables = tables.map(|table| TableWriter::new(table.layout()));
+        Self { file, tables, summary, totals: Default::default() }
+    }
+
+    #[inline]
+    fn push(&mut self, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
+        self.tables[table as usize].push(&mut self.file, key, value)
+    }
+
+    #[inline]
+    fn push_total(&mut self, slot: Slot, total: i64) -> io::Result<()> {
+        let (row, first, last) = &mut self.totals;
+        if row.is_empty() {
+            (*first, *last) = (slot, slot);
+        }
+        codec::put_unsigned(row, u64::from(slot - std::mem::replace(last, slot)));
+        codec::put_signed(row, total);
+        if row.len() >= TOTALS_ROW_BYTES { self.close_totals() } else { Ok(()) }
+    }
+
+    fn close_totals(&mut self) -> io::Result<()> {
+        let (row, first, _) = &mut self.totals;
+        if !row.is_empty() {
+            self.tables[Table::Totals as usize].push(&mut self.file, &first.to_be_bytes(), row)?;
+            row.clear();
+        }
+        Ok(())
+    }
+
+    fn finish(mut self) -> io::Result<Run> {
+        self.close_totals()?;
+        let Self { mut file, tables, mut summary, .. } = self;
+        for (root, table) in summary.roots.iter_mut().zip(tables) {
+            *root = table.finish(&mut file)?;
+        }
+        // The filter must be in one piece, so it is made last, from the identities just written.
+        let written = file.reader()?;
+        let root = summary.roots[Table::Identities as usize];
+        let mut hashes = Cursor::new(Table::Identities.layout(), root);
+        let mut filter = FilterWriter::new(&mut file, summary.decisions)?;
+        hashes.seek(&written, &[])?;
+        while let Some((key, _)) = hashes.row() {
+            filter.push(&mut file, u64::from_be_bytes(Input(key).array()?))?;
+            hashes.advance(&written)?;
+        }
+        summary.filter_offset = filter.finish(&mut file)?;
+        let (file, checksum) = file.finish()?;
+        let summary = Summary { bytes: file.bytes, checksum, ..summary };
+        let run = Run::new(file, summary)?;
+        run.filter.as_ref().inspect(|filter| filter.warm());
+        Ok(run)
+    }
+}
+
+pub fn from_memtable(file: FileWriter, memtable: &Memtable) -> io::Result<Run> {
+    let mut run = RunWriter::new(file, 0);
+    for opening in &memtable.openings {
+        run.push(Table::Openings, &opening.first.to_be_bytes(), &opening.encode())?;
+    }
+    memtable.postings.by_wallet(|slot, postings| {
+        let mut sum = postings.iter().fold(0i64, |sum, (_, change)| sum.wrapping_add(*change));
+        run.push_total(slot, sum)?;
+        for &(position, change) in postings {
+            run.push(Table::Postings, &codec::posting_key(slot, position), &sum.to_le_bytes())?;
+            run.summary.newest = run.summary.newest.max(position.timestamp);
+            sum = sum.wrapping_sub(change);
+        }
+        io::Result::Ok(())
+    })?;
+    for (position, encoded) in memtable.decisions.by_position() {
+        run.push(Table::Decisions, &codec::position_key(position), encoded)?;
+        let summary = &mut run.summary;
+        summary.decisions += 1;
+        summary.newest = summary.newest.max(position.timestamp);
+        summary.lowest_id = summary.lowest_id.min(position.identity.id);
+        summary.highest_id = summary.highest_id.max(position.identity.id);
+    }
+    for (hash, timestamp) in memtable.decisions.by_hash() {
+        let key = [hash.to_be_bytes(), codec::timestamp_key(timestamp)];
+        run.push(Table::Identities, key.as_flattened(), &[])?;
+    }
+    run.finish()
+}
+
+/// The same table of several runs, read as one.
+struct Inputs<'a> {
+    runs: &'a [Arc<Run>],
+    cursors: Vec<Cursor>,
+    /// The start of each cursor's key, which nearly always decides the order alone.
+    prefixes: Vec<u128>,
+}
+
+fn prefix(cursor: &Cursor) -> u128 {
+    let Some((key, _)) = cursor.row() else { return u128::MAX };
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
+}
+
+impl<'a> Inputs<'a> {
+    fn new(runs: &'a [Arc<Run>], table: Table) -> io::Result<Self> {
+        let cursors =
+            runs.iter().map(|run| run.seek(table, &[])).collect::<io::Result<Vec<_>>>()?;
+        Ok(Self { runs, prefixes: cursors.iter().map(prefix).collect(), cursors })
+    }
+
+    /// Which input has the lowest row, and that row.
+    #[inline]
+    fn lowest(&self) -> Option<(usize, &[u8], &[u8])> {
+        let (mut input, mut lowest, mut tied) = (0, self.prefixes[0], false);
+        for (other, &prefix) in self.prefixes.iter().enumerate().skip(1) {
+            tied = (tied & (prefix > lowest)) | (prefix == lowest);
+            input = std::hint::select_unpredictable(prefix < lowest, other, input);
+            lowest = lowest.min(prefix);
+        }
+        let row = |input: usize| self.cursors[input].row().map(|(key, value)| (input, key, value));
+        if tied {
+            (0..self.cursors.len()).filter_map(row).min_by_key(|row| row.1)
+        } else {
+            row(input)
+        }
+    }
+
+    #[inline]
+    fn advance(&mut self, input: usize) -> io::Result<()> {
+        self.cursors[input].advance(&self.runs[input].file)?;
+        self.prefixes[input] = prefix(&self.cursors[input]);
+        Ok(())
+    }
+}
+
+pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
+    let mut run = RunWriter::new(file, runs[0].summary.level.saturating_add(1));
+    for input in runs.iter().map(|input| &input.summary) {
+        let summary = &mut run.summary;
+        summary.decisions += input.decisions;
+        summary.newest = summary.newest.max(input.newest);
+        summary.lowest_id = summary.lowest_id.min(input.lowest_id);
+        summary.highest_id = summary.highest_id.max(input.highest_id);
+    }
+    merge_postings(&mut run, Inputs::new(runs, Table::Postings)?)?;
+    for table in [Table::Openings, Table::Decisions, Table::Identities] {
+        let mut inputs = Inputs::new(runs, table)?;
+        while let Some((input, key, value)) = inputs.lowest() {
+            run.push(table, key, value)?;
+            inputs.advance(input)?;
+        }
+    }
+    run.finish()
+}
+
+/// What remains of a wallet in the merged run is the sum of what remains of it in each input.
+fn merge_postings(run: &mut RunWriter, mut inputs: Inputs) -> io::Result<()> {
+    let (mut wallet, mut sum) = (None, 0i64);
+    while let Some((input, key, _)) = inputs.lowest() {
+        let key: [u8; POSTING_KEY_BYTES] = Input(key).array()?;
+        let slot = Input(&key).slot()?;
+        if wallet.replace(slot) != Some(slot) {
+            let heads = inputs.prefixes.iter().zip(&inputs.cursors);
+            let own = heads.filter(|(prefix, _)| (**prefix >> 96) as Slot == slot);
+            sum = own.fold(0, |sum, (_, cursor)| sum.wrapping_add(remaining(cursor, &key)));
+            run.push_total(slot, sum)?;
+        }
+        run.push(Table::Postings, &key, &sum.to_le_bytes())?;
+        sum = sum.wrapping_sub(remaining(&inputs.cursors[input], &key));
+        inputs.advance(input)?;
+        sum = sum.wrapping_add(remaining(&inputs.cursors[input], &key));
+    }
+    Ok(())
+}

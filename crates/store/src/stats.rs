@@ -1,0 +1,53 @@
+//! Counters for the node's metrics.
+
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+/// Totals since the folder was opened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stats {
+    pub log_syncs: u64,
+    /// Spent in the log writes that ended in a sync.
+    pub log_sync_nanos: u64,
+    pub log_bytes_written: u64,
+    pub checkpoints: u64,
+    pub merges: u64,
+    /// Written to runs. What fjall writes is not counted.
+    pub book_bytes_written: u64,
+}
+
+#[derive(Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub log_syncs: Counter,
+    pub log_sync_nanos: Counter,
+    pub log_bytes_written: Counter,
+    pub checkpoints: Counter,
+    pub merges: Counter,
+    pub book_bytes_written: Counter,
+}
+
+impl Counters {
+    pub fn read(&self) -> Stats {
+        Stats {
+            log_syncs: self.log_syncs.get(),
+            log_sync_nanos: self.log_sync_nanos.get(),
+            log_bytes_written: self.log_bytes_written.get(),
+            checkpoints: self.checkpoints.get(),
+            merges: self.merges.get(),
+            book_bytes_written: self.book_bytes_written.get(),
+        }
+    }
+}

@@ -1,0 +1,248 @@
+//! Opening a data folder, and the handles that a node's threads use on it.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::{Entry, LogBatch, Stored};
+use meridian_model::GroupId;
+use parking_lot::Mutex;
+
+use crate::background::{Background, Closing};
+use crate::book::{Archive, Archives, Services, Shelf};
+use crate::copy::{FrameReader, FrameWriter, Throttle};
+use crate::failure::{Outcome, ensure, explain_library_panics};
+use crate::folder::Folder;
+use crate::log::{LogFiles, Persisted, Recovered};
+use crate::stats::Counters;
+use crate::{Book, Kind, Label, OpenError, Stats, runs, system};
+
+const LOADING_THREADS_MAX: usize = 16;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// The most log that the lanes keep between them: lanes × (retained + unsaved bytes).
+    pub log_bytes: u64,
+    /// Shared by all the checkpoint copies that this node serves.
+    pub copy_bytes_per_second: u64,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { log_bytes: 2 << 30, copy_bytes_per_second: 128 << 20 }
+    }
+}
+
+type Shelves = Mutex<BTreeMap<GroupId, Arc<Shelf>>>;
+
+struct Open {
+    kind: Kind,
+    log: Arc<LogFiles>,
+    services: Arc<Services>,
+    /// The book that is each group's own.
+    shelves: Arc<Shelves>,
+    copies: Throttle,
+    /// Last, so that the lock outlasts all the rest.
+    _folder: Arc<Folder>,
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        self.services.closing.begin();
+        self.services.background.close();
+        self.services.log.close();
+    }
+}
+
+/// An open data folder. It closes with the last of its clones, [`Disk`]s and [`Log`]s. Closing
+/// saves nothing, so every start is a recovery from a crash, and that path is always in use.
+#[derive(Clone)]
+pub struct Store(Arc<Open>);
+
+impl Store {
+    /// Formats an absent or empty folder with `Engine::founding_writes`, all or nothing.
+    pub fn create(folder: &Path, label: &Label, founding: LogBatch) -> Result<(), OpenError> {
+        let folder = Folder::lock(folder)?;
+        if folder.is_formatted().map_err(|error| folder.failed(error))? {
+            return Err(OpenError::AlreadyFormatted(folder.path.clone()));
+        }
+        format(&folder, label, founding)
+    }
+
+    /// Returns every replica, by group. An absent or empty folder becomes a node with none.
+    pub fn open(
+        folder: &Path,
+        label: &Label,
+        options: Options,
+    ) -> Result<(Store, Vec<Stored<Book>>), OpenError> {
+        system::prepare_process();
+        explain_library_panics(folder);
+        let folder = Arc::new(Folder::lock(folder)?);
+        if !folder.is_formatted().map_err(|error| folder.failed(error))? {
+            format(&folder, label, LogBatch { number: 0, writes: Vec::new(), sync: true })?;
+        }
+        folder.check_label(label)?;
+        Self::recover(&folder, label.kind, options).map_err(|error| folder.failed(error))
+    }
+
+    fn recover(
+        folder: &Arc<Folder>,
+        kind: Kind,
+        options: Options,
+    ) -> io::Result<(Store, Vec<Stored<Book>>)> {
+        let (counters, closing) = (Arc::<Counters>::default(), Arc::<Closing>::default());
+        let archives = Archives::open(kind, &folder.path, &counters, &closing)?;
+        let (log, writer, replicas) =
+            LogFiles::recover(&folder.path, options.log_bytes, &counters)?;
+        let services = Arc::new(Services {
+            folder: folder.path.clone(),
+            log: writer,
+            archives,
+            background: Background::start()?,
+            closing,
+            counters,
+        });
+        let (shelves, copies) = (Arc::default(), Throttle::new(options.copy_bytes_per_second));
+        let _folder = folder.clone();
+        let store = Store(Arc::new(Open { kind, log, services, shelves, copies, _folder }));
+        let stored = load_books(&store.0.services, replicas)?;
+        for Stored { group, book, .. } in &stored {
+            book.shelf().resume();
+            store.0.shelves.lock().insert(*group, book.shelf().clone());
+        }
+        store.start_upkeep();
+        Ok((store, stored))
+    }
+
+    fn start_upkeep(&self) {
+        let Services { archives, background, .. } = &*self.0.services;
+        archives.sweep(background);
+
+        let (services, log) = (self.0.services.clone(), self.0.log.clone());
+        let job = move || services.finish(log.keep_up(&services.counters, &services.closing));
+        background.upkeep.run(job);
+
+        let (services, shelves) = (self.0.services.clone(), self.0.shelves.clone());
+        let all_runs = move || {
+            let runs_of = |shelf: &Arc<Shelf>| match shelf.edition().archive {
+                Archive::Runs(archive) => archive.runs(),
+                Archive::Fjall(_) => Vec::new(),
+            };
+            shelves.lock().values().flat_map(runs_of).collect()
+        };
+        background.upkeep.run(move || services.finish(runs::scrub(all_runs, &services.closing)));
+    }
+
+    pub fn disk(&self) -> Disk {
+        Disk(self.0.clone())
+    }
+
+    /// One lane's way into the log. The log's thread calls `persisted` with the number of the
+    /// lane's newest written batch, so it must not block.
+    pub fn log(&self, persisted: impl Fn(u64) + Send + Sync + 'static) -> Log {
+        Log { open: self.0.clone(), persisted: Arc::new(persisted) }
+    }
+
+    /// Writes the newest checkpoint of `group` to a peer that is in [`Store::receive_copy`]. Blocks.
+    pub fn send_copy(&self, group: GroupId, stream: impl Write) -> io::Result<()> {
+        // Holding the archive keeps its files, whatever merges or a reset do meanwhile.
+        let archive = self.0.shelves.lock().get(&group).map(|shelf| shelf.edition().archive);
+        let mut frames = FrameWriter::new(stream, &self.0.copies);
+        (self.0.kind.to_string(), group, archive.is_some()).serialize(&mut frames)?;
+        if let Some(archive) = &archive {
+            archive.send(&mut frames)?;
+        }
+        frames.finish()?;
+        archive.map(drop).ok_or_else(|| no_replica(group))
+    }
+
+    /// Stages what [`Store::send_copy`] wrote, for `Input::Fetched`. Blocks.
+    pub fn receive_copy(&self, group: GroupId, stream: impl Read) -> io::Result<Book> {
+        let mut frames = FrameReader::new(stream);
+        let (kind, sent, found) = <(String, GroupId, bool)>::deserialize_reader(&mut frames)?;
+        ensure(kind == self.0.kind.to_string(), "the peer has another kind of store")?;
+        ensure(sent == group, "the peer sent another group")?;
+        if !found {
+            return Err(no_replica(group));
+        }
+        let archive = self.0.services.archives.receive(group, &mut frames)?;
+        frames.finish()?;
+        Book::load(Shelf::staged(&self.0.services, group, archive))
+    }
+
+    pub fn stats(&self) -> Stats {
+        self.0.services.counters.read()
+    }
+}
+
+fn no_replica(group: GroupId) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, format!("the node has no replica of group {group}"))
+}
+
+fn format(folder: &Folder, label: &Label, founding: LogBatch) -> Result<(), OpenError> {
+    let fill = || LogFiles::format(&folder.path, founding);
+    folder.format(label, fill).map_err(|error| folder.failed(error))
+}
+
+fn load_books(
+    services: &Arc<Services>,
+    replicas: BTreeMap<GroupId, Recovered>,
+) -> io::Result<Vec<Stored<Book>>> {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let threads = cores.min(LOADING_THREADS_MAX).min(replicas.len());
+    let waiting = Mutex::new(replicas);
+    let next = || waiting.lock().pop_first();
+    let load = |(group, Recovered { state, entries, manifest })| {
+        let archive = services.archives.find(group, &manifest)?;
+        let book = Book::load(Shelf::staged(services, group, archive))?;
+        Ok(Stored { group, state, entries, book })
+    };
+    let load_all = || std::iter::from_fn(next).map(load).collect::<Vec<io::Result<_>>>();
+    let mut stored: Vec<_> = thread::scope(|scope| {
+        let threads: Vec<_> = (0..threads).map(|_| scope.spawn(load_all)).collect();
+        let loaded = threads.into_iter().flat_map(|thread| thread.join().expect("a load panicked"));
+        loaded.collect::<io::Result<_>>()
+    })?;
+    stored.sort_by_key(|stored| stored.group);
+    Ok(stored)
+}
+
+pub struct Log {
+    open: Arc<Open>,
+    persisted: Persisted,
+}
+
+impl Log {
+    /// Queues the batch and returns.
+    pub fn persist(&self, batch: LogBatch) {
+        self.open.services.log.persist(batch, self.persisted.clone());
+    }
+}
+
+pub struct Disk(Arc<Open>);
+
+impl meridian_engine::Disk for Disk {
+    type Book = Book;
+
+    fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {
+        self.0.log.entries(group, low, high, bytes_max).or_stop(&self.0.services.folder)
+    }
+
+    fn reset(&mut self, group: GroupId) -> Book {
+        let services = &self.0.services;
+        let shelf = Shelf::staged(services, group, services.archives.empty(group));
+        let mut book = Book::load(shelf).or_stop(&services.folder);
+        self.install(group, &mut book);
+        book
+    }
+
+    fn install(&mut self, group: GroupId, book: &mut Book) {
+        assert_eq!(book.shelf().group, group, "a book is installed for another group");
+        let old = self.0.shelves.lock().insert(group, book.shelf().clone());
+        book.shelf().replace(old.as_deref());
+        self.0.services.background.dispose(old);
+    }
+}

@@ -1,0 +1,78 @@
+//! What the store asks of Linux and of the processor beyond the standard library.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
+use std::sync::OnceLock;
+
+use crate::EXIT_DISK_FAILED;
+
+/// Turns the two signals that a disk can raise into clear stops, and lifts the limit on open files
+/// as far as is allowed. Returns that limit.
+pub fn prepare_process() -> u64 {
+    static OPEN_FILES_MAX: OnceLock<u64> = OnceLock::new();
+    *OPEN_FILES_MAX.get_or_init(|| {
+        let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
+        // SAFETY: the handler makes only async-signal-safe calls, and `limit` outlives its uses.
+        unsafe {
+            // A write past the file size limit then fails like one to a full disk.
+            libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
+            libc::signal(libc::SIGBUS, on_unreadable_page as *const () as libc::sighandler_t);
+            libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
+            let lifted = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
+            if libc::setrlimit(libc::RLIMIT_NOFILE, &lifted) == 0 {
+                limit = lifted;
+            }
+        }
+        limit.rlim_cur
+    })
+}
+
+extern "C" fn on_unreadable_page(_: libc::c_int) {
+    const MESSAGE: &str = "meridian: stopping, because a mapped file is corrupt or the disk \
+        failed. Empty the data folder and start the node again: it rebuilds from its peers.\n";
+    // SAFETY: both calls are async-signal-safe, and the message is static.
+    unsafe {
+        libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
+        libc::_exit(EXIT_DISK_FAILED);
+    }
+}
+
+/// Makes the calling thread give way to the others.
+pub fn lower_priority(by: i32) {
+    // SAFETY: no memory is involved. On Linux niceness belongs to the thread.
+    unsafe { libc::nice(by) };
+}
+
+/// Sends a range to the device and waits for it. A writer that does so after every piece never
+/// has more than one piece queued in front of the log's next sync. It does not make data durable.
+pub fn write_back(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
+    let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
+        | libc::SYNC_FILE_RANGE_WRITE
+        | libc::SYNC_FILE_RANGE_WAIT_AFTER;
+    // SAFETY: the descriptor is open for as long as `file` is borrowed.
+    if unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, bytes as i64, flags) } == 0 {
+        return Ok(());
+    }
+    match io::Error::last_os_error() {
+        error if error.kind() == io::ErrorKind::Unsupported => Ok(()),
+        error => Err(error),
+    }
+}
+
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has SSE, and a prefetch neither reads nor faults.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}

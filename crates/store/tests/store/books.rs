@@ -1,0 +1,129 @@
+//! Both kinds of book against the model, through checkpoints, merges, crashes and copies.
+
+use std::collections::BTreeMap;
+
+use meridian_engine::{Book as _, Disk as _, LogWrite};
+use meridian_store::Kind;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::model::Model;
+use crate::node::*;
+
+fn random_life(kind: Kind, seed: u64, steps: u64) {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let mut folder = create(kind);
+    let (mut node, mut book) = Node::open(folder.path(), kind);
+    let mut model = Model::new(seed);
+    // The checkpoints that the book may still go back to.
+    let mut editions = BTreeMap::from([(None, model.clone())]);
+    for step in 0..steps {
+        let count = if random.random_ratio(1, 60) { 4_000 } else { random.random_range(0..60) };
+        model.write(Some(&mut book), count);
+        editions = editions.split_off(&saved(&book));
+        match random.random_range(0..50) {
+            0 => {
+                drop((book, node));
+                (node, book) = Node::open(folder.path(), kind);
+            }
+            1 => {
+                let other_folder = create(kind);
+                let (other, _) = Node::open(other_folder.path(), kind);
+                book = other.store.receive_copy(GROUP, &node.copy()[..]).unwrap();
+                other.store.disk().install(GROUP, &mut book);
+                (node, folder) = (other, other_folder);
+            }
+            action => {
+                if action < 25 && editions.len() == 1 {
+                    book.checkpoint(step.to_le_bytes().into());
+                    editions.insert(Some(step), model.clone());
+                }
+                (0..8).for_each(|_| model.check_some(&book, &mut random));
+                continue;
+            }
+        }
+        model = editions.get(&saved(&book)).expect("a saved checkpoint was lost").clone();
+        editions = BTreeMap::from([(saved(&book), model.clone())]);
+        model.check_all(&book);
+    }
+    model.check_all(&book);
+}
+
+#[test]
+fn runs_agree_with_the_model() {
+    (0..4).for_each(|seed| random_life(Kind::Runs, seed, 400));
+}
+
+#[test]
+fn fjall_agrees_with_the_model() {
+    (0..2).for_each(|seed| random_life(Kind::Fjall, seed, 200));
+}
+
+/// Enough postings on one wallet for three levels of summaries.
+#[test]
+fn a_hot_wallet_is_read_right_in_memory_while_frozen_and_on_disk() {
+    let folder = create(Kind::Runs);
+    let (_node, mut book) = Node::open(folder.path(), Kind::Runs);
+    let (mut model, mut random) = (Model::new(1), SmallRng::seed_from_u64(1));
+    model.write(Some(&mut book), 50_000);
+    (0..300).for_each(|_| model.check_some(&book, &mut random));
+    // Reads never take up a new edition, so these see the frozen memtable.
+    book.checkpoint(1u64.to_le_bytes().into());
+    (0..300).for_each(|_| model.check_some(&book, &mut random));
+    wait_until("the checkpoint is saved", || saved(&book) == Some(1));
+    (0..300).for_each(|_| model.check_some(&book, &mut random));
+}
+
+#[test]
+fn merges_leave_a_run_for_each_unit_of_the_checkpoint_count_in_base_eight() {
+    let folder = create(Kind::Runs);
+    let (node, mut book) = Node::open(folder.path(), Kind::Runs);
+    let mut model = Model::new(2);
+    for number in 0..0o123 {
+        model.write(Some(&mut book), 50);
+        save(&mut book, number);
+    }
+    wait_until("merges end", || saved(&book).is_some() && files(folder.path(), ".run").len() == 6);
+    model.check_all(&book);
+    drop((book, node));
+    model.check_all(&Node::open(folder.path(), Kind::Runs).1);
+}
+
+#[test]
+fn a_reset_wins_over_the_old_books_checkpoint_and_is_durable() {
+    for kind in KINDS {
+        let folder = create(kind);
+        let (node, mut old) = Node::open(folder.path(), kind);
+        let mut model = Model::new(3);
+        model.write(Some(&mut old), 100);
+        save(&mut old, 1);
+        model.write(Some(&mut old), 20_000);
+        old.checkpoint(2u64.to_le_bytes().into());
+        let new = node.store.disk().reset(GROUP);
+        wait_until("the old checkpoint ends", || node.store.stats().checkpoints == 2);
+        drop(old);
+        wait_until("the old runs go", || files(folder.path(), ".run").is_empty());
+        drop((new, node));
+        let (_node, book) = Node::open(folder.path(), kind);
+        assert_eq!((book.wallets(), saved(&book)), (0, None));
+    }
+}
+
+#[test]
+fn a_book_whose_replica_was_cleared_does_not_come_back() {
+    for kind in KINDS {
+        let folder = create(kind);
+        let (mut node, mut book) = Node::open(folder.path(), kind);
+        Model::new(4).write(Some(&mut book), 100);
+        save(&mut book, 1);
+        node.write(vec![(GROUP, LogWrite::Clear)]);
+        drop((book, node));
+        let (mut node, stored) = Node::try_open(folder.path(), kind).unwrap();
+        assert!(stored.is_empty());
+        wait_until("its runs go", || files(folder.path(), ".run").is_empty());
+        drop(node.store.disk().reset(GROUP));
+        node.write(vec![(GROUP, LogWrite::State(STATE))]);
+        drop(node);
+        assert_eq!(Node::open(folder.path(), kind).1.wallets(), 0);
+    }
+}

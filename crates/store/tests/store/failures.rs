@@ -1,0 +1,225 @@
+//! Kills, full disks and damaged files. These end a process, so each runs in a child: this same
+//! program, told by its environment what to do.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use meridian_engine::{Disk as _, LogWrite};
+use meridian_store::{EXIT_DISK_FAILED, Kind};
+
+use crate::log::entry;
+use crate::model::Model;
+use crate::node::*;
+
+const WRITES_PER_ROUND: usize = 150;
+const ENTRY_BYTES: usize = 20_000;
+
+fn command(task: &str, folder: &Path, kind: Kind) -> Command {
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    command.args(["--exact", "failures::child", "--ignored", "--nocapture"]);
+    command.env("TASK", task).env("FOLDER", folder).env("KIND", kind.to_string());
+    command
+}
+
+/// The model after so many rounds.
+fn model_of(rounds: u64) -> Model {
+    let mut model = Model::new(7);
+    model.write(None, rounds as usize * WRITES_PER_ROUND);
+    model
+}
+
+/// Each round appends an entry and then saves a checkpoint, both with its number.
+fn write_rounds(folder: &Path, kind: Kind, last: u64, entry_bytes: usize, done: impl Fn(u64)) {
+    let (mut node, mut book) = Node::open(folder, kind);
+    let first = saved(&book).unwrap_or(0) + 1;
+    let mut model = model_of(first - 1);
+    for round in first..=last {
+        node.write(vec![(GROUP, LogWrite::Append(vec![entry(round, 1, entry_bytes)]))]);
+        model.write(Some(&mut book), WRITES_PER_ROUND);
+        save(&mut book, round);
+        done(round);
+    }
+}
+
+/// Reads everything, and returns the last round that is whole.
+fn check_rounds(folder: &Path, kind: Kind) -> Result<u64, meridian_store::OpenError> {
+    let (node, stored) = Node::try_open(folder, kind)?;
+    // A log that lost its tail may be from before the replica was founded.
+    let Some(stored) = stored.first() else { return Ok(0) };
+    let rounds = saved(&stored.book).unwrap_or(0);
+    model_of(rounds).check_all(&stored.book);
+    for round in 1..=rounds {
+        let read = node.store.disk().entries(GROUP, round, round + 1, 0);
+        assert_eq!(read, [entry(round, 1, read[0].data.len())]);
+    }
+    Ok(rounds)
+}
+
+fn limit_file_size(bytes: u64) {
+    let limit = libc::rlimit { rlim_cur: bytes, rlim_max: bytes };
+    // SAFETY: `limit` outlives the call.
+    assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_FSIZE, &limit) }, 0);
+}
+
+#[test]
+#[ignore = "the other tests run it as their child process"]
+fn child() {
+    let Ok(task) = std::env::var("TASK") else { return };
+    let folder = std::path::PathBuf::from(std::env::var("FOLDER").unwrap());
+    let kind =
+        KINDS.into_iter().find(|kind| std::env::var("KIND") == Ok(kind.to_string())).unwrap();
+    let report = |round| println!("\nsaved {round}");
+    let fill_up = |round| {
+        report(round);
+        if round == 3 {
+            limit_file_size(100_000);
+        }
+    };
+    match task.as_str() {
+        "write" => write_rounds(&folder, kind, u64::MAX, 100, report),
+        "fill the log" => write_rounds(&folder, kind, 1_000, 10 * ENTRY_BYTES, fill_up),
+        "fill the books" => write_rounds(&folder, kind, 1_000, 1, fill_up),
+        "check" => match check_rounds(&folder, kind) {
+            Ok(rounds) => report(rounds),
+            Err(error) => {
+                eprintln!("{error}");
+                std::process::exit(EXIT_DISK_FAILED);
+            }
+        },
+        "idle" => {
+            let _open = Node::open(&folder, kind);
+            std::thread::sleep(Duration::from_secs(100));
+        }
+        other => panic!("no such task: {other}"),
+    }
+}
+
+fn round_in(line: &str) -> Option<u64> {
+    line.strip_prefix("saved ")?.parse().ok()
+}
+
+/// The last round that the child reported, and its complaint if it stopped over its disk.
+fn run(task: &str, folder: &Path, kind: Kind) -> (u64, Option<String>) {
+    let output = command(task, folder, kind).output().unwrap();
+    let round = String::from_utf8_lossy(&output.stdout).lines().rev().find_map(round_in);
+    let complaint = String::from_utf8_lossy(&output.stderr).into_owned();
+    let stopped = output.status.code() == Some(EXIT_DISK_FAILED);
+    assert!(stopped || output.status.success(), "{task} on {kind}: {}: {complaint}", output.status);
+    (round.unwrap_or(0), stopped.then_some(complaint))
+}
+
+#[test]
+fn a_kill_at_any_moment_loses_no_saved_checkpoint() {
+    for kind in KINDS {
+        let folder = create(kind);
+        for life in 0..10 {
+            let mut child =
+                command("write", folder.path(), kind).stdout(Stdio::piped()).spawn().unwrap();
+            let lines = BufReader::new(child.stdout.take().unwrap()).lines();
+            let mut rounds = lines.map_while(Result::ok).filter_map(|line| round_in(&line));
+            let seen = rounds.nth(life % 4).unwrap();
+            std::thread::sleep(Duration::from_micros(370 * life as u64));
+            child.kill().unwrap();
+            child.wait().unwrap();
+            let reported = rounds.last().unwrap_or(seen);
+            assert!(check_rounds(folder.path(), kind).unwrap() >= reported);
+        }
+    }
+}
+
+#[test]
+fn a_full_disk_stops_the_node_and_loses_nothing() {
+    for kind in KINDS {
+        for task in ["fill the log", "fill the books"] {
+            let folder = create(kind);
+            let (reported, complaint) = run(task, folder.path(), kind);
+            let complaint = complaint.unwrap();
+            assert!(reported >= 3 && complaint.contains(" full"), "{complaint}");
+            assert!(check_rounds(folder.path(), kind).unwrap() >= reported);
+        }
+    }
+}
+
+const ROUNDS: u64 = 6;
+
+fn written(kind: Kind) -> tempfile::TempDir {
+    let folder = create(kind);
+    write_rounds(folder.path(), kind, ROUNDS, ENTRY_BYTES, |_| {});
+    folder
+}
+
+/// Damages one file in a copy of the folder, and runs `task` on that.
+fn run_damaged(
+    task: &str,
+    (original, kind): (&Path, Kind),
+    file: &Path,
+    damage: impl FnOnce(Vec<u8>) -> Option<Vec<u8>>,
+) -> (u64, Option<String>) {
+    let copy = tempfile::tempdir().unwrap();
+    let status = Command::new("cp").arg("-r").arg(original.join(".")).arg(copy.path()).status();
+    assert!(status.unwrap().success());
+    let file = copy.path().join(file.strip_prefix(original).unwrap());
+    match damage(fs::read(&file).unwrap()) {
+        Some(bytes) => fs::write(&file, bytes).unwrap(),
+        None => fs::remove_file(&file).unwrap(),
+    }
+    let (rounds, complaint) = run(task, copy.path(), kind);
+    if let Some(complaint) = &complaint {
+        assert!(complaint.contains("rebuilds from its peers"), "{complaint}");
+    }
+    (rounds, complaint)
+}
+
+fn flip(mut bytes: Vec<u8>, fraction: usize, of: usize) -> Option<Vec<u8>> {
+    let at = (bytes.len() - 1) * fraction / of;
+    bytes[at] ^= 0x10;
+    Some(bytes)
+}
+
+#[test]
+fn damage_to_the_label_a_run_or_an_older_log_file_stops_the_node() {
+    let folder = written(Kind::Runs);
+    let node = (folder.path(), Kind::Runs);
+    assert_eq!(run("check", node.0, node.1), (ROUNDS, None));
+    let logs = files(node.0, ".raftlog");
+    assert!(logs.len() > 1);
+    for file in [&node.0.join("label"), &files(node.0, ".run")[2], &logs[0]] {
+        let stops = |damage: &dyn Fn(Vec<u8>) -> Option<Vec<u8>>, how: &str| {
+            assert!(run_damaged("check", node, file, damage).1.is_some(), "{file:?} {how}");
+        };
+        stops(&|_| None, "removed");
+        stops(&|bytes| Some(bytes[..bytes.len() / 2].into()), "cut short");
+        for part in 0..=12 {
+            stops(&|bytes| flip(bytes, part, 12), &format!("changed at {part}/12"));
+        }
+    }
+}
+
+#[test]
+fn damage_to_a_run_that_nobody_reads_is_found() {
+    let folder = written(Kind::Runs);
+    let file = &files(folder.path(), ".run")[0];
+    let last_byte = |bytes| flip(bytes, 1, 1);
+    assert!(run_damaged("idle", (folder.path(), Kind::Runs), file, last_byte).1.is_some());
+}
+
+/// The newest log file and fjall's journal may lose their tails instead, which leaves an old disk.
+#[test]
+fn damage_to_any_file_never_gives_a_wrong_answer() {
+    for kind in KINDS {
+        let folder = written(kind);
+        let node = (folder.path(), kind);
+        let mut stops = 0;
+        for file in files(node.0, "").iter().filter(|file| file.metadata().unwrap().len() > 0) {
+            stops += u32::from(run_damaged("check", node, file, |_| None).1.is_some());
+            for part in [1, 2_000, 7_000] {
+                let damage = |bytes| flip(bytes, part, 8_000);
+                stops += u32::from(run_damaged("check", node, file, damage).1.is_some());
+            }
+        }
+        assert!(stops > 0);
+    }
+}

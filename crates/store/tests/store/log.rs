@@ -1,0 +1,103 @@
+//! The log against a map of lists, through rotation, purging and restarts.
+
+use std::collections::BTreeMap;
+
+use meridian_engine::{Disk as _, Entry, LogWrite, ReplicaState};
+use meridian_model::GroupId;
+use meridian_store::Kind;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::node::*;
+
+pub fn entry(index: u64, term: u64, bytes: usize) -> Entry {
+    Entry { index, term, data: vec![(index + term) as u8; bytes].into(), ..Default::default() }
+}
+
+#[derive(Default)]
+struct Replica {
+    state: ReplicaState,
+    entries: Vec<Entry>,
+}
+
+impl Replica {
+    fn random_writes(&mut self, random: &mut SmallRng) -> Vec<LogWrite> {
+        let mut writes = Vec::new();
+        match random.random_range(0..40) {
+            0 => {
+                self.entries.clear();
+                writes.push(LogWrite::Clear);
+            }
+            1..4 => {
+                self.state.term += 1;
+                self.entries.truncate(random.random_range(0..=self.entries.len()).max(1));
+            }
+            4..9 if !self.entries.is_empty() => {
+                let (first, count) =
+                    (self.entries[0].index, random.random_range(0..=self.entries.len()));
+                self.entries.drain(..count);
+                return vec![LogWrite::Compact(first + count as u64)];
+            }
+            _ => {}
+        }
+        // An empty log may start again anywhere.
+        let next = self.entries.last().map_or(random.random_range(1..1_000), |last| last.index + 1);
+        let indexes = next..next + random.random_range(1..5);
+        let new: Vec<_> = indexes
+            .map(|index| entry(index, self.state.term, random.random_range(0..2_000)))
+            .collect();
+        self.entries.extend(new.clone());
+        self.state.commit += 1;
+        writes.extend([LogWrite::Append(new), LogWrite::State(self.state)]);
+        writes
+    }
+
+    fn check(&self, group: GroupId, node: &Node) {
+        let Some(first) = self.entries.first().map(|entry| entry.index) else { return };
+        let (disk, end) = (node.store.disk(), first + self.entries.len() as u64);
+        assert_eq!(disk.entries(group, first, end, u64::MAX), self.entries);
+        assert_eq!(disk.entries(group, first, end, 0), self.entries[..1]);
+    }
+}
+
+#[test]
+fn the_log_agrees_with_the_model() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut random = SmallRng::seed_from_u64(1);
+    let mut replicas = BTreeMap::<GroupId, Replica>::new();
+    for life in 0..8 {
+        let (mut node, stored) = Node::try_open(folder.path(), Kind::Runs).unwrap();
+        assert!(stored.iter().map(|stored| &stored.group).eq(replicas.keys()));
+        for (stored, replica) in stored.iter().zip(replicas.values()) {
+            assert_eq!(
+                (stored.state, stored.entries.len()),
+                (replica.state, replica.entries.len())
+            );
+            for (info, entry) in stored.entries.iter().zip(&replica.entries) {
+                assert_eq!((info.index, info.term), (entry.index, entry.term));
+                assert!((entry.data.len()..entry.data.len() + 24).contains(&(info.bytes as usize)));
+            }
+            replica.check(stored.group, &node);
+        }
+        for _ in 0..400 {
+            // Some groups rest for a whole life, so that purging must copy their entries forward.
+            let group = random.random_range(0..if life % 3 == 0 { 12 } else { 6 });
+            let writes = replicas.entry(group).or_default().random_writes(&mut random);
+            node.queue(writes.into_iter().map(|write| (group, write)).collect());
+            if random.random_ratio(1, 5) {
+                node.write(Vec::new());
+            }
+        }
+        node.write(Vec::new());
+        if life % 3 == 2 {
+            let rewritten = || {
+                let bytes =
+                    |file: &std::path::PathBuf| file.metadata().map_or(0, |meta| meta.len());
+                files(folder.path(), ".rewrite").iter().map(bytes).sum::<u64>()
+            };
+            let before = rewritten();
+            wait_until("a purge copies entries forward", || rewritten() != before);
+        }
+        replicas.iter().for_each(|(group, replica)| replica.check(*group, &node));
+    }
+}

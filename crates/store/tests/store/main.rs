@@ -1,0 +1,9 @@
+//! The store through its public interface, on real files.
+
+mod books;
+mod copies;
+mod failures;
+mod folder;
+mod log;
+mod model;
+mod node;

@@ -1,0 +1,170 @@
+//! A book done the obvious way, which makes up its own writes and checks a real book against them.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use meridian_engine::{Account, Book as _, Decision, Serial, Slot};
+use meridian_model::*;
+use meridian_store::Book;
+use meridian_time::Timestamp;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const START: Position =
+    Position { timestamp: Timestamp::from_nanos(i64::MIN), identity: Identity { owner: 0, id: 0 } };
+
+#[derive(Clone)]
+pub struct Model {
+    random: SmallRng,
+    now: i64,
+    accounts: Vec<(Account, BTreeMap<Position, i64>)>,
+    decisions: BTreeMap<Position, Decision>,
+}
+
+impl Model {
+    pub fn new(seed: u64) -> Self {
+        let random = SmallRng::seed_from_u64(!seed);
+        Self { random, now: -2_000, accounts: Vec::new(), decisions: BTreeMap::new() }
+    }
+
+    /// The same seed and counts give the same writes. Without a book, only the model takes them.
+    pub fn write(&mut self, mut book: Option<&mut Book>, count: usize) {
+        for _ in 0..count {
+            if self.accounts.len() < 2 || self.random.random_ratio(1, 100) {
+                self.open(book.as_deref_mut());
+            } else {
+                self.transfer(book.as_deref_mut());
+            }
+        }
+    }
+
+    fn open(&mut self, book: Option<&mut Book>) {
+        let (opened_at, balance) = (Timestamp::from_nanos(self.now), self.random.random());
+        let terms = Terms {
+            currency: Currency(*b"EUR"),
+            opening_balance: balance,
+            overdraft_limit: i64::MAX,
+        };
+        let count = self.random.random_range(1..40);
+        let wallets: Vec<WalletId> = (0..count).map(|_| self.random.random()).collect();
+        for &wallet in &wallets {
+            self.accounts.push((Account { wallet, terms, opened_at, balance }, BTreeMap::new()));
+        }
+        if let Some(book) = book {
+            book.open(opened_at, terms, &wallets);
+        }
+    }
+
+    /// Slot 0 is hot and the next few are warm.
+    fn slot(random: &mut SmallRng, wallets: usize) -> usize {
+        let among = [1, 1, 6, wallets][random.random_range(0..4)];
+        random.random_range(0..among.min(wallets))
+    }
+
+    /// Timestamps often tie, most are a little late, and a few are very late. Sums overflow.
+    fn transfer(&mut self, mut book: Option<&mut Book>) {
+        let random = &mut self.random;
+        self.now += random.random_range(0..8);
+        let lateness = if random.random_ratio(1, 200) { 20_000 } else { 40 };
+        let timestamp = Timestamp::from_nanos(self.now - random.random_range(0..lateness));
+        let mut slots = [(); 2].map(|()| Self::slot(random, self.accounts.len()));
+        if slots[0] == slots[1] {
+            slots[1] = (slots[0] + 1) % self.accounts.len();
+        }
+        let amount = random.random_range(1..=i64::MAX) >> random.random_range(0..63) | 1;
+        let changes = [(slots[0], -amount), (slots[1], amount)];
+        let legs =
+            changes.map(|(slot, change)| Leg { wallet: self.accounts[slot].0.wallet, change });
+        let reference = "é".repeat(random.random_range(0..10)).into();
+        let currency = random.random::<bool>().then_some(Currency(*b"EUR"));
+        let transfer =
+            Transfer::new(random.random(), None, legs.into_iter().collect(), currency, reference);
+        let transfer = transfer.unwrap();
+        let position = Position { timestamp, identity: transfer.identity };
+        let mut verdict = Verdict::Declined { wallet: legs[0].wallet };
+        if random.random_ratio(9, 10) {
+            verdict = Verdict::Confirmed;
+            for (slot, change) in changes {
+                let (account, postings) = &mut self.accounts[slot];
+                account.balance = account.balance.wrapping_add(change);
+                postings.insert(position, change);
+                if let Some(book) = &mut book {
+                    book.post(slot as Slot, position, change);
+                }
+            }
+        }
+        let attempt = Serial { term: 3, sequence: self.decisions.len() as u64 };
+        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        if let Some(book) = book {
+            book.decide(&decision);
+        }
+        self.decisions.insert(position, decision);
+    }
+
+    fn lines(&self, slot: usize) -> impl Iterator<Item = StatementLine> {
+        let (account, postings) = &self.accounts[slot];
+        postings.iter().scan(account.terms.opening_balance, |balance, (&position, &change)| {
+            *balance = balance.wrapping_add(change);
+            Some(StatementLine { position, change, balance_after: *balance })
+        })
+    }
+
+    fn check_wallet(&self, book: &Book, slot: usize, after: Position, at: Timestamp, limit: usize) {
+        let account = self.accounts[slot].0;
+        assert_eq!(book.find(account.wallet), Some(slot as Slot));
+        assert_eq!(book.account(slot as Slot), account);
+        let lines = || self.lines(slot).take_while(|line| line.position.timestamp <= at);
+        let balance = lines().last().map_or(account.terms.opening_balance, |l| l.balance_after);
+        assert_eq!(book.balance_at(slot as Slot, at), balance, "slot {slot} at {at}");
+        let page: Vec<_> = lines().filter(|line| line.position > after).take(limit).collect();
+        assert_eq!(book.statement(slot as Slot, after, at, limit), page);
+    }
+
+    fn check_journal(&self, book: &Book, after: Position, until: Timestamp, limit: usize) {
+        let page: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
+            .take_while(|(position, _)| position.timestamp <= until)
+            .filter(|(_, decision)| decision.outcome.verdict == Verdict::Confirmed)
+            .map(|(at, decision)| Commit {
+                timestamp: at.timestamp,
+                transfer: decision.transfer.clone(),
+            })
+            .take(limit)
+            .collect();
+        assert_eq!(book.journal(after, until, limit), page);
+    }
+
+    pub fn check_some(&self, book: &Book, random: &mut SmallRng) {
+        assert_eq!(book.wallets() as usize, self.accounts.len());
+        assert_eq!(book.find(random.random()), None);
+        assert_eq!(book.decision(Identity { owner: random.random(), id: random.random() }), None);
+        let mut moment = || {
+            let reach = 10i64.pow(random.random_range(1..6));
+            Timestamp::from_nanos(self.now + 3 - random.random_range(0..reach))
+        };
+        let (mut after, until) = (Position::end_of(moment()), moment());
+        if let Some((position, decision)) = self.decisions.range(after..).next() {
+            assert_eq!(book.decision(position.identity).as_ref(), Some(decision));
+            if random.random() {
+                after = *position;
+            }
+        }
+        let limit = [0, 1, 7, 300][random.random_range(0..4)];
+        self.check_journal(book, after, until, limit);
+        if !self.accounts.is_empty() {
+            self.check_wallet(book, Self::slot(random, self.accounts.len()), after, until, limit);
+        }
+    }
+
+    /// Reads every row that the book has.
+    pub fn check_all(&self, book: &Book) {
+        assert_eq!(book.wallets() as usize, self.accounts.len());
+        for at in [Timestamp::from_nanos(self.now / 2), Timestamp::MAX] {
+            (0..self.accounts.len())
+                .for_each(|slot| self.check_wallet(book, slot, START, at, usize::MAX));
+        }
+        self.check_journal(book, START, Timestamp::MAX, usize::MAX);
+        for (position, decision) in &self.decisions {
+            assert_eq!(book.decision(position.identity).as_ref(), Some(decision));
+        }
+    }
+}
