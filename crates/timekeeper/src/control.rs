@@ -16,7 +16,7 @@ use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::os::{self, worker::Worker};
+use crate::os::{self, socket::StampedSocket, worker::Worker};
 
 const TAG_LEN: usize = 32;
 const DATAGRAM_LEN_MAX: usize = 1024;
@@ -85,29 +85,27 @@ impl FaultPort {
         token: &[u8],
         target: impl FaultTarget + Send + 'static,
     ) -> io::Result<Self> {
-        let socket = UdpSocket::bind(listen)?;
-        socket.set_nonblocking(true)?;
-        let address = socket.local_addr()?;
+        let mut socket = StampedSocket::bind(listen)?;
+        let address = socket.local_address()?;
         let (seal, name) = (Seal::new(token), name.to_owned());
         let worker = Worker::spawn("fault-port", move |bell| {
             let mut desk = Desk { name, challenge: os::random(), done: Vec::new() };
-            let mut buffer = [0; DATAGRAM_LEN_MAX];
             while !bell.stopping() {
-                let Ok((len, from)) = socket.recv_from(&mut buffer) else {
+                let Some(arrival) = socket.receive() else {
                     bell.wait(Some(socket.as_fd()), Span::from_secs(3_600));
                     continue;
                 };
-                let Some(order) = seal.open::<Order>(&buffer[..len]) else { continue };
+                let Some(order) = seal.open::<Order>(arrival.bytes()) else { continue };
                 let (verdict, due) = desk.judge(&order, &target);
                 // A frozen process cannot answer, so that one fault is acknowledged beforehand.
                 let freeze = due.filter(|fault| matches!(fault, Fault::Freeze(_)));
                 if let Some(fault) = due {
-                    tracing::warn!(?fault, %from, "injecting a fault");
+                    tracing::warn!(?fault, from = %arrival.from, "injecting a fault");
                     if freeze.is_none() {
                         target.inject(fault);
                     }
                 }
-                let _ = socket.send_to(&seal.close(&Receipt { id: order.id, verdict }), from);
+                socket.reply(&seal.close(&Receipt { id: order.id, verdict }), &arrival);
                 if let Some(fault) = freeze {
                     target.inject(fault);
                 }

@@ -122,7 +122,7 @@ fn serve(
         // and that wait would be in their bounds.
         let answer = lock(master).answer(arrival.bytes(), client.finish(), moment(arrival.at));
         match answer {
-            Some(answer) => socket.send(&answer, arrival.from),
+            Some(answer) => socket.reply(&answer, &arrival),
             None if arrival.at >= next_log => {
                 let dropped = lock(master).dropped();
                 let new = dropped.total() - logged.total();

@@ -4,21 +4,22 @@
 //! Invariant: an arrival time given out here is never *earlier* than the real one on the raw
 //! counter. That is the only side that the bounds depend on.
 
-use std::io::{self, IoSliceMut};
+use std::io::{self, IoSlice, IoSliceMut};
 use std::net::{SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use meridian_time::Monotonic;
 use nix::errno::Errno;
 use nix::sys::socket::{
-    ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt,
+    ControlMessage, ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, sendmsg, setsockopt,
+    sockopt,
 };
 use socket2::{Domain, Socket, Type};
 
 use super::counter::{nanos, raw_counter, system_time};
 
-/// Longer than any valid packet, so that a longer datagram, cut to this, is still invalid.
-const BUFFER_LEN: usize = 96;
+/// Longer than any valid packet or fault order, so a longer datagram, cut to this, is still invalid.
+const BUFFER_LEN: usize = 512;
 const _: () = assert!(BUFFER_LEN > meridian_clock::ntp::DATAGRAM_LEN_MAX);
 
 /// Room for some thousands of requests, which a fleet that starts at once can send. The kernel
@@ -38,6 +39,13 @@ pub struct Arrival {
     pub from: SocketAddr,
     /// On the raw counter.
     pub at: Monotonic,
+    to: Option<Destination>,
+}
+
+/// Which of the host's addresses a datagram was sent to, if the socket listens on all of them.
+enum Destination {
+    V4(libc::in_pktinfo),
+    V6(libc::in6_pktinfo),
 }
 
 impl Arrival {
@@ -69,6 +77,11 @@ impl StampedSocket {
         socket.set_nonblocking(true)?;
         socket.set_recv_buffer_size(QUEUE_BYTES)?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+        match address {
+            _ if !address.ip().is_unspecified() => {}
+            SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+            SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
         let (skew, _) = skew();
         socket.bind(&address.into())?;
         Ok(Self { socket: socket.into(), skew_when_empty: skew, last_skew: skew })
@@ -85,10 +98,25 @@ impl StampedSocket {
         }
     }
 
+    /// Answers from the address that was asked. Left to itself the kernel may pick another of the
+    /// host's, and the asker would drop the answer as a stranger's.
+    pub fn reply(&self, datagram: &[u8], asked: &Arrival) {
+        let source = match &asked.to {
+            Some(Destination::V4(info)) => ControlMessage::Ipv4PacketInfo(info),
+            Some(Destination::V6(info)) => ControlMessage::Ipv6PacketInfo(info),
+            None => return self.send(datagram, asked.from),
+        };
+        let (fd, to) = (self.socket.as_raw_fd(), SockaddrStorage::from(asked.from));
+        let parts = [IoSlice::new(datagram)];
+        if let Err(error) = sendmsg(fd, &parts, &[source], MsgFlags::empty(), Some(&to)) {
+            tracing::debug!(%to, %error, "an answer was not sent");
+        }
+    }
+
     /// The next datagram in the queue, without waiting.
     pub fn receive(&mut self) -> Option<Arrival> {
         let mut bytes = [0; BUFFER_LEN];
-        let mut control = ControlBuffer([0; 32]);
+        let mut control = ControlBuffer([0; 80]);
         let mut parts = [IoSliceMut::new(&mut bytes)];
         let fd = self.socket.as_raw_fd();
         let message = match recvmsg(fd, &mut parts, Some(&mut control.0), MsgFlags::empty()) {
@@ -102,14 +130,24 @@ impl StampedSocket {
         };
         let after = skew();
         self.last_skew = after.0;
-        let at = match message.cmsgs().ok().and_then(|mut all| all.next()) {
-            Some(ControlMessageOwned::ScmTimestampns(stamp)) => {
-                to_raw(nanos(stamp), self.skew_when_empty, after)
+        let (mut at, mut to) = (after.1, None);
+        for note in message.cmsgs().into_iter().flatten() {
+            match note {
+                ControlMessageOwned::ScmTimestampns(stamp) => {
+                    at = to_raw(nanos(stamp), self.skew_when_empty, after);
+                }
+                // The way back is for the routing table to choose.
+                ControlMessageOwned::Ipv4PacketInfo(info) => {
+                    to = Some(Destination::V4(libc::in_pktinfo { ipi_ifindex: 0, ..info }));
+                }
+                ControlMessageOwned::Ipv6PacketInfo(info) => {
+                    to = Some(Destination::V6(libc::in6_pktinfo { ipi6_ifindex: 0, ..info }));
+                }
+                _ => {}
             }
-            _ => after.1,
-        };
+        }
         let (len, from) = (message.bytes, plain_address(message.address?)?);
-        Some(Arrival { bytes, len, from, at })
+        Some(Arrival { bytes, len, from, at, to })
     }
 }
 
@@ -119,9 +157,9 @@ impl AsFd for StampedSocket {
     }
 }
 
-/// One control message header and a `timespec`, aligned as the header must be.
+/// Room for a stamp and a destination, aligned as their headers must be.
 #[repr(align(8))]
-struct ControlBuffer([u8; 32]);
+struct ControlBuffer([u8; 80]);
 
 fn plain_address(address: SockaddrStorage) -> Option<SocketAddr> {
     let v4 = address.as_sockaddr_in().map(|v4| SocketAddr::from(*v4));

@@ -1,0 +1,5 @@
+//! The client and the masters together, on a seeded network, with every reading checked.
+
+mod hostile;
+mod promises;
+mod world;

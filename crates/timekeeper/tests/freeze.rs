@@ -1,0 +1,57 @@
+//! A freeze stops the whole process, so this test has one to itself.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use meridian_time::Span;
+use meridian_timekeeper::bench::LocalMasters;
+use meridian_timekeeper::{Clock, Fault, FaultTarget, raw_counter};
+
+const FREEZE: Span = Span::from_millis(400);
+const FREEZES: i64 = 5;
+
+#[test]
+fn no_thread_can_tell_that_it_was_frozen() {
+    let local = LocalMasters::start(1, None).unwrap();
+    let clock = Clock::start(local.clock_options(Span::from_millis(20))).unwrap();
+    clock.wait_until_serving(Duration::from_secs(30)).unwrap();
+    // With no master to contradict it, any doubt could only come from the freeze itself.
+    drop(local);
+    std::thread::sleep(Duration::from_millis(100));
+
+    let done = AtomicBool::new(false);
+    let watch = || {
+        // Real time that this clock has missed. Having seen a freeze pass would lower it again.
+        let (mut lost, mut longest_absence, mut last_look) =
+            (Span::ZERO, Span::ZERO, raw_counter());
+        loop {
+            let finished = done.load(Ordering::Acquire);
+            let before = raw_counter();
+            let reading = clock.read();
+            let after = raw_counter();
+            assert!(reading.interval.is_ok(), "warned: {reading:?}");
+            // Each freeze ends this far behind at least, so `lost` only counts whole ones.
+            assert!(after - reading.counter >= lost, "the counter ran during a freeze");
+            lost = FREEZE * ((before - reading.counter).as_nanos().max(0) / FREEZE.as_nanos());
+            longest_absence = longest_absence.max(after - last_look);
+            last_look = after;
+            if finished {
+                return (lost, longest_absence);
+            }
+        }
+    };
+    std::thread::scope(|scope| {
+        let watchers = [(); 3].map(|()| scope.spawn(watch));
+        for _ in 0..FREEZES {
+            std::thread::sleep(Duration::from_millis(30));
+            clock.inject(Fault::Freeze(FREEZE));
+        }
+        done.store(true, Ordering::Release);
+        for watcher in watchers {
+            let (lost, longest_absence) = watcher.join().unwrap();
+            assert!(lost >= FREEZE * FREEZES, "the counter missed only {lost}");
+            assert!(longest_absence * 2 >= FREEZE, "the thread was never stopped");
+        }
+    });
+    assert_eq!(clock.diagnostics().resyncs, 0);
+}
