@@ -5,12 +5,12 @@
 //! that is killed loses only its last moment, and its successor counts from zero.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
 use meridian_client::Client;
 use meridian_cluster::ClusterFile;
+use meridian_fleet::{Process, running};
 use meridian_time::{Monotonic, Span};
 use serde::{Deserialize, Serialize};
 
@@ -158,11 +158,10 @@ async fn watch_host(
     cluster: &ClusterFile,
     window: (Monotonic, Monotonic),
 ) -> (BTreeMap<String, Track>, f64, f64) {
-    let file = cluster.path.canonicalize().unwrap_or_default();
     let (mut tracks, mut own) = (BTreeMap::<String, Track>::new(), Track::default());
     for at in sample_times(window, PROC_PERIOD) {
         sleep_until(at).await;
-        for (name, pid) in servers_of(&file) {
+        for (name, Process { pid, .. }) in running(&cluster.path) {
             let Some((cpu, resident)) = read_stat(pid) else { continue };
             let track = tracks.entry(name).or_default();
             if own.seen.is_some() && track.seen.is_none() {
@@ -176,20 +175,6 @@ async fn watch_host(
     }
     let seconds = own.seconds().unwrap_or(f64::INFINITY);
     (tracks, own.cpu_seconds.sum / seconds, seconds)
-}
-
-/// The names and pids of the processes on this host that run part of the cluster in `file`.
-fn servers_of(file: &Path) -> Vec<(String, u32)> {
-    let server = |entry: std::fs::DirEntry| {
-        let pid = entry.file_name().to_str()?.parse().ok()?;
-        let command = std::fs::read_to_string(entry.path().join("cmdline")).ok()?;
-        let words: Vec<&str> = command.split('\0').collect();
-        let kind = words.get(1).filter(|kind| ["node", "master", "reference"].contains(kind))?;
-        let flag = |name| words.windows(2).find(|pair| pair[0] == name).map(|pair| pair[1]);
-        let its_file = entry.path().join("cwd").join(flag("--cluster")?).canonicalize().ok()?;
-        (its_file == file).then(|| (flag("--name").unwrap_or(kind).to_owned(), pid))
-    };
-    std::fs::read_dir("/proc").into_iter().flatten().flatten().filter_map(server).collect()
 }
 
 /// A process's user and system seconds over all its threads, and its resident bytes.

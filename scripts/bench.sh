@@ -1,0 +1,153 @@
+#!/usr/bin/env bash
+# Runs one benchmark case on a fresh local cluster, and prints its report last, as one JSON line.
+#
+#   scripts/bench.sh CASE [--rate R] [--seconds S] [--warmup S] [--wallets N] [--shards N]
+#                    [--workload W] [other `bench` flags] [-- `up` flags]
+#
+# Cases (faults that come and go start a third of the way in):
+#   peak uniform hot-credit hot-debit merchant   that workload alone
+#   audit          peak, with one full audit
+#   wide           peak, with ten 1,000-leg transfers a second
+#   kill           peak; a node is killed, and restarted at two thirds
+#   pause          peak; a node is stopped for 3 s
+#   overload       peak, at three times the rate for the middle third
+#   restart        peak; then all nodes are killed, and their restart is timed
+#   idle           peak; then each node's CPU is measured with no load
+#   clock-1ms      hot-credit, with every interval 1 ms wider
+#   clock-18ms     hot-credit, with every interval 18 ms wider
+#   unlocked       hot-credit, with one master unlocked at 30 ms
+#   liar           the same, and another master lying by 5 ms
+#   clock-clients  hot-credit, with 1,000 more clock clients
+#
+# MERIDIAN names the binary to measure, such as a build of the `baseline` tag; by default this
+# checkout is built. LABEL names it in the report. The data goes under TMPDIR, which must be a real disk.
+set -euo pipefail
+root=$(cd "$(dirname "$0")/.." && pwd)
+
+usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
+
+[[ $# -ge 1 ]] || usage
+name=$1; shift
+case $name in
+    peak | uniform | hot-credit | hot-debit | merchant) workload=$name ;;
+    audit | wide | kill | pause | overload | restart | idle) workload=peak ;;
+    clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
+    *) usage ;;
+esac
+rate=10000 seconds=30 warmup=2 wallets=1000000 shards=2000 bench_flags=()
+while [[ $# -gt 0 && $1 != -- ]]; do
+    case $1 in
+        --rate | --seconds | --warmup | --wallets | --shards | --workload)
+            printf -v "${1#--}" %s "${2:?$1 needs a value}"; shift ;;
+        *) bench_flags+=("$1") ;;
+    esac
+    shift
+done
+up_flags=("${@:2}")
+third=$((seconds / 3))
+
+if [[ -z ${MERIDIAN:-} ]]; then
+    cargo build --quiet --release --manifest-path "$root/Cargo.toml" --package meridian
+    MERIDIAN=${CARGO_TARGET_DIR:-$root/target}/release/meridian
+    : "${LABEL:=$(git -C "$root" describe --always --dirty --tags 2>/dev/null || true)}"
+fi
+
+dir=$(mktemp -d -t meridian-bench.XXXXXX)
+export MERIDIAN_CLUSTER=$dir/cluster/cluster.toml
+clean_up() {
+    # shellcheck disable=SC2046
+    kill $(jobs -p) 2>/dev/null || true
+    [[ ! -e $MERIDIAN_CLUSTER ]] || "$MERIDIAN" down --dir "$dir/cluster" >/dev/null || true
+    rm -rf "$dir"
+}
+trap clean_up EXIT
+trap 'exit 130' INT TERM HUP
+
+# One field of every node or master, a line each.
+listed() {
+    "$MERIDIAN" status --json |
+        python3 -c 'import json, sys; [print(it[sys.argv[2]]) for it in json.load(sys.stdin)[sys.argv[1]]]' "$@"
+}
+fault() { "$MERIDIAN" fault "$@" >&2; }
+# Adds a field to the report. The value is JSON.
+note() { printf '{"%s": %s}\n' "$1" "$2" >>"$dir/notes"; }
+
+# Starts the processes that are not running, and notes how long it takes until they all serve.
+timed_restart() {
+    local began=${EPOCHREALTIME/[.,]/}
+    "$MERIDIAN" up --dir "$dir/cluster" --detach >/dev/null
+    note restart_ms $(((${EPOCHREALTIME/[.,]/} - began) / 1000))
+}
+
+before_load() {
+    local master
+    case $name in
+        audit) bench_flags+=(--audit-at $((warmup + third))) ;;
+        wide) bench_flags+=(--wide-every 0.1) ;;
+        overload) bench_flags+=(--surge "$((warmup + third)),$third,3") ;;
+        clock-1ms | clock-18ms)
+            for master in "${masters[@]}"; do fault "$master" widen "${name#clock-}"; done ;;
+        unlocked) fault "${masters[0]}" lose-reference 30ms ;;
+        liar) fault "${masters[0]}" lose-reference 30ms; fault "${masters[1]}" lie 5ms ;;
+    esac
+    # Until the samples from before the fault have left the nodes' windows.
+    [[ $workload != hot-* ]] || sleep 1
+}
+
+during_load() {
+    case $name in
+        kill)
+            sleep $((warmup + third)); kill -KILL "${node_pids[0]}"; note fault_at_s $((warmup + third))
+            sleep $third; note return_at_s $((warmup + 2 * third)); timed_restart ;;
+        pause)
+            sleep $((warmup + third)); kill -STOP "${node_pids[0]}"; note fault_at_s $((warmup + third))
+            sleep 3; kill -CONT "${node_pids[0]}"; note return_at_s $((warmup + third + 3)) ;;
+        overload) note fault_at_s $((warmup + third)); note return_at_s $((warmup + 2 * third)) ;;
+        clock-clients)
+            note clock "$("$MERIDIAN" clock-bench --cluster "$MERIDIAN_CLUSTER" --clients 1000 \
+                --seconds $((warmup + seconds)) --json)" ;;
+    esac
+}
+
+after_load() {
+    case $name in
+        restart) kill -KILL "${node_pids[@]}"; timed_restart ;;
+        idle)
+            # Leases run out and the last checkpoints are written first.
+            sleep 15; listed nodes cpu_seconds >"$dir/before"
+            sleep 10; listed nodes cpu_seconds >"$dir/after"
+            note idle_cores "[$(paste "$dir/before" "$dir/after" | awk '{ print ($2 - $1) / 10 }' | paste -sd,)]" ;;
+    esac
+}
+
+"$MERIDIAN" up --dir "$dir/cluster" --shards "$shards" --detach "${up_flags[@]}" >/dev/null
+"$MERIDIAN" status --wait settled >/dev/null
+mapfile -t masters < <(listed masters name)
+mapfile -t node_pids < <(listed nodes pid)
+note case "\"$name\""; note label "\"${LABEL:-$MERIDIAN}\""; note workload "\"$workload\""
+note rate "$rate"; note wallets "$wallets"; note shards "$shards"; note warmup_s "$warmup"
+note up_flags "\"${up_flags[*]}\""; note host_cores "$(nproc)"
+
+before_load
+"$MERIDIAN" bench --workload "$workload" --wallets "$wallets" --rate "$rate" --seconds "$seconds" \
+    --warmup "$warmup" --json "${bench_flags[@]}" >"$dir/report" 2> >(tee "$dir/progress" >&2) &
+bench=$!
+until grep -qs '^load started' "$dir/progress" || ! kill -0 $bench 2>/dev/null; do sleep 0.05; done
+! kill -0 $bench 2>/dev/null || during_load
+status=0
+wait $bench || status=$?
+if [[ $status != 0 ]]; then
+    tail -n 5 "$dir"/cluster/logs/*.log >&2
+    [[ -s $dir/report ]] || exit $status
+fi
+after_load
+note disk_mib "$(du -sm "$dir/cluster" 2>/dev/null | cut -f1)"
+
+# The headline figures go last, where they survive a tool that keeps only the end of the output.
+python3 - "$dir/report" "$dir/notes" <<'PYTHON'
+import json, sys
+fields = [field for path in sys.argv[1:] for line in open(path) for field in json.loads(line).items()]
+bulky = ("timeline", "servers", "check")
+print(json.dumps(dict(sorted(fields, key=lambda field: field[0] not in bulky)), separators=(",", ":")))
+PYTHON
+exit $status
