@@ -38,3 +38,13 @@ pub fn decode_all(bytes: &[u8]) {
     wire::decode_each::<ledger::Record>(bytes).take_while(Result::is_ok).for_each(drop);
     drop(<(replica::Base, ledger::State)>::try_from_slice(bytes));
 }
+
+/// A frame's messages in words, for the simulator's trace.
+#[cfg(feature = "sabotage")]
+pub fn describe_frame(frame: &[u8]) -> String {
+    let messages = wire::Header::split(frame).map_or(&[][..], |(_, messages)| messages);
+    format!(
+        "{:?}",
+        wire::decode_each::<wire::Message>(messages).map_while(Result::ok).collect::<Vec<_>>()
+    )
+}

@@ -77,8 +77,11 @@ impl Replica {
 
     fn is_caught_up(&self, lane: &Lane, replica: ReplicaId) -> bool {
         let committed = self.raft.raft.raft_log.committed;
-        let keeps_up =
-            |p: &Progress| p.state == ProgressState::Replicate && p.matched + LAG_MAX >= committed;
+        // After a copy Raft probes, and in an idle group it never gets an entry to stop probing with.
+        let keeps_up = |p: &Progress| {
+            p.matched >= committed
+                || p.state == ProgressState::Replicate && p.matched + LAG_MAX >= committed
+        };
         self.is_live(lane, replica) && self.raft.raft.prs().get(replica.0).is_some_and(keeps_up)
     }
 

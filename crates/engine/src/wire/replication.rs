@@ -1,6 +1,6 @@
 //! What the replicas of one group say to each other.
 
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
@@ -80,8 +80,19 @@ pub enum ReplicaMessage {
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries.
-#[derive(Debug)]
 pub struct RaftMessage(pub Box<eraftpb::Message>);
+
+impl fmt::Debug for RaftMessage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let eraftpb::Message { msg_type, term, index, log_term, commit, reject, .. } = *self.0;
+        let (to, entries) = (ReplicaId(self.0.to).admitted_at(), self.0.entries.len());
+        write!(
+            f,
+            "{msg_type:?} to #{to} term {term} at {index}/{log_term} +{entries} commit {commit}"
+        )?;
+        f.write_str(if reject { " rejected" } else { "" })
+    }
+}
 
 impl BorshSerialize for RaftMessage {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {

@@ -42,7 +42,9 @@ pub fn check_timing(world: &World) -> Judgement {
         let (least, timestamp, wait) = match (&call.request, reply) {
             (Request::Now, Reply::Now(now)) => {
                 require!(now.earliest <= now.latest, Ordered, "the interval is empty");
-                require!(now.error_bound() <= ERROR_BOUND_MAX * 2, Honest, "it is too wide");
+                // Its lower end is a witness's, as old as its message. The upper is the node's own.
+                let honest = call.start <= now.latest && now.latest <= end + ERROR_BOUND_MAX * 2;
+                require!(honest || call.by_wrong_clock, Honest, "its upper end is wrong");
                 (call.start, now.earliest, Span::ZERO)
             }
             (Request::Transfer(transfer), Reply::Transfer(outcome)) => {

@@ -6,6 +6,7 @@ use meridian_engine::{GroupStatus, Role};
 use meridian_model::{GroupId, NodeId};
 
 use super::nemesis::Nemesis;
+use crate::world::role_of;
 use crate::{Fault, World, oracle};
 
 impl World {
@@ -29,7 +30,17 @@ impl World {
                     && it.open_prepares == 0
             };
             let settled = found.len() == wanted.len() && found.iter().all(at_rest);
-            (!settled).then(|| format!("group {group} is wanted on {wanted:?}, and is {found:?}"))
+            (!settled).then(|| {
+                let found = found.iter().map(|(node, it)| {
+                    let progress = format!("applied {} of {}", it.applied_index, it.last_index);
+                    format!(
+                        "; node {node} is {}, {progress}, {} open",
+                        role_of(it),
+                        it.open_prepares
+                    )
+                });
+                format!("group {group} is wanted on {wanted:?}{}", found.collect::<String>())
+            })
         });
         misplaced.or_else(|| oracle::disagreement(self))
     }

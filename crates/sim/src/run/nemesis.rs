@@ -90,7 +90,7 @@ impl Nemesis {
         self.damaged.iter().any(|(damaged, groups)| *damaged == node && groups.contains(&group))
     }
 
-    /// A replica counts as failed until it says that it has caught up, or its group does without it.
+    /// A replica counts as failed until it says that it has caught up, or another has its place.
     pub fn review_damage(&mut self, world: &World) {
         for (node, groups) in &mut self.damaged {
             groups.retain(|&group| {
@@ -102,7 +102,7 @@ impl Nemesis {
                 });
                 let counted =
                     world.node_ids().filter_map(replica).any(|it| it.voters.contains(node));
-                counted && !caught_up
+                !caught_up && (counted || leader.voters.len() < world.shape.replicas as usize)
             });
         }
         self.damaged.retain(|(_, groups)| !groups.is_empty());

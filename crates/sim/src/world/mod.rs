@@ -27,6 +27,7 @@ use crate::{Check, Options, Shape, Violation};
 pub use calls::{Call, CallId};
 use clocks::{Machine, TimeMaster, raw};
 pub use fault::{Fault, Loss};
+pub(crate) use narrate::role_of;
 use network::Network;
 pub use network::{Cut, Weather};
 use node::Node;

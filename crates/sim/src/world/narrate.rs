@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use meridian_engine::{LogBatch, LogWrite};
+use meridian_engine::{GroupStatus, LogBatch, LogWrite};
 use meridian_model::Endpoint;
 
 use super::{START, World};
@@ -21,12 +21,7 @@ impl World {
             return;
         }
         for it in self.replicas_on(me.node) {
-            let mut role = format!("{:?} in term {} of {:?}", it.role, it.term, it.voters);
-            for (name, nodes) in [("learners", it.learners), ("waiting for", it.waiting_for)] {
-                if !nodes.is_empty() {
-                    role += &format!(", {name} {nodes:?}");
-                }
-            }
+            let role = role_of(&it);
             if self.narrated.insert((me.node, it.group), role.clone()).as_ref() != Some(&role) {
                 self.narrate(format_args!(
                     "node {} group {} is {role} (applied {} of {})",
@@ -38,7 +33,7 @@ impl World {
 
     pub(super) fn narrate_frame(&self, from: Endpoint, to: Endpoint, frame: &[u8]) {
         if self.options.trace > 1 {
-            let (Endpoint { node, lane }, what) = (from, frame.len());
+            let (Endpoint { node, lane }, what) = (from, meridian_engine::describe_frame(frame));
             self.narrate(format_args!("  {node}.{lane} -> {}.{}: {what}", to.node, to.lane));
         }
     }
@@ -60,4 +55,14 @@ impl World {
             self.narrate(format_args!("  node {} group {group} writes {what}", me.node));
         }
     }
+}
+
+pub fn role_of(replica: &GroupStatus) -> String {
+    let mut role = format!("{:?} in term {} of {:?}", replica.role, replica.term, replica.voters);
+    for (name, nodes) in [("learners", &replica.learners), ("waiting for", &replica.waiting_for)] {
+        if !nodes.is_empty() {
+            role += &format!(" {name} {nodes:?}");
+        }
+    }
+    role
 }
