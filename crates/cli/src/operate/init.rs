@@ -25,7 +25,8 @@ The list of hosts has a line for each process, `KIND HOST [KEY=VALUE]...`. `#` s
   node      db0.example    region=0 lanes=4 weight=4
 
 Keys: region (from 0), name, machine (default: the host), port (the process's first), and for a
-node lanes, weight (default: its lanes) and data. Names default to master0, master1, ... and
+node lanes, weight (default: its lanes) and data. An ntp server that does not hold the cluster's
+ntp.key needs keyless=true. Names default to master0, master1, ... and
 node0, node1, ... in the order of the list.";
 
 #[derive(clap::Args)]
@@ -117,7 +118,8 @@ impl Processes {
         let region = keys.take("region", 0)?;
         if external {
             let master = Master::on(&name, region, host, keys.port(123, 1, 0)?);
-            return Ok(Master { external, control: None, bind: None, ..master });
+            let keyless = keys.take("keyless", false)?;
+            return Ok(Master { external, keyless, control: None, bind: None, ..master });
         }
         let earlier = self.masters.iter().filter(|it| it.address.host == host).count();
         let port = keys.port(args.base_port + MASTERS_OFFSET, Master::PORTS, earlier)?;

@@ -1,0 +1,22 @@
+# A cluster of processes on one host
+
+`up`, `demo`, `chaos` and the tests all start, kill and restart real processes, many clusters at a time
+on one host, and outside tools kill those processes too. These choices were argued, not measured.
+
+- **Which processes are ours?** Pid files go stale after a kill or a reboot, and know nothing of a node
+  that someone started by hand. So there are none: a process is ours if its command line names our
+  cluster file, and it is signalled only while its start time is unchanged. That ties the tools to Linux.
+- **Orphans.** Cleaning up in `Drop` does nothing when the parent is killed. The kernel's parent-death
+  signal does, but it fires when the parent *thread* ends, and tests run on short-lived threads. One thread
+  that never ends therefore starts every child.
+- **Ports.** Binding port 0 and closing it is a race: while a node is down, an outgoing connection may
+  take its port. Ports come from below the kernel's range, in blocks, each claimed by a socket on
+  127.0.0.2 that the kernel releases however its holder dies.
+- **Formatting.** `up` formats data folders only while it creates the cluster file, and gives the file its
+  name last. An empty folder never causes formatting: that would turn a lost disk into a voter that has
+  forgotten its promises.
+- **A full disk.** A small file system needs root, so `chaos` lowers the node's file size limit instead.
+  Its writes fail with EFBIG and not ENOSPC, and writes to the start of a file still succeed.
+- **Staying inside the fault model.** If `chaos` could lose two disks or bend two clocks at once, a failure
+  would prove nothing. `chaos/plan.rs` holds the rules, and each round ends only when the cluster is whole.
+  The price is that faults of different rounds never overlap; the simulator covers that.
