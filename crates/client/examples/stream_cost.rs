@@ -142,7 +142,8 @@ fn main() {
     codecs();
     let mut nodes = tokio::runtime::Builder::new_multi_thread();
     let nodes = nodes.worker_threads(2).thread_name("node").enable_all().build().unwrap();
-    let cluster = nodes.block_on(async { StandIn::default().serve() });
+    let node = StandIn { delay: Duration::from_millis(2), ..StandIn::default() };
+    let cluster = nodes.block_on(async { node.serve() });
     unary(&cluster);
     for rate in [240_000, 1_000_000, 2_000_000] {
         for linger in [0, 500, 2_000] {

@@ -1,10 +1,11 @@
-//! A stand-in for a node, with real sockets and no ledger: it confirms everything at once. It can
+//! A stand-in for a node, with real sockets and no ledger: it confirms everything. It can
 //! do on demand what a real node does only by accident, such as cutting an answer short.
 
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
 use meridian_api::{AnswersBuilder, Period, journal_parts, pb};
 use meridian_cluster::{ClusterFile, LocalLayout};
 use meridian_model::{
@@ -33,6 +34,8 @@ pub struct StandIn {
     /// Each long answer suffers one of these, while they last.
     pub cuts: Arc<Mutex<Vec<Cut>>>,
     pub denies_transfers: bool,
+    /// How long each batch is held, as replication and commit-wait would hold it.
+    pub delay: Duration,
 }
 
 impl StandIn {
@@ -97,14 +100,15 @@ impl pb::ledger_server::Ledger for StandIn {
     type AuditStream = Parts<pb::AuditPart>;
 
     async fn exchange(&self, request: Request<Streaming<pb::Batch>>) -> Answer<Parts<pb::Answers>> {
-        let denies = self.denies_transfers;
+        let (denies, delay) = (self.denies_transfers, self.delay);
         let answers = request.into_inner().map(move |batch| match batch? {
             batch if denies && batch.has_transfers() => {
                 Err(Status::permission_denied("reads only"))
             }
             batch => answer(batch),
         });
-        Ok(Response::new(answers.boxed()))
+        let held = answers.map(move |answers| tokio::time::sleep(delay).map(|()| answers));
+        Ok(Response::new(held.buffered(1_024).boxed()))
     }
 
     async fn transfer(&self, request: Request<pb::Transfer>) -> Answer<pb::TransferReply> {

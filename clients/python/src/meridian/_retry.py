@@ -1,0 +1,209 @@
+"""Deadlines, retries and failover, by the same rules and numbers as the Rust client.
+
+The invariant: a write fails with anything but `Unknown` only if no copy of it can still take
+effect. A status code does not prove that, since a broken connection gives the same codes as a
+refusal. Only the node's own word in a trailer does, or not having sent the request at all.
+"""
+
+import random
+import threading
+import time
+from dataclasses import dataclass
+from typing import Any
+
+import grpc
+
+from meridian._cluster import Cluster, Node
+from meridian._errors import Denied, Invalid, MeridianError, Refused, Unknown
+from meridian.v1 import ledger_pb2
+from meridian.v1 import types_pb2 as pb
+
+PROBE_GAP = 0.1
+SILENCE = 0.3
+"""How long a node may leave a probe unanswered. It doubles with each failure of a request."""
+PATIENCE = 1.0
+"""How long a live node gets for a short call before another is asked. It doubles too."""
+SHUN = 0.25
+SHUN_SILENT = 2.0
+FREE_MOVES = 3
+BACKOFF_FIRST, BACKOFF_MAX = 0.01, 0.32
+ROUTES_GAP = 1.0
+
+_BLAMES_NODE = (
+    pb.Refused.REASON_CLOCK_UNSYNCHRONISED,
+    pb.Refused.REASON_CLOCK_TOO_UNCERTAIN,
+    pb.Refused.REASON_NO_WITNESS,
+)
+_NAMES_WALLET = "REPEATED_WALLET OWNER_NOT_A_LEG OTHER_TERMS UNKNOWN_WALLET WRONG_CURRENCY OVERFLOW"
+
+
+@dataclass
+class TryFailed(Exception):
+    message: str
+    no_effect: bool = False
+    permanent: MeridianError | None = None
+    shun: float = 0.0
+    """If the node itself is at fault, how long to pass it over."""
+    retry_after: float | None = None
+    """Set if the node is overloaded."""
+    timed_out: bool = False
+
+
+def classify(node: Node, error: Any) -> TryFailed:
+    """What a failed gRPC call amounts to."""
+    trailer = dict(error.trailing_metadata() or ()).get("meridian-failure-bin")
+    message = f"{node.name}: {error.details()}"
+    if trailer is None:
+        if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
+            return TryFailed(message, no_effect=True, permanent=Denied(error.details()))
+        node.answering = False
+        timed_out = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
+        return TryFailed(message, shun=SHUN_SILENT if timed_out else SHUN, timed_out=timed_out)
+    failure = pb.Failure.FromString(trailer)
+    if failure.HasField("invalid"):
+        kinds = {number: name for name, number in pb.Invalid.Kind.items()}
+        kind = kinds.get(failure.invalid.kind, "UNSPECIFIED").removeprefix("KIND_")
+        wallet = failure.invalid.wallet if kind in _NAMES_WALLET.split() else None
+        return TryFailed(message, no_effect=True, permanent=Invalid(failure.message, kind, wallet))
+    if not failure.HasField("refused"):
+        return TryFailed(message)
+    if failure.refused.reason == pb.Refused.REASON_OVERLOADED:
+        return TryFailed(message, True, retry_after=failure.refused.retry_after_nanos / 1e9)
+    return TryFailed(message, True, shun=SHUN if failure.refused.reason in _BLAMES_NODE else 0.0)
+
+
+class Budget:
+    """Limits wasted retries to a tenth of the successes, so that overload cannot feed on itself."""
+
+    RETRIES_MAX = 4096
+    TRICKLE = 0.005
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._tokens = float(self.RETRIES_MAX)
+        self._at = time.monotonic()
+
+    def succeeded(self, on_paid_retry: bool) -> None:
+        with self._lock:
+            self._tokens = min(self._tokens + 0.1 + on_paid_retry, self.RETRIES_MAX)
+
+    def spend(self) -> bool:
+        with self._lock:
+            before, self._at = self._at, time.monotonic()
+            self._tokens = min(self._tokens + (self._at - before) / self.TRICKLE, self.RETRIES_MAX)
+            affordable = self._tokens >= 1
+            self._tokens -= affordable
+            return affordable
+
+
+class Tries:
+    """The tries of one request."""
+
+    def __init__(
+        self, cluster: Cluster, budget: Budget, timeout: float, wallet: int, writes: bool
+    ) -> None:
+        self._cluster, self._budget, self._timeout, self._writes = cluster, budget, timeout, writes
+        self._group = cluster.group_of(wallet)
+        self._in_doubt = False
+        self.restart()
+
+    def restart(self) -> None:
+        """A long answer has moved on, so what remains of it is a new request."""
+        self._deadline = time.monotonic() + self._timeout
+        self._failures, self._paid = 0, False
+        self._avoid: Node | None = None
+        self._last: TryFailed | None = None
+
+    def extend(self) -> None:
+        """A long answer goes on without rows. That earns time only on a first try."""
+        if self._failures == 0:
+            self.restart()
+
+    def call(self, method: str, request: Any, short: bool = True) -> Any:
+        """Makes a unary call until it is answered. A `short` one is not waited for long."""
+        while True:
+            node = self.next_node()
+            rpc = getattr(node.ledger, method).future(request, metadata=self._cluster.metadata)
+            try:
+                reply = self.wait(
+                    node, rpc, PATIENCE * 2 ** min(self._failures, 4) if short else None
+                )
+            except TryFailed as failed:
+                self._in_doubt |= self._writes and not failed.no_effect
+                self.failed(node, failed)
+            else:
+                self._budget.succeeded(self._paid)
+                return reply
+            finally:
+                rpc.cancel()
+
+    def next_node(self) -> Node:
+        """A node that is known to answer, so that a dead one leaves no doubt."""
+        while True:
+            node = self._cluster.pick(self._group, not self._writes, self._avoid, self._failures)
+            try:
+                if not node.answering or time.monotonic() - node.routes_asked_at > ROUTES_GAP:
+                    self._probe(node)
+                return node
+            except TryFailed as failed:
+                self.failed(node, failed)
+
+    def _probe(self, node: Node) -> None:
+        node.routes_asked_at = time.monotonic()
+        timeout = min(SILENCE * 2 ** min(self._failures, 4), self._deadline - time.monotonic())
+        try:
+            request = ledger_pb2.RoutesRequest()
+            hints = node.ledger.Routes(request, timeout=timeout, metadata=self._cluster.metadata)
+        except grpc.RpcError as error:
+            raise classify(node, error) from None
+        self._cluster.learn(hints)
+        node.answering = True
+
+    def wait(self, node: Node, future: Any, limit: float | None, may_move: bool = True) -> Any:
+        """The future's result, while the node shows signs of life and time remains."""
+        done = threading.Event()
+        future.add_done_callback(lambda _: done.set())
+        until = self._deadline if limit is None else min(self._deadline, time.monotonic() + limit)
+        while not done.wait(min(PROBE_GAP, until - time.monotonic())):
+            if time.monotonic() >= until:
+                raise TryFailed(f"{node.name}: no answer came in time", timed_out=True)
+            try:
+                if may_move:
+                    self._probe(node)
+            except TryFailed as failed:
+                if not done.is_set():
+                    # What the probe was told says nothing of the request.
+                    failed.no_effect = False
+                    raise
+        try:
+            return future.result()
+        except grpc.RpcError as error:
+            raise classify(node, error) from None
+
+    def failed(self, node: Node, failed: TryFailed) -> None:
+        """Waits until the next try is due, or raises the request's error."""
+        self._failures += 1
+        if failed.shun:
+            node.shunned_until = time.monotonic() + failed.shun
+        # Another node would only pass the work on to the overloaded one.
+        self._avoid = node if failed.retry_after is None else None
+        # A try that the deadline cut short says less than the failure before it.
+        if not (failed.timed_out and self._last and time.monotonic() >= self._deadline):
+            self._last = failed
+        self._paid = not (failed.shun and self._failures <= FREE_MOVES)
+        if failed.permanent is None and self._pause(failed):
+            return
+        assert self._last is not None
+        if self._in_doubt:
+            # Even "invalid" does not settle an earlier try, which a paused node may still hold.
+            raise Unknown(self._last.message) from None
+        raise self._last.permanent or Refused(self._last.message) from None
+
+    def _pause(self, failed: TryFailed) -> bool:
+        doubled = min(BACKOFF_FIRST * 2 ** min(self._failures - 1, 16), BACKOFF_MAX)
+        least = max(doubled, failed.retry_after or 0.0) if self._paid else 0.0
+        while time.monotonic() + (wait := least * random.uniform(1, 2)) < self._deadline:
+            time.sleep(wait)
+            if not self._paid or self._budget.spend():
+                return True
+        return False

@@ -1,0 +1,117 @@
+"""What is sent and received. Timestamps are nanoseconds since 1970, and amounts are minor units."""
+
+import enum
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import Final, Literal, TypeAlias
+
+
+@dataclass(frozen=True, slots=True)
+class Interval:
+    """Bounds on true time."""
+
+    earliest: int
+    latest: int
+
+
+@dataclass(frozen=True, slots=True)
+class Transfer:
+    """A movement of money. However often one (owner, id) is sent, it has one outcome."""
+
+    id: int
+    """Up to 128 bits. `uuid.UUID.int` fits."""
+    legs: Mapping[int, int]
+    """Each wallet's change, negative for a debit. They sum to zero."""
+    owner: int | None = None
+    """One of the legs' wallets. By default the lowest-numbered debited one."""
+    currency: str | None = None
+    reference: str = ""
+
+
+@dataclass(frozen=True, slots=True)
+class Outcome:
+    timestamp: int
+    declined_wallet: int | None
+    """The wallet that lacked the funds, if the transfer was declined."""
+
+    @property
+    def confirmed(self) -> bool:
+        return self.declined_wallet is None
+
+
+@dataclass(frozen=True, slots=True)
+class Lookup:
+    state: Literal["nothing", "pending", "final"]
+    transfer: Transfer | None = None
+    outcome: Outcome | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class Opened:
+    timestamp: int
+    created: int
+    """How many wallets were new. After a retry it may be too low."""
+
+
+@dataclass(frozen=True, slots=True)
+class Snapshot:
+    timestamp: int
+    balances: Mapping[int, int]
+
+
+@dataclass(frozen=True, slots=True)
+class Commit:
+    timestamp: int
+    transfer: Transfer
+
+
+@dataclass(frozen=True, slots=True)
+class Posting:
+    timestamp: int
+    owner: int
+    id: int
+    change: int
+    balance_after: int
+
+
+@dataclass(frozen=True, slots=True)
+class WalletBalance:
+    wallet: int
+    currency: str
+    balance: int
+
+
+@dataclass(frozen=True, slots=True)
+class Total:
+    wallets: int
+    balance: int
+    opening_balance: int
+
+
+@dataclass(frozen=True, slots=True)
+class Audit:
+    timestamp: int
+    totals: Mapping[str, Total]
+    """By currency."""
+
+    @property
+    def adds_up(self) -> bool:
+        return all(total.balance == total.opening_balance for total in self.totals.values())
+
+
+@dataclass(frozen=True, slots=True)
+class Stale:
+    """A snapshot at most this old, which a nearby replica can serve."""
+
+    seconds: float
+
+
+class Unblocked(enum.Enum):
+    UNBLOCKED = enum.auto()
+
+
+UNBLOCKED: Final = Unblocked.UNBLOCKED
+"""The newest snapshot that no undecided transfer holds up."""
+
+ReadAt: TypeAlias = int | Stale | Unblocked | None
+"""Which snapshot to read: a timestamp, or by default one with every transfer confirmed so far."""

@@ -1,0 +1,44 @@
+"""Between the values of this package and the generated messages."""
+
+from meridian._values import UNBLOCKED, Outcome, ReadAt, Stale, Transfer
+from meridian.v1 import types_pb2 as pb
+
+
+def encode_id(id: int) -> pb.TransferId:
+    if not 0 <= id < 1 << 128:
+        raise ValueError(f"a transfer's id is from 0 to 2**128 - 1, not {id}")
+    return pb.TransferId(high=id >> 64, low=id & (1 << 64) - 1)
+
+
+def decode_id(id: pb.TransferId) -> int:
+    return id.high << 64 | id.low
+
+
+def encode_transfer(transfer: Transfer) -> pb.Transfer:
+    return pb.Transfer(
+        id=encode_id(transfer.id),
+        owner=transfer.owner,
+        legs=[pb.Leg(wallet=wallet, change=change) for wallet, change in transfer.legs.items()],
+        currency=transfer.currency,
+        reference=transfer.reference,
+    )
+
+
+def decode_transfer(wire: pb.Transfer) -> Transfer:
+    legs = {leg.wallet: leg.change for leg in wire.legs}
+    return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
+
+
+def decode_outcome(wire: pb.Outcome) -> Outcome:
+    declined = wire.HasField("declined_wallet")
+    return Outcome(wire.timestamp, wire.declined_wallet if declined else None)
+
+
+def encode_at(at: ReadAt) -> pb.ReadAt:
+    if at is None:
+        return pb.ReadAt(kind=pb.ReadAt.KIND_STRONG)
+    if at is UNBLOCKED:
+        return pb.ReadAt(kind=pb.ReadAt.KIND_UNBLOCKED)
+    if isinstance(at, Stale):
+        return pb.ReadAt(kind=pb.ReadAt.KIND_STALE, nanos=max(0, int(at.seconds * 1e9)))
+    return pb.ReadAt(kind=pb.ReadAt.KIND_TIMESTAMP, nanos=at)

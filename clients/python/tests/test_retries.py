@@ -1,0 +1,105 @@
+"""The rules of retrying, against stand-in nodes that fail on demand."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import ledger_pb2_grpc
+from meridian.v1 import types_pb2 as pb
+
+import meridian
+
+PAYMENT = meridian.Transfer(1, {1: -5, 2: 5})
+LOST = None
+OVERLOADED = pb.Failure(refused={"reason": "REASON_OVERLOADED", "retry_after_nanos": 200_000_000})
+NO_WALLET = pb.Failure(invalid={"kind": "KIND_UNKNOWN_WALLET", "wallet": 2})
+
+
+class StandIn(ledger_pb2_grpc.LedgerServicer):
+    def __init__(self):
+        self.failures, self.arrivals, self.untils = [], [], []
+
+    def Routes(self, request, context):
+        return ledger.RoutesReply()
+
+    def Transfer(self, request, context):
+        self.arrivals.append(time.monotonic())
+        if not self.failures:
+            return ledger.TransferReply(outcome={"timestamp": 9})
+        if (failure := self.failures.pop(0)) is not LOST:
+            context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
+        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+    def Journal(self, request, context):
+        """Five commits, but never more than two before the stream ends without its marker."""
+        self.untils.append(request.period.until.nanos)
+        rest = range(request.period.after_position.timestamp + 1, 6)
+        commits = [{"timestamp": at, "transfer": {"id": {"low": at}}} for at in rest[:2]]
+        end = {"rows": len(commits)} if len(rest) <= 2 else None
+        yield ledger.JournalPart(timestamp=77, commits=commits, end=end)
+
+    def Audit(self, request, context):
+        yield ledger.AuditPart(timestamp=77, balances=[{"wallets": [1], "balances": [1]}])
+
+
+def client_of(folder, port, timeout):
+    nodes = "".join(f'[[nodes]]\nname="n{n}"\nregion=0\napi="127.0.0.1:{port}"\n' for n in range(3))
+    (folder / "cluster.toml").write_text(f"regions=1\nshards=4\ngroups=4\n{nodes}")
+    return meridian.Client(folder / "cluster.toml", timeout=timeout)
+
+
+@pytest.fixture
+def node():
+    node, server = StandIn(), grpc.server(ThreadPoolExecutor(8))
+    ledger_pb2_grpc.add_LedgerServicer_to_server(node, server)
+    node.port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    yield node
+    server.stop(None)
+
+
+@pytest.fixture
+def client(node, tmp_path):
+    with client_of(tmp_path, node.port, timeout=60) as client:
+        yield client
+
+
+def test_a_retry_waits_for_the_hint(node, client):
+    node.failures = [OVERLOADED]
+    assert client.transfer(PAYMENT).confirmed
+    assert node.arrivals[1] - node.arrivals[0] >= 0.2
+
+
+def test_an_invalid_transfer_is_not_retried(node, client):
+    node.failures = [NO_WALLET]
+    with pytest.raises(meridian.Invalid) as raised:
+        client.transfer(PAYMENT)
+    assert (raised.value.kind, raised.value.wallet, len(node.arrivals)) == ("UNKNOWN_WALLET", 2, 1)
+
+
+def test_only_refusals_on_every_try_make_a_refusal(node, client):
+    for_ever = pb.Failure(refused={"reason": "REASON_OVERLOADED", "retry_after_nanos": 10**12})
+    node.failures = [OVERLOADED, for_ever]
+    with pytest.raises(meridian.Refused):
+        client.transfer(PAYMENT)
+    for later in (for_ever, NO_WALLET):
+        node.failures = [LOST, later]
+        with pytest.raises(meridian.Unknown):
+            client.transfer(PAYMENT)
+
+
+def test_a_transfer_that_never_left_is_refused(tmp_path):
+    with client_of(tmp_path, 1, timeout=0.5) as client, pytest.raises(meridian.Refused):
+        client.transfer(PAYMENT)
+
+
+def test_a_journal_that_is_cut_short_goes_on_at_the_same_timestamp(node, client):
+    assert [commit.timestamp for commit in client.journal()] == [1, 2, 3, 4, 5]
+    assert node.untils == [0, 77, 77]
+
+
+def test_a_list_of_balances_without_its_end_never_looks_complete(client):
+    with pytest.raises(meridian.Refused):
+        list(client.every_balance())
