@@ -3,8 +3,10 @@
 //! The pool takes huge pages from the kernel and never gives them back. So a random access seldom
 //! misses the TLB, and a new memtable reuses the last one's pages and takes no page faults.
 
+use std::collections::VecDeque;
 use std::marker::PhantomData;
 use std::ops::{Index, IndexMut};
+use std::thread;
 
 use bytemuck::Pod;
 use memmap2::{Advice, MmapMut};
@@ -14,27 +16,53 @@ use parking_lot::Mutex;
 /// to the chunks of 40M wallets stay in cache.
 pub const CHUNK_WORDS: usize = 2_048;
 const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
-const REGION_BYTES: usize = 32 << 20;
+const REGION_BYTES: usize = 16 << 20;
+/// With fewer free chunks than this, another region is made ready.
+const RESERVE_CHUNKS: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
 
 pub type Chunk = &'static mut [u64; CHUNK_WORDS];
 
-static POOL: Mutex<Vec<Chunk>> = Mutex::new(Vec::new());
+struct Pool {
+    free: VecDeque<Chunk>,
+    refilling: bool,
+}
+
+static POOL: Mutex<Pool> = Mutex::new(Pool { free: VecDeque::new(), refilling: false });
+
+fn new_region(touched: bool) -> impl Iterator<Item = Chunk> {
+    let region = MmapMut::map_anon(REGION_BYTES).expect("out of memory");
+    // Small pages are only slower.
+    let _ = region.advise(Advice::HugePage);
+    let region = &mut Box::leak(Box::new(region))[..];
+    if touched {
+        // By hand, because asking the kernel to do it locks the whole address space meanwhile.
+        region.iter_mut().step_by(4_096).for_each(|byte| *byte = 1);
+    }
+    bytemuck::cast_slice_mut(region).iter_mut()
+}
 
 /// A chunk that holds whatever its last user left in it.
 pub fn take_chunk() -> Chunk {
     let mut pool = POOL.lock();
-    if pool.is_empty() {
-        let region = MmapMut::map_anon(REGION_BYTES).expect("out of memory");
-        // Small pages are only slower.
-        let _ = region.advise(Advice::HugePage);
-        let region = &mut Box::leak(Box::new(region))[..];
-        pool.extend(bytemuck::cast_slice_mut::<u8, [u64; CHUNK_WORDS]>(region).iter_mut().rev());
+    if pool.free.is_empty() {
+        pool.free.extend(new_region(false));
     }
-    pool.pop().expect("the pool was just filled")
+    // The first touch of a huge page can take milliseconds in a virtual machine: spare the lane that.
+    if pool.free.len() < RESERVE_CHUNKS && !pool.refilling {
+        let refill = || {
+            let chunks = new_region(true);
+            let mut pool = POOL.lock();
+            pool.free.extend(chunks);
+            pool.refilling = false;
+        };
+        pool.refilling = thread::Builder::new().name("store-memory".into()).spawn(refill).is_ok();
+    }
+    pool.free.pop_front().expect("the pool was just filled")
 }
 
 pub fn give_back(chunks: impl IntoIterator<Item = Chunk>) {
-    POOL.lock().extend(chunks);
+    let mut pool = POOL.lock();
+    chunks.into_iter().for_each(|chunk| pool.free.push_front(chunk));
 }
 
 pub struct Arena<T> {

@@ -1,0 +1,293 @@
+//! Measures one node's store alone, under the shape of the `peak` workload.
+//!
+//! `cargo run --release -p meridian-store --example measure -- --dir D --kind runs`
+
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use clap::Parser;
+use meridian_engine::{Book as _, Decision, Entry, LogBatch, LogWrite, ReplicaState, Serial};
+use meridian_model::*;
+use meridian_store::{Book, Kind, Label, Options, Store};
+use meridian_time::{Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const TURN: Duration = Duration::from_millis(1);
+const LOG_BYTES_PER_TRANSFER: usize = 200;
+/// The engine starts a checkpoint when a lane has 64 MiB of log that none covers.
+const UNSAVED_TRANSFERS_MAX: usize = (64 << 20) / LOG_BYTES_PER_TRANSFER;
+const TERMS: Terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+
+#[derive(Parser)]
+struct Args {
+    /// A folder to make, fill and delete.
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value = "runs", value_parser = ["runs", "fjall"])]
+    kind: String,
+    #[arg(long, default_value_t = 40_000_000)]
+    wallets: u32,
+    #[arg(long, default_value_t = 24)]
+    groups: u32,
+    #[arg(long, default_value_t = 4)]
+    lanes: u32,
+    /// Transfers a second. Each is a missed lookup, a decision and 2.3 postings.
+    #[arg(long, default_value_t = 120_000)]
+    rate: u32,
+    #[arg(long, default_value_t = 60)]
+    seconds: u64,
+    /// Leaves out the log's entries, so that the CPU time is the books' alone.
+    #[arg(long)]
+    no_log: bool,
+}
+
+struct Group {
+    id: GroupId,
+    book: Book,
+    unsaved: usize,
+    checkpoints: u64,
+}
+
+impl Group {
+    fn is_saved(&self) -> bool {
+        self.checkpoints == 0
+            || self.book.saved().is_some_and(|s| *s == self.checkpoints.to_le_bytes())
+    }
+
+    fn checkpoint(&mut self) {
+        (self.unsaved, self.checkpoints) = (0, self.checkpoints + 1);
+        self.book.checkpoint(self.checkpoints.to_le_bytes().into());
+    }
+
+    fn wait_until_saved(&self) {
+        while !self.is_saved() {
+            std::thread::sleep(TURN);
+        }
+    }
+
+    /// Returns the number of postings. A quarter of them go to one wallet, and the rest are skewed.
+    fn transfer(&mut self, count: usize, now: Timestamp, random: &mut SmallRng) -> u64 {
+        let wallets = u128::from(self.book.wallets());
+        let mut pick = || {
+            let uniform =
+                u128::from(random.random::<u16>()) << 8 | u128::from(random.random::<u8>());
+            let rank = (((uniform * uniform) >> 24).pow(2) * wallets) >> 48;
+            if random.random_ratio(1, 4) {
+                0
+            } else {
+                (rank as u64 * 2_654_435_761 % wallets as u64) as u32
+            }
+        };
+        let slots: Vec<[u32; 3]> = (0..count).map(|_| [pick(), pick(), pick()]).collect();
+        slots.as_flattened().iter().for_each(|slot| self.book.prefetch(*slot));
+        let mut postings = 0;
+        for slots in &slots {
+            let slots = &slots[..if random.random_ratio(3, 10) { 3 } else { 2 }];
+            let identity = Identity { owner: slots[0].into(), id: random.random() };
+            let timestamp = now - Span::from_nanos(random.random_range(0..2_000_000));
+            assert!(self.book.decision(identity).is_none());
+            let legs =
+                slots.iter().map(|&slot| Leg { wallet: u64::from(slot) * 24, change: 1_234 });
+            let transfer =
+                Transfer { identity, legs: legs.collect(), currency: None, reference: "".into() };
+            slots
+                .iter()
+                .for_each(|&slot| self.book.post(slot, Position { timestamp, identity }, 1_234));
+            let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
+            self.book.decide(&Decision {
+                transfer,
+                outcome,
+                attempt: Serial { term: 2, sequence: 1 << 24 },
+            });
+            postings += slots.len() as u64;
+        }
+        self.unsaved += count;
+        postings
+    }
+}
+
+#[derive(Default)]
+struct Tally {
+    postings: u64,
+    turns: Vec<Duration>,
+    syncs: Vec<Duration>,
+}
+
+fn load(args: &Args, store: &Store, groups: &mut [Group], began: Instant) -> Tally {
+    let mut random = SmallRng::seed_from_u64(groups[0].id.into());
+    let times = Arc::new(Mutex::new((Vec::<Instant>::new(), Vec::new())));
+    let shared = times.clone();
+    let log = store.log(move |number| {
+        let (sent, waits) = &mut *shared.lock().unwrap();
+        waits.extend(sent[waits.len()..=number as usize].iter().map(Instant::elapsed));
+    });
+    let count = (args.rate / args.lanes / 1_000) as usize;
+    let mut tally = Tally::default();
+    let mut indexes = vec![0; groups.len()];
+    for turn in 0.. {
+        std::thread::sleep((began + TURN * turn).saturating_duration_since(Instant::now()));
+        if began.elapsed().as_secs() >= args.seconds {
+            break;
+        }
+        let (start, now) = (Instant::now(), Timestamp::ZERO + Span::from(began.elapsed()));
+        let at = random.random_range(0..groups.len());
+        tally.postings += groups[at].transfer(count, now, &mut random);
+        if groups.iter().map(|group| group.unsaved).sum::<usize>() > UNSAVED_TRANSFERS_MAX {
+            let fullest = groups.iter_mut().max_by_key(|group| group.unsaved).unwrap();
+            // This is how a store that cannot keep up slows its lane down.
+            fullest.wait_until_saved();
+            fullest.checkpoint();
+        }
+        tally.turns.push(start.elapsed());
+        if !args.no_log {
+            indexes[at] += 1;
+            let data = vec![1; count * LOG_BYTES_PER_TRANSFER].into();
+            let entry = Entry { index: indexes[at], term: 1, data, ..Default::default() };
+            let retained = (256 << 20) / (count * LOG_BYTES_PER_TRANSFER * groups.len()) as u64;
+            let writes = [
+                LogWrite::Append(vec![entry]),
+                LogWrite::Compact(indexes[at].saturating_sub(retained)),
+            ];
+            times.lock().unwrap().0.push(Instant::now());
+            let writes = writes.map(|write| (groups[at].id, write)).into();
+            log.persist(LogBatch { number: turn.into(), writes, sync: true });
+        }
+    }
+    groups.iter().for_each(Group::wait_until_saved);
+    tally.syncs = times.lock().unwrap().1.clone();
+    tally
+}
+
+fn open_wallets(args: &Args, groups: &mut [Group]) -> Vec<Duration> {
+    let (mut calls, wallets) = (Vec::new(), u64::from(args.wallets / args.groups));
+    for first in (0..wallets).step_by(OPEN_WALLETS_MAX) {
+        let ids: Vec<_> = (first..wallets).take(OPEN_WALLETS_MAX).map(|n| n * 24).collect();
+        for group in &mut *groups {
+            let start = Instant::now();
+            group.book.open(Timestamp::ZERO, TERMS, &ids);
+            calls.push(start.elapsed());
+        }
+    }
+    groups.iter_mut().for_each(Group::checkpoint);
+    groups.iter().for_each(Group::wait_until_saved);
+    calls
+}
+
+fn on_lanes<T: Send>(lanes: &mut [Vec<Group>], work: impl Fn(&mut [Group]) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = lanes.iter_mut().map(|lane| scope.spawn(|| work(lane))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+fn cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: `time` outlives the call.
+    unsafe { libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn memory() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let mib = |name| {
+        let line = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+    };
+    format!("{}+{}", mib("RssAnon:"), mib("RssFile:"))
+}
+
+fn spread(name: &str, mut times: Vec<Duration>) {
+    times.sort();
+    if let Some(last) = times.len().checked_sub(1) {
+        let [a, b, c, max] = [500, 990, 999, 1_000].map(|mille| times[last * mille / 1_000]);
+        println!("{name}: p50 {a:.1?}, p99 {b:.1?}, p99.9 {c:.1?}, max {max:.1?}");
+    }
+}
+
+fn time_each<T>(name: &str, mut call: impl FnMut() -> T) {
+    let (start, mut calls) = (Instant::now(), 0);
+    while start.elapsed() < Duration::from_millis(300) {
+        let more = calls / 8 + 1;
+        (0..more).for_each(|_| drop(std::hint::black_box(call())));
+        calls += more;
+    }
+    println!("{name}: {:.1?}", start.elapsed() / calls);
+}
+
+fn measure_reads(lane: &[Group], end: Timestamp) {
+    let mut random = SmallRng::seed_from_u64(u64::MAX);
+    time_each("a missed decision", || {
+        lane[random.random_range(0..lane.len())]
+            .book
+            .decision(Identity { owner: 1, id: random.random() })
+    });
+    let book = &lane[0].book;
+    for millis in [2, 1_000, 30_000] {
+        time_each(&format!("the hot wallet {millis} ms ago"), || {
+            let ago = Span::from_nanos(random.random_range(900_000..1_100_000) * millis);
+            book.balance_at(0, end - ago)
+        });
+    }
+    let (start, at) = (Instant::now(), end - Span::from_secs(30));
+    let row = |slot| book.balance_at(slot, at) + book.account(slot).terms.opening_balance;
+    std::hint::black_box((0..book.wallets()).map(row).sum::<i64>());
+    println!("an audit 30 s ago, per wallet: {:.1?}", start.elapsed() / book.wallets());
+}
+
+fn measure_load(args: &Args, store: &Store, lanes: &mut [Vec<Group>]) {
+    let (began, cpu, before) = (Instant::now(), cpu_time(), store.stats());
+    let (tallies, memory) = std::thread::scope(|scope| {
+        let sample = |_| {
+            std::thread::sleep(Duration::from_secs(args.seconds) / 6);
+            memory()
+        };
+        let sampler = scope.spawn(move || (0..6).map(sample).collect::<Vec<_>>().join(" "));
+        (on_lanes(lanes, |lane| load(args, store, lane, began)), sampler.join().unwrap())
+    });
+    let postings = tallies.iter().map(|tally| tally.postings).sum::<u64>() as f64;
+    let turns: Vec<_> = tallies.iter().flat_map(|tally| tally.turns.clone()).collect();
+    let each = |time: Duration| time.as_nanos() as f64 / postings;
+    let after = store.stats();
+    println!(
+        "{:.0} postings/s; per posting {:.0} ns of CPU in all, {:.0} ns on a lane, {:.0} B of runs",
+        postings / began.elapsed().as_secs_f64(),
+        each(cpu_time() - cpu),
+        each(turns.iter().sum()),
+        (after.book_bytes_written - before.book_bytes_written) as f64 / postings,
+    );
+    println!("{after:?}\nMiB in memory (own+mapped) over time: {memory}");
+    spread("a lane's turn", turns);
+    spread("a log write", tallies.into_iter().flat_map(|tally| tally.syncs).collect());
+}
+
+fn main() {
+    let args = Args::parse();
+    std::fs::create_dir(&args.dir).expect("--dir names a new folder");
+    let kind = if args.kind == "runs" { Kind::Runs } else { Kind::Fjall };
+    let (label, options) = (Label { cluster: "measure".into(), node: 0, kind }, Options::default());
+    let writes =
+        (0..args.groups).map(|id| (id, LogWrite::State(ReplicaState::default()))).collect();
+    Store::create(&args.dir, &label, LogBatch { number: 0, writes, sync: true }).unwrap();
+    let (store, stored) = Store::open(&args.dir, &label, options).unwrap();
+    let mut lanes: Vec<Vec<Group>> = (0..args.lanes).map(|_| Vec::new()).collect();
+    for stored in stored {
+        let group = Group { id: stored.group, book: stored.book, unsaved: 0, checkpoints: 0 };
+        lanes[(group.id % args.lanes) as usize].push(group);
+    }
+
+    let start = Instant::now();
+    let calls = on_lanes(&mut lanes, |lane| open_wallets(&args, lane)).concat();
+    println!("opened and saved the wallets in {:.1?}; {} MiB", start.elapsed(), memory());
+    spread("a call of open", calls);
+    measure_load(&args, &store, &mut lanes);
+    measure_reads(&lanes[0], Timestamp::ZERO + Span::from_secs(args.seconds as i64));
+
+    drop((lanes, store));
+    let start = Instant::now();
+    let reopened = Store::open(&args.dir, &label, options).unwrap();
+    println!("a restart: {:.1?}", start.elapsed());
+    drop(reopened);
+    std::fs::remove_dir_all(&args.dir).unwrap();
+}
