@@ -1,7 +1,6 @@
 //! A missing, wrong or weak credential is refused on every call and every port.
 
-use std::io::{Read, Write};
-use std::net::TcpStream;
+use std::process::Command;
 
 use meridian_cluster::{API_SERVER_NAME, Role, TOKEN_VARIABLE};
 use meridian_fleet::{Goal, block_on, disk};
@@ -9,10 +8,19 @@ use prost::Message;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig};
 use tonic::{Code, Request, Status};
 
-use crate::harness::{Cluster, Ran, eventually, small};
+use crate::harness::{Cluster, Ran, eventually, small, transfer};
 
 pub fn token(cluster: &Cluster, role: Role) -> String {
     cluster.fleet.cluster().secrets().unwrap().token(role).unwrap().expose().clone()
+}
+
+/// To node0, with no token.
+pub async fn channel(cluster: &Cluster) -> Channel {
+    let file = cluster.fleet.cluster();
+    let authority = Certificate::from_pem(file.secrets().unwrap().ca_pem().unwrap());
+    let tls = ClientTlsConfig::new().ca_certificate(authority).domain_name(API_SERVER_NAME);
+    let endpoint = Channel::from_shared(format!("https://{}", file.nodes[0].api)).unwrap();
+    endpoint.tls_config(tls).unwrap().connect().await.unwrap()
 }
 
 /// Sends one message to any method of node0, and waits for the first of its answer.
@@ -22,17 +30,12 @@ pub fn call(
     token: Option<&str>,
     message: impl Message + 'static,
 ) -> Result<(), Status> {
-    let file = cluster.fleet.cluster();
-    let authority = Certificate::from_pem(file.secrets().unwrap().ca_pem().unwrap());
-    let tls = ClientTlsConfig::new().ca_certificate(authority).domain_name(API_SERVER_NAME);
-    let endpoint = Channel::from_shared(format!("https://{}", file.nodes[0].api)).unwrap();
     let mut request = Request::new(message);
     if let Some(token) = token {
         request.metadata_mut().insert("authorization", format!("Bearer {token}").parse().unwrap());
     }
     block_on(async {
-        let channel = endpoint.tls_config(tls).unwrap().connect().await.unwrap();
-        let mut grpc = tonic::client::Grpc::new(channel);
+        let mut grpc = tonic::client::Grpc::new(channel(cluster).await);
         grpc.ready().await.unwrap();
         let codec = tonic_prost::ProstCodec::<_, ()>::default();
         let answer = grpc.server_streaming(request, path.parse().unwrap(), codec).await?;
@@ -47,7 +50,13 @@ fn methods() -> Vec<String> {
     let paths = services.flat_map(|service| {
         service.method.iter().map(|it| format!("/meridian.v1.{}/{}", service.name(), it.name()))
     });
-    paths.collect()
+    let standard = [
+        "/grpc.health.v1.Health/Check",
+        "/grpc.health.v1.Health/Watch",
+        "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
+        "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+    ];
+    paths.chain(standard.map(String::from)).collect()
 }
 
 fn role_needed(path: &str) -> Role {
@@ -55,6 +64,7 @@ fn role_needed(path: &str) -> Role {
         "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
+        "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" | "Release" | "CutLinks" => Role::Operator,
         method => panic!("say which role may call {method}"),
@@ -74,6 +84,7 @@ fn every_call_and_port_wants_the_right_token() {
         for (role, token) in &tokens {
             let code = code(Some(token));
             assert_ne!(code, Code::Unauthenticated, "{role} on {path}");
+            assert_ne!(code, Code::Unimplemented, "{role} on {path}");
             let denied = code == Code::PermissionDenied;
             assert_eq!(denied, *role < role_needed(&path), "{role} on {path}: {code:?}");
         }
@@ -91,23 +102,35 @@ fn every_call_and_port_wants_the_right_token() {
     run_as(Role::Payer, "fault master0 lie 1s").fails(1, "operator");
     assert_eq!(cluster.balances(&[1, 2]), [100, 100]);
 
-    for page in ["/", "/metrics", "/overview.json"] {
-        assert!(get(&cluster, page, "").starts_with("HTTP/1.1 401"));
-        assert!(get(&cluster, page, &stranger).starts_with("HTTP/1.1 401"));
-        assert!(get(&cluster, page, &token(&cluster, Role::Auditor)).starts_with("HTTP/1.1 200"));
+    let mut batch = meridian_api::pb::Batch::default();
+    batch.push_transfer(1, &transfer(1, &[(1, -5), (2, 5)]));
+    let auditor = token(&cluster, Role::Auditor);
+    let refusal =
+        call(&cluster, "/meridian.v1.Ledger/Exchange", Some(&auditor), batch).unwrap_err();
+    assert_eq!(refusal.code(), Code::PermissionDenied);
+
+    for scheme in ["http", "https"] {
+        for page in ["/", "/metrics", "/overview.json", "/console.js", "/console.css"] {
+            let code = |arguments: &[&str]| curl(&cluster, scheme, page, arguments).0;
+            assert_eq!(code(&[]), 401, "{page}");
+            assert_eq!(code(&["--oauth2-bearer", &stranger]), 401, "{page}");
+            assert_eq!(code(&["--user", &format!("{auditor}:{stranger}")]), 401, "{page}");
+            assert_eq!(code(&["--oauth2-bearer", &auditor]), 200, "{page}");
+            assert_eq!(code(&["--user", &format!("anyone:{auditor}")]), 200, "{page}");
+            assert_eq!(code(&["--oauth2-bearer", &auditor, "--request", "POST"]), 405, "{page}");
+        }
     }
     assert_no_secret_is_logged(&cluster);
 }
 
-fn get(cluster: &Cluster, page: &str, token: &str) -> String {
-    let mut socket = TcpStream::connect(cluster.fleet.cluster().nodes[0].http.to_string()).unwrap();
-    let authorization =
-        if token.is_empty() { String::new() } else { format!("authorization: Bearer {token}\r\n") };
-    write!(socket, "GET {page} HTTP/1.1\r\nhost: x\r\nconnection: close\r\n{authorization}\r\n")
-        .unwrap();
-    let mut answer = String::new();
-    socket.read_to_string(&mut answer).unwrap();
-    answer
+/// The status code and body of a request to node0's HTTP port.
+pub fn curl(cluster: &Cluster, scheme: &str, page: &str, arguments: &[&str]) -> (u16, String) {
+    let mut curl = Command::new("curl");
+    curl.args(["--silent", "--noproxy", "*", "--write-out", "%{http_code}"]).args(arguments);
+    curl.arg("--cacert").arg(cluster.folder().join("secrets/ca.pem"));
+    curl.arg(format!("{scheme}://{}{page}", cluster.fleet.cluster().nodes[0].http));
+    let mut body = String::from_utf8(curl.output().expect("curl is installed").stdout).unwrap();
+    (body.split_off(body.len() - 3).parse().unwrap(), body)
 }
 
 fn assert_no_secret_is_logged(cluster: &Cluster) {

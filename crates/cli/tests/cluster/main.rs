@@ -4,7 +4,9 @@
 mod access;
 mod bad_input;
 mod commands;
+mod exchange;
 mod faults;
 mod harness;
 mod ledger;
+mod observe;
 mod resizing;

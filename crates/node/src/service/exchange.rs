@@ -20,6 +20,8 @@ use crate::lane::{Lanes, OVERLOADED, Outlet, Submission, Tagged};
 
 /// Bounds the replies that can pile up for one stream.
 const UNANSWERED_MAX: usize = 1 << 18;
+/// A lane takes a submission whole, so a huge batch must not become one long turn.
+const SUBMISSION_ITEMS_MAX: usize = 512;
 
 pub struct Exchange {
     lanes: Arc<Lanes>,
@@ -60,28 +62,33 @@ impl Exchange {
         }
         self.pinged |= batch.ping;
         let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
-        let share = (items / self.lanes.count() * 5 / 4 + 4).min(items);
+        let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
         let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
+        let submit = |lane, (tags, requests)| {
+            self.lanes.submit(lane, Submission::batch(self.outlet.clone(), tags, requests));
+        };
         let mut failed = Tagged::new();
         batch.for_each_request(|tag, request| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
             Ok(request) => {
-                let (tags, requests) = &mut hands[self.lanes.of_request(&request)];
+                let lane = self.lanes.of_request(&request);
+                let (tags, requests) = &mut hands[lane];
                 if tags.is_empty() {
                     tags.reserve(share);
                     requests.reserve(share);
                 }
                 tags.push(tag);
                 requests.push(request);
+                if tags.len() == SUBMISSION_ITEMS_MAX {
+                    submit(lane, std::mem::take(&mut hands[lane]));
+                }
             }
         })?;
-        self.unanswered += items;
-        for (lane, (tags, requests)) in hands.into_iter().enumerate() {
-            if !tags.is_empty() {
-                self.lanes.submit(lane, Submission::batch(self.outlet.clone(), tags, requests));
-            }
+        for (lane, hand) in hands.into_iter().enumerate().filter(|(_, hand)| !hand.0.is_empty()) {
+            submit(lane, hand);
         }
+        self.unanswered += items;
         if full {
             self.lanes.shed.fetch_add(failed.len() as u64, Relaxed);
         }

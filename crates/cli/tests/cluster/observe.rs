@@ -1,0 +1,111 @@
+//! Metrics, alerts, health and the console. These need `promtool` and `chromium` on the PATH.
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use meridian_api::Bearer;
+use meridian_cluster::Role;
+use meridian_fleet::PATIENCE;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+
+use crate::access::{channel, curl, token};
+use crate::harness::{Cluster, Ran, eventually};
+
+const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+
+/// Looks again until `look` shows all of `wanted`, and returns what it showed.
+fn once_it_shows(wanted: &[&str], look: impl Fn() -> String) -> String {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let seen = look();
+        let Some(missing) = wanted.iter().find(|&text| !seen.contains(text)) else { return seen };
+        assert!(Instant::now() < deadline, "`{missing}` is not in:\n{seen}");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+}
+
+/// All that a tool printed, which must have succeeded.
+fn output_of(tool: &mut Command) -> String {
+    let program = tool.get_program().to_owned();
+    Ran(tool.output().unwrap_or_else(|error| panic!("cannot run {program:?}: {error}"))).succeeds()
+}
+
+impl Cluster {
+    fn metrics(&self) -> String {
+        curl(self, "https", "/metrics", &["--oauth2-bearer", &token(self, Role::Auditor)]).1
+    }
+
+    fn health(&self) -> ServingStatus {
+        meridian_fleet::block_on(async {
+            let bearer = Bearer::new(&token(self, Role::Auditor)).unwrap();
+            let mut health = HealthClient::with_interceptor(channel(self).await, bearer);
+            health.check(HealthCheckRequest::default()).await.unwrap().into_inner().status()
+        })
+    }
+
+    /// The console's document, after its script has run.
+    fn console(&self) -> String {
+        let profile = tempfile::tempdir().unwrap();
+        let mut chromium = Command::new("chromium");
+        chromium.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]);
+        chromium.args(["--disable-background-networking", "--disable-component-update"]);
+        chromium.args(["--disable-sync", "--virtual-time-budget=3000", "--dump-dom"]);
+        chromium.arg(format!("--user-data-dir={}", profile.path().display()));
+        if rustix::process::geteuid().is_root() {
+            chromium.arg("--no-sandbox");
+        }
+        let (token, address) = (token(self, Role::Auditor), &self.fleet.cluster().nodes[0].http);
+        let printed = output_of(chromium.arg(format!("http://auditor:{token}@{address}/")));
+        printed.split("</html>").next().unwrap().to_owned()
+    }
+}
+
+#[test]
+fn metrics_pass_promtool_and_they_and_health_follow_the_clock() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 5);
+    cluster.pay(1, &[(1, -5), (2, 5)]);
+    let metrics =
+        once_it_shows(&["meridian_serving 1", "meridian_cluster_shards 12"], || cluster.metrics());
+    eventually("it is healthy", || cluster.health() == ServingStatus::Serving);
+    promtool_accepts(&cluster, &metrics);
+
+    output_of(Command::new("promtool").args(["check", "rules", ALERTS]));
+    let alerts = std::fs::read_to_string(ALERTS).unwrap();
+    let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for name in words.filter(|word| word.starts_with("meridian_")) {
+        let is_it = |line: &str| line.split([' ', '{']).next() == Some(name);
+        assert!(metrics.lines().any(is_it), "an alert rests on {name}, which no node exports");
+    }
+
+    // A node that starts without masters has no interval at all, which must be exported too.
+    cluster.fleet.kill_all().unwrap();
+    cluster.fleet.start("node0").unwrap();
+    let wanted = ["meridian_serving 0", "meridian_clock_error_bound_seconds +Inf"];
+    promtool_accepts(&cluster, &once_it_shows(&wanted, || cluster.metrics()));
+    assert_eq!(cluster.health(), ServingStatus::NotServing);
+}
+
+fn promtool_accepts(cluster: &Cluster, metrics: &str) {
+    let path = cluster.folder().join("metrics.txt");
+    std::fs::write(&path, metrics).unwrap();
+    let page = std::fs::File::open(path).unwrap();
+    output_of(Command::new("promtool").args(["check", "metrics"]).stdin(page));
+}
+
+#[test]
+fn the_console_shows_a_lying_master_and_a_dead_node() {
+    let mut cluster = Cluster::start();
+    let wanted = ["All is well", "12 healthy", "limit 10 ms", "class=\"master blue\""];
+    let page = once_it_shows(&wanted, || cluster.console());
+    assert!(!page.contains("://"), "the page names something outside the node");
+
+    cluster.run("fault master0 lie 500ms").succeeds();
+    cluster.fleet.kill("node2").unwrap();
+    let marked = "class=\"own\">master0<";
+    let wanted =
+        ["1 master doubted", marked, "1 node not serving", "does not answer", "12 degraded"];
+    once_it_shows(&wanted, || cluster.console());
+}
