@@ -84,9 +84,9 @@ impl Default for Settings {
 #[serde(rename_all = "kebab-case")]
 pub enum StoreKind {
     /// An LSM tree.
-    #[default]
     Fjall,
     /// Append-only sorted runs.
+    #[default]
     Runs,
 }
 

@@ -46,14 +46,9 @@ impl Default for LocalLayout {
     }
 }
 
-/// The group count of a cluster that names none.
-pub fn default_groups(shards: u32, _nodes: u32, _regions: u32) -> u32 {
-    shards
-}
-
 /// Few enough groups that each one's batches are large, and enough to share out evenly over the
 /// lanes and to move in small pieces when the cluster grows.
-pub fn shared_groups(shards: u32, nodes: u32, regions: u32) -> u32 {
+pub fn default_groups(shards: u32, nodes: u32, regions: u32) -> u32 {
     shards.min((8 * nodes).next_multiple_of(regions.max(1)))
 }
 

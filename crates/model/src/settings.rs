@@ -17,8 +17,8 @@ pub enum CommitWait {
 #[serde(rename_all = "kebab-case")]
 pub enum Admission {
     /// One transfer at a time on a wallet, held through commit-wait, as in Spanner.
-    #[default]
     Locks,
     /// A transfer waits only when undecided ones determine whether it can be paid.
+    #[default]
     Escrow,
 }
