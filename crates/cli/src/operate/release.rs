@@ -36,7 +36,10 @@ pub fn run(args: Args) -> Result<()> {
     let mut held: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
     let mut awaited = BTreeSet::new();
     for group in stuck.filter(|group| args.groups.is_empty() || args.groups.contains(group)) {
-        for (node, replica) in survey.replicas(group).filter(|it| it.1.role() == Role::Held) {
+        for (node, replica) in survey
+            .replicas(group)
+            .filter(|it| it.1.role() == Role::Held || !it.1.waiting_for.is_empty())
+        {
             held.entry(node).or_default().push(group);
             awaited.extend(replica.waiting_for.iter().map(|&peer| survey.name(peer as NodeId)));
         }

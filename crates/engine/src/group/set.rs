@@ -205,7 +205,7 @@ impl<D: Disk> Groups<D> {
         let limit = lane.config.limits.unsaved_bytes;
         let sum = |(a, b), (c, d)| (a + c, b + d);
         let (mut waiting, saving) = self.iter().map(Group::unsaved_bytes).fold((0, 0), sum);
-        lane.congested = waiting + saving > 3 * limit;
+        lane.unsaved_bytes = waiting + saving;
         if waiting <= limit / 2 {
             return;
         }

@@ -37,8 +37,8 @@ pub struct Lane {
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
     pub clock_well_at: Monotonic,
-    /// The books are being saved more slowly than they fill, so leaders take no new work.
-    pub congested: bool,
+    /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
+    pub unsaved_bytes: u64,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -60,7 +60,7 @@ impl Lane {
             last_counter: None,
             clock: Err(ClockRefusal::Unsynchronised),
             clock_well_at: Monotonic::ZERO,
-            congested: false,
+            unsaved_bytes: 0,
             links: Links::new(rng.random::<u64>() | 1),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),

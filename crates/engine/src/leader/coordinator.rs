@@ -17,7 +17,7 @@ use super::holds::{Age, Ruling, Waiter};
 use super::{Leader, Then, Unfit};
 use crate::lane::{Caller, Lane, Passenger, Sent};
 use crate::ledger::{Posting, Record};
-use crate::ports::{Book, Decision, Serial, Slot};
+use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
 
@@ -29,6 +29,8 @@ pub struct Underway {
     /// None if an earlier tenure began it.
     caller: Option<Caller>,
     stamp: Timestamp,
+    /// The stamp of the first request for this identity, which gives it its age.
+    since: Timestamp,
     transfer: Transfer,
     currency: Option<Currency>,
     postings: Few<Posting>,
@@ -39,6 +41,11 @@ pub struct Underway {
 impl Underway {
     pub fn is_inherited(&self) -> bool {
         self.caller.is_none()
+    }
+
+    fn rejection(&self, serial: Serial, why: Invalid) -> Record {
+        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
+        Record::Reject { serial, stamp: self.stamp, call: caller.call, why }
     }
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
@@ -94,6 +101,10 @@ impl<B: Book> Leader<'_, B> {
             let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
             return self.answer(caller, decision.outcome.timestamp, answer);
         }
+        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
+            self.lane.counters.rejections_repeated += 1;
+            return self.answer(caller, stamp, answer);
+        }
         if self.is_full() {
             return self.answer(caller, stamp, Answer::Again);
         }
@@ -103,7 +114,16 @@ impl<B: Book> Leader<'_, B> {
         match self.look_up(own_legs, stamp, &mut currency) {
             Ok(postings) => {
                 let (caller, joiners) = (Some(caller), vec![]);
-                self.admit(Underway { caller, stamp, transfer, currency, postings, joiners });
+                let since = self.tenure.seniority.since(identity, stamp);
+                self.admit(Underway {
+                    caller,
+                    stamp,
+                    since,
+                    transfer,
+                    currency,
+                    postings,
+                    joiners,
+                });
             }
             Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
@@ -114,32 +134,33 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn admit_own(&mut self, identity: Identity) -> Option<Slot> {
-        let underway = self.tenure.transfers.remove(&identity).expect("it was parked");
-        self.admit(underway)
+    pub(super) fn retry_own(&mut self, identity: Identity, age: Age) {
+        let postings = &self.tenure.transfers[&identity].postings;
+        if self.tenure.holds.rule(&self.ledger.book, postings, age) != Ruling::Wait {
+            self.tenure.holds.unpark(postings, age, Waiter::Own(identity));
+            let underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+            self.admit(underway);
+        }
     }
 
-    /// Returns the wallet that the transfer is parked on, if it is.
-    fn admit(&mut self, underway: Underway) -> Option<Slot> {
+    fn admit(&mut self, underway: Underway) {
         let identity = underway.transfer.identity;
-        let age = Age::new(underway.stamp, identity);
+        let age = Age::new(underway.since, identity);
         let stamp = self.tenure.stamp_above_floor(underway.stamp);
-        let mut parked_on = None;
         match self.tenure.holds.rule(&self.ledger.book, &underway.postings, age) {
             Ruling::Admit => {
                 let participants = self.participants(&underway.transfer);
                 // An attempt that cannot finish would only block readers of its other wallets.
                 if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
-                    self.reply(underway, stamp, Answer::Again);
-                    return None;
+                    return self.reply(underway, stamp, Answer::Again);
                 }
                 self.tenure.holds.claim(&underway.postings, stamp, age);
                 self.begin(&underway, stamp, participants);
             }
-            Ruling::Wait(slot) => {
+            Ruling::Wait => {
                 self.lane.counters.debits_parked += 1;
-                self.tenure.holds.park(slot, age, Waiter::Own(identity));
-                parked_on = Some(slot);
+                underway.fronts().for_each(|front| self.reassure(front));
+                self.tenure.holds.park(&underway.postings, age, Waiter::Own(identity));
             }
             Ruling::Decline(slot) => {
                 let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
@@ -150,12 +171,12 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
-                self.reply(underway, stamp, Answer::Invalid(Invalid::Overflow { wallet }));
-                return None;
+                let why = Invalid::Overflow { wallet };
+                let record = underway.rejection(self.next_serial(), why);
+                self.tenure.log_then(&record, Then::Rejected(identity, why));
             }
         }
         self.tenure.transfers.insert(identity, underway);
-        parked_on
     }
 
     fn next_serial(&mut self) -> Serial {
@@ -193,8 +214,15 @@ impl<B: Book> Leader<'_, B> {
             (prepared.identity, prepared.stamp, prepared.postings.clone());
         let attempt = Attempt::new(identity, stamp, self.participants(&transfer), self.lane.now);
         self.tenure.attempts.insert(serial, Attempt { inherited: true, ..attempt });
-        let underway =
-            Underway { caller: None, stamp, transfer, currency: None, postings, joiners: vec![] };
+        let underway = Underway {
+            caller: None,
+            stamp,
+            since: stamp,
+            transfer,
+            currency: None,
+            postings,
+            joiners: vec![],
+        };
         let other = self.tenure.transfers.insert(identity, underway);
         assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
         self.begun(serial);
@@ -280,6 +308,7 @@ impl<B: Book> Leader<'_, B> {
                 let transfer = self.tenure.transfers[&attempt.identity].transfer.clone();
                 Record::Decline(Decision { transfer, outcome, attempt: serial })
             }
+            Ending::Invalid(why) => self.tenure.transfers[&attempt.identity].rejection(serial, why),
             _ => Record::Abort { attempt: self.ledger.own(serial) },
         };
         self.tenure.log_then(&record, Then::Aborted(serial));
@@ -305,6 +334,12 @@ impl<B: Book> Leader<'_, B> {
         self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
     }
 
+    pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays until then");
+        let stamp = underway.stamp;
+        self.reply(underway, stamp, Answer::Invalid(why));
+    }
+
     /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
     fn release(
         &mut self,
@@ -325,6 +360,9 @@ impl<B: Book> Leader<'_, B> {
 
     /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
     fn reply(&mut self, underway: Underway, after: Timestamp, answer: Answer) {
+        if matches!(answer, Answer::Again) {
+            self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
+        }
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
@@ -430,6 +468,7 @@ fn send_prepare(
         watermark,
         identity: underway.transfer.identity,
         stamp: underway.stamp,
+        since: underway.since,
         currency: underway.currency.expect("the owner's own leg has set it"),
         legs: legs.copied().collect(),
     };

@@ -2,20 +2,23 @@
 //!
 //! Under escrow a credit never waits. A debit is admitted if the wallet covers it however the
 //! undecided attempts end, declined if it cannot however they end, and waits only in between.
-//! Queues are in order of age, and deadlock is avoided by wait-die: see [`Holds::may_park`].
+//! A waiter queues on every wallet that could hold it up, or the young would take each in turn while
+//! it waited for another. Queues are in order of age, and deadlock is avoided by wait-die:
+//! see [`Holds::may_park`].
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Admission, Identity, scatter};
-use meridian_time::Timestamp;
+use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::ledger::Posting;
 use crate::ports::{Book, Slot};
+use crate::timing;
 use crate::wire::AttemptId;
 
-/// Lower is older. A request keeps its stamp across attempts, so it ends up the oldest.
+/// Lower is older. A transfer keeps its age across attempts, so it ends up the oldest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Age(Timestamp, u64);
 
@@ -23,6 +26,36 @@ impl Age {
     pub fn new(stamp: Timestamp, identity: Identity) -> Self {
         let id = identity.id as u64 ^ (identity.id >> 64) as u64;
         Self(stamp, scatter(identity.owner) ^ id)
+    }
+}
+
+/// Beyond this many, a transfer that must try again may lose its age. The others still finish.
+const SENIORS_MAX: usize = 8_192;
+
+/// The ages of transfers that were told to try again. A request lives only a few seconds, and its
+/// client's next has a new stamp. Were that its age, then in a long queue the oldest would always
+/// be about to expire, and none would stay the oldest for long enough to win.
+#[derive(Default)]
+pub struct Seniority {
+    /// Two generations, so that forgetting needs no search.
+    recent: FxHashMap<Identity, Timestamp>,
+    earlier: FxHashMap<Identity, Timestamp>,
+    turn_over_at: Monotonic,
+}
+
+impl Seniority {
+    #[inline]
+    pub fn since(&self, identity: Identity, stamp: Timestamp) -> Timestamp {
+        let kept = self.recent.get(&identity).or_else(|| self.earlier.get(&identity));
+        kept.map_or(stamp, |&since| since.min(stamp))
+    }
+
+    pub fn keep(&mut self, identity: Identity, since: Timestamp, now: Monotonic) {
+        if now >= self.turn_over_at || self.recent.len() >= SENIORS_MAX {
+            self.earlier = std::mem::take(&mut self.recent);
+            self.turn_over_at = now + timing::REQUEST_DEADLINE;
+        }
+        self.recent.insert(identity, since);
     }
 }
 
@@ -36,7 +69,7 @@ pub enum Waiter {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ruling {
     Admit,
-    Wait(Slot),
+    Wait,
     Decline(Slot),
     Overflow(Slot),
 }
@@ -49,12 +82,13 @@ struct Hold {
     claims: VecDeque<(Timestamp, Option<Age>)>,
     live_claims: usize,
     queue: BTreeSet<(Age, Waiter)>,
+    guests_queued: usize,
 }
 
 pub struct Holds {
     admission: Admission,
     holds: FxHashMap<Slot, Hold>,
-    /// Wallets with a queue, whose claims have changed.
+    /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
 }
 
@@ -81,8 +115,8 @@ impl Holds {
                 return Ruling::Decline(slot);
             } else if change > 0 && after + credits > i128::from(i64::MAX) {
                 return Ruling::Overflow(slot);
-            } else if must_wait && ruling == Ruling::Admit {
-                ruling = Ruling::Wait(slot);
+            } else if must_wait {
+                ruling = Ruling::Wait;
             }
         }
         ruling
@@ -95,6 +129,9 @@ impl Holds {
             *hold.side(posting.change) += i128::from(posting.change).abs();
             hold.claims.push_back((stamp, Some(age)));
             hold.live_claims += 1;
+            if hold.guests_queued > 0 {
+                self.woken.push(posting.slot);
+            }
         }
     }
 
@@ -120,49 +157,53 @@ impl Holds {
         Some(self.holds.get(&slot)?.claims.front()?.0)
     }
 
+    /// The wallets on which these postings can be made to wait.
+    fn contested<'p>(&self, postings: &'p [Posting]) -> impl Iterator<Item = Slot> + use<'p> {
+        let all = self.admission == Admission::Locks;
+        postings.iter().filter(move |posting| all || posting.change < 0).map(|posting| posting.slot)
+    }
+
     /// Wait-die. A guest holds claims in other groups, so it may wait only for younger attempts.
-    pub fn may_park(&self, slot: Slot, age: Age) -> bool {
-        self.holds[&slot].oldest_age().is_none_or(|oldest| age < oldest)
+    pub fn may_park(&self, postings: &[Posting], age: Age) -> bool {
+        self.contested(postings).all(|slot| self.holds.get(&slot).is_none_or(|h| h.lets_wait(age)))
     }
 
-    pub fn park(&mut self, slot: Slot, age: Age, waiter: Waiter) {
-        self.holds.entry(slot).or_default().queue.insert((age, waiter));
+    pub fn park(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+        for slot in self.contested(postings) {
+            let hold = self.holds.entry(slot).or_default();
+            if hold.guests_queued > 0 {
+                self.woken.push(slot);
+            }
+            hold.queue.insert((age, waiter));
+            hold.guests_queued += usize::from(matches!(waiter, Waiter::Guest(_)));
+        }
     }
 
-    pub fn unpark(&mut self, slot: Slot, age: Age, waiter: Waiter) {
-        if let Some(hold) = self.holds.get_mut(&slot) {
+    pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+        for slot in self.contested(postings) {
+            let hold = self.holds.get_mut(&slot).expect("it was parked");
             hold.queue.remove(&(age, waiter));
-            self.woken.push(slot);
+            hold.guests_queued -= usize::from(matches!(waiter, Waiter::Guest(_)));
+            if !hold.queue.is_empty() {
+                self.woken.push(slot);
+            } else if hold.live_claims == 0 {
+                self.holds.remove(&slot);
+            }
         }
     }
 
-    pub fn next_waiter(&mut self, slot: Slot) -> Option<Waiter> {
-        let hold = self.holds.get_mut(&slot)?;
-        let next = hold.queue.pop_first();
-        if next.is_none() && hold.live_claims == 0 {
-            self.holds.remove(&slot);
-        }
-        next.map(|(_, waiter)| waiter)
+    pub fn first_waiter(&self, slot: Slot) -> Option<(Age, Waiter)> {
+        self.holds.get(&slot)?.queue.first().copied()
     }
 
-    /// Takes out the parked guests that an older attempt has since got in front of.
-    pub fn evict_guests(&mut self, slot: Slot) -> Vec<AttemptId> {
-        let mut evicted = vec![];
-        if let Some(hold) = self.holds.get_mut(&slot)
-            && let Some(oldest) = hold.oldest_age()
-        {
-            hold.queue.retain(|&(age, waiter)| match waiter {
-                Waiter::Guest(attempt) if age >= oldest => {
-                    evicted.push(attempt);
-                    false
-                }
-                _ => true,
-            });
-        }
-        if !evicted.is_empty() {
-            self.woken.push(slot);
-        }
-        evicted
+    /// A parked guest that an older attempt has since got in front of.
+    pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
+        let hold = self.holds.get(&slot)?;
+        let guests = hold.queue.iter().filter_map(|&(age, waiter)| match waiter {
+            Waiter::Guest(attempt) => Some((age, attempt)),
+            Waiter::Own(_) => None,
+        });
+        guests.take(hold.guests_queued).find(|&(age, _)| !hold.lets_wait(age)).map(|guest| guest.1)
     }
 }
 
@@ -171,8 +212,9 @@ impl Hold {
         if change < 0 { &mut self.debits } else { &mut self.credits }
     }
 
-    fn oldest_age(&self) -> Option<Age> {
-        self.claims.iter().filter_map(|claim| claim.1).min()
+    fn lets_wait(&self, age: Age) -> bool {
+        self.queue.first().is_none_or(|first| age <= first.0)
+            && self.claims.iter().filter_map(|claim| claim.1).all(|claimed| age < claimed)
     }
 
     fn forget(&mut self, stamp: Timestamp) {

@@ -23,7 +23,7 @@ use crate::ledger::{Ledger, Posting, Record};
 use crate::ports::{Book, Safeguard, Serial};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::{Attempt, Underway};
-use holds::{Age, Holds, Waiter};
+use holds::{Age, Holds, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
 use reads::BlockedRead;
@@ -36,6 +36,7 @@ enum Then {
     Begun(Serial),
     Aborted(Serial),
     Declined(Identity),
+    Rejected(Identity, Invalid),
     Prepared(AttemptId),
     Fenced(AttemptId),
     Vote(Endpoint, AttemptId, Vote),
@@ -55,6 +56,7 @@ pub struct Tenure {
     next_sequence: u64,
     watermark: Serial,
     holds: Holds,
+    seniority: Seniority,
     transfers: FxHashMap<Identity, Underway>,
     attempts: FxHashMap<Serial, Attempt>,
     guests: FxHashMap<AttemptId, Guest>,
@@ -94,6 +96,7 @@ impl Tenure {
             },
             watermark: ledger.watermark(),
             holds: Holds::new(lane.config.admission),
+            seniority: Seniority::default(),
             transfers: FxHashMap::default(),
             attempts: FxHashMap::default(),
             guests: FxHashMap::default(),
@@ -223,6 +226,7 @@ impl<B: Book> Leader<'_, B> {
                 Then::Begun(serial) => self.begun(serial),
                 Then::Aborted(serial) => self.aborted(serial),
                 Then::Declined(identity) => self.declined(identity),
+                Then::Rejected(identity, why) => self.rejected(identity, why),
                 Then::Prepared(attempt) => self.prepared(attempt),
                 Then::Fenced(attempt) => self.fenced(attempt),
                 Then::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
@@ -233,18 +237,17 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Gives another chance to whatever waited for this turn's events.
+    /// Gives another chance to whatever waited for this turn's events. A waiter that leaves a queue
+    /// wakes it again, for the next.
     pub fn wake(&mut self) {
         while let Some(slot) = self.tenure.holds.woken.pop() {
-            while let Some(waiter) = self.tenure.holds.next_waiter(slot) {
-                let parked_on = match waiter {
-                    Waiter::Own(identity) => self.admit_own(identity),
-                    Waiter::Guest(attempt) => self.admit_parked_guest(attempt),
-                };
-                if parked_on == Some(slot) {
-                    self.evict_guests(slot);
-                    break;
-                }
+            match self.tenure.holds.first_waiter(slot) {
+                Some((age, Waiter::Own(identity))) => self.retry_own(identity, age),
+                Some((age, Waiter::Guest(attempt))) => self.retry_guest(attempt, age),
+                None => {}
+            }
+            if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
+                self.evict_guest(attempt);
             }
         }
         if std::mem::take(&mut self.tenure.reads_stirred) {
@@ -281,6 +284,11 @@ impl<B: Book> Leader<'_, B> {
         std::mem::take(&mut self.tenure.batch)
     }
 
+    /// For one whose question must wait, and who would take our silence for our death.
+    fn reassure(&mut self, waiting: Endpoint) {
+        self.lane.send(waiting, wire::Message::Leading { group: self.group() });
+    }
+
     fn tell_not_leading(&mut self, to: Endpoint) {
         self.lane.send(to, wire::Message::NotLeading { group: self.group() });
     }
@@ -291,9 +299,20 @@ impl<B: Book> Leader<'_, B> {
 
     /// Whether new writes must wait. Those that finish old ones never do.
     fn is_full(&mut self) -> bool {
-        let tenure = &self.tenure;
+        self.is_beyond(1)
+    }
+
+    /// Guests are let in for longer. Their owners have logged them already, so were they turned away
+    /// as soon as our own, busy groups would fill each other's logs with Aborts and commit nothing.
+    fn is_full_for_guests(&mut self) -> bool {
+        self.is_beyond(2)
+    }
+
+    fn is_beyond(&mut self, times_the_limit: u64) -> bool {
+        let (tenure, limits) = (&self.tenure, self.lane.config.limits);
         let underway = tenure.transfers.len() + tenure.guests.len() + tenure.then.len();
-        let full = self.lane.congested || underway >= 2 * self.lane.config.limits.requests;
+        let full = self.lane.unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
+            || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.counters.congested += u64::from(full);
         full
     }

@@ -10,7 +10,7 @@ use super::holds::{Age, Ruling, Waiter};
 use super::{Leader, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, Prepared, Record};
-use crate::ports::{Book, Slot};
+use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
 
@@ -22,7 +22,6 @@ pub struct Guest {
 
 enum Stage {
     Parked {
-        on: Slot,
         prepare: Box<Prepare>,
         postings: Few<Posting>,
     },
@@ -83,11 +82,11 @@ impl<B: Book> Leader<'_, B> {
         if !self.is_unseen(from, attempt) || self.tenure.guests.contains_key(&attempt) {
             return;
         }
-        if self.is_full() {
+        if self.is_full_for_guests() {
             return self.vote(from, attempt, Vote::Busy);
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
-            Ok(postings) => drop(self.admit_guest(from, prepare, postings)),
+            Ok(postings) => self.admit_guest(from, prepare, postings),
             Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
             Err(Unfit::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
@@ -101,15 +100,9 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.log_then(&Record::Close(stamp), Then::Vote(to, attempt, vote));
     }
 
-    /// Returns the wallet that the guest is parked on, if it is.
-    fn admit_guest(
-        &mut self,
-        from: Endpoint,
-        prepare: Prepare,
-        postings: Few<Posting>,
-    ) -> Option<Slot> {
+    fn admit_guest(&mut self, from: Endpoint, prepare: Prepare, postings: Few<Posting>) {
         let Prepare { attempt, watermark, identity, .. } = prepare;
-        let age = Age::new(prepare.stamp, identity);
+        let age = Age::new(prepare.since, identity);
         let stamp = self.tenure.stamp_above_floor(prepare.stamp);
         let coordinator = Some(from);
         match self.tenure.holds.rule(&self.ledger.book, &postings, age) {
@@ -121,14 +114,14 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Proposed { claim, doomed: false };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
-            Ruling::Wait(on) if self.tenure.holds.may_park(on, age) => {
+            Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
                 self.lane.counters.legs_parked += 1;
-                self.tenure.holds.park(on, age, Waiter::Guest(attempt));
-                let stage = Stage::Parked { on, prepare: Box::new(prepare), postings };
+                self.reassure(from);
+                self.tenure.holds.park(&postings, age, Waiter::Guest(attempt));
+                let stage = Stage::Parked { prepare: Box::new(prepare), postings };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
-                return Some(on);
             }
-            Ruling::Wait(_) => self.vote(from, attempt, Vote::Busy),
+            Ruling::Wait => self.vote(from, attempt, Vote::Busy),
             Ruling::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
@@ -138,36 +131,36 @@ impl<B: Book> Leader<'_, B> {
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
             }
         }
-        None
     }
 
-    pub(super) fn admit_parked_guest(&mut self, attempt: AttemptId) -> Option<Slot> {
-        let Some(Guest { coordinator: Some(from), stage: Stage::Parked { prepare, postings, .. } }) =
+    pub(super) fn retry_guest(&mut self, attempt: AttemptId, age: Age) {
+        if let Stage::Parked { postings, .. } = &self.tenure.guests[&attempt].stage
+            && self.tenure.holds.rule(&self.ledger.book, postings, age) != Ruling::Wait
+            && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
+        {
+            self.admit_guest(from, *prepare, postings);
+        }
+    }
+
+    pub(super) fn evict_guest(&mut self, attempt: AttemptId) {
+        let (from, ..) = self.unpark_guest(attempt).expect("only parked guests are queued");
+        self.vote(from, attempt, Vote::Busy);
+    }
+
+    /// Does nothing to a guest that is not parked.
+    fn unpark_guest(
+        &mut self,
+        attempt: AttemptId,
+    ) -> Option<(Endpoint, Box<Prepare>, Few<Posting>)> {
+        self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked { .. }))?;
+        let Some(Guest { coordinator: Some(from), stage: Stage::Parked { prepare, postings } }) =
             self.tenure.guests.remove(&attempt)
         else {
-            unreachable!("only parked guests are queued");
+            unreachable!("a parked guest has a coordinator");
         };
-        self.admit_guest(from, *prepare, postings)
-    }
-
-    pub(super) fn evict_guests(&mut self, slot: Slot) {
-        for attempt in self.tenure.holds.evict_guests(slot) {
-            if let Some(to) =
-                self.tenure.guests.remove(&attempt).and_then(|guest| guest.coordinator)
-            {
-                self.vote(to, attempt, Vote::Busy);
-            }
-        }
-    }
-
-    fn drop_if_parked(&mut self, attempt: AttemptId) {
-        if let Some(Guest { stage: Stage::Parked { on, prepare, .. }, .. }) =
-            self.tenure.guests.get(&attempt)
-        {
-            let age = Age::new(prepare.stamp, prepare.identity);
-            self.tenure.holds.unpark(*on, age, Waiter::Guest(attempt));
-            self.tenure.guests.remove(&attempt);
-        }
+        let age = Age::new(prepare.since, prepare.identity);
+        self.tenure.holds.unpark(&postings, age, Waiter::Guest(attempt));
+        Some((from, prepare, postings))
     }
 
     pub(super) fn prepared(&mut self, attempt: AttemptId) {
@@ -190,7 +183,7 @@ impl<B: Book> Leader<'_, B> {
         if !self.is_unseen(from, attempt) {
             return;
         }
-        self.drop_if_parked(attempt);
+        self.unpark_guest(attempt);
         if let Some(guest) = self.tenure.guests.get_mut(&attempt) {
             guest.coordinator = Some(from);
         } else {
@@ -226,7 +219,7 @@ impl<B: Book> Leader<'_, B> {
             // A commit of what we have not seen committed means that we no longer lead.
             _ if committed.is_some() => {}
             Stage::Proposed { doomed, .. } => *doomed = true,
-            Stage::Parked { .. } => self.drop_if_parked(attempt),
+            Stage::Parked { .. } => drop(self.unpark_guest(attempt)),
             Stage::Fencing => {}
         }
     }

@@ -9,6 +9,7 @@
 
 mod reads;
 mod record;
+mod rejections;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,7 @@ use rustc_hash::FxHashMap;
 use crate::ports::{Book, Decision, Serial};
 use crate::wire::{self, AttemptId};
 pub use record::{Posting, Record};
+use rejections::Rejections;
 pub use visitors::Memory;
 use visitors::Visitors;
 
@@ -43,6 +45,7 @@ pub struct State {
     pub next_serial: Serial,
     pub prepared: FxHashMap<AttemptId, Prepared>,
     pub visitors: Visitors,
+    pub rejections: Rejections,
 }
 
 pub struct Ledger<B> {
@@ -97,6 +100,11 @@ impl<B: Book> Ledger<B> {
                 self.pass(decision.attempt);
                 self.abort(self.own(decision.attempt));
                 self.book.decide(&decision);
+            }
+            Record::Reject { serial, stamp, call, why } => {
+                self.pass(serial);
+                self.abort(self.own(serial));
+                self.state.rejections.remember(stamp, call, why);
             }
             Record::Fence { attempt } => {
                 self.state.visitors.remember(attempt, None, Serial::default())

@@ -1,11 +1,11 @@
 //! What a group's log says. An entry is many records, back to back.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Few, Identity, Terms, Transfer, WalletId};
+use meridian_model::{Few, Identity, Invalid, Terms, Transfer, WalletId};
 use meridian_time::Timestamp;
 
 use crate::ports::{Decision, Serial, Slot};
-use crate::wire::AttemptId;
+use crate::wire::{AttemptId, CallId};
 
 /// A leg whose wallet has been looked up.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,6 +60,13 @@ pub enum Record {
     CutLease {
         end: Timestamp,
     },
+    /// The request with this stamp will never take effect. It also aborts its attempt, if begun.
+    Reject {
+        serial: Serial,
+        stamp: Timestamp,
+        call: CallId,
+        why: Invalid,
+    },
 }
 
 impl Record {
@@ -73,6 +80,7 @@ impl Record {
             Self::Commit { timestamp, .. } | Self::Close(timestamp) => *timestamp,
             Self::Decline(decision) => decision.outcome.timestamp,
             Self::Abort { .. }
+            | Self::Reject { .. }
             | Self::Fence { .. }
             | Self::Lease { .. }
             | Self::CutLease { .. } => Timestamp::ZERO,

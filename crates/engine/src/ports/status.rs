@@ -27,7 +27,7 @@ pub struct GroupStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The peers that a held replica has not heard from.
+    /// The silent peers that keep a held or catching-up replica from rejoining.
     pub waiting_for: Vec<NodeId>,
     pub wallets: u32,
     pub open_prepares: usize,

@@ -35,14 +35,21 @@ impl Replica {
         let fit = lane.clock.is_ok() || orphaned;
         let log = &self.raft.raft.raft_log;
         let current = self.has_rejoined() && self.applied.index == log.committed;
-        let campaigns =
-            lane.now >= self.election_at && fit && current && self.raft.raft.promotable();
+        let campaigns = lane.now >= self.election_at && fit && current && self.may_stand();
         if campaigns {
             lane.counters.elections += 1;
             self.election_at = lane.now + timing::LOYALTY + lane.jitter(timing::LOYALTY);
             self.raft.campaign().expect("campaigning has no errors");
         }
         polls || campaigns
+    }
+
+    /// A learner whose log holds its promotion may be a voter already, and the only one left with
+    /// some committed entry. It is elected by the voters that it knows of, without its own vote.
+    fn may_stand(&self) -> bool {
+        self.raft.raft.promotable()
+            || self.members.learners.contains(&self.id)
+                && self.report().is_some_and(|own| own.is_nominee_after(self.applied.index))
     }
 
     fn beat(&mut self, lane: &mut Lane) {

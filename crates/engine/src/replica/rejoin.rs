@@ -6,14 +6,16 @@
 //! term were the highest reported, its vote in that term spent, and its log as long as the best.
 
 use meridian_model::NodeId;
+use meridian_time::Monotonic;
 use raft::eraftpb::{ConfChangeType, EntryType};
 use raft::{GetEntriesContext, INVALID_ID};
+use rustc_hash::FxHashMap;
 
 use super::Replica;
 use super::members::change_in;
 use crate::lane::Lane;
 use crate::timing;
-use crate::wire::{LogEnd, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -23,10 +25,35 @@ const REPLAY_LAG_MAX: u64 = 256;
 pub struct Rejoin {
     /// The newest from each peer. All were made after this start, so any mix of them is a round.
     reports: Vec<Report>,
+    /// When each of them came.
+    heard: FxHashMap<NodeId, Monotonic>,
     /// The best log reported. None while the replica is held.
     pub bar: Option<LogEnd>,
     /// An operator has said not to wait for those who do not answer.
     released: bool,
+}
+
+impl Rejoin {
+    fn has_gone_quiet(&self, peer: ReplicaId, now: Monotonic) -> bool {
+        now - self.heard[&peer.node()] > timing::QUORUM
+    }
+
+    /// The reports that set the bar: those of replicas that can be elected. A learner may hold
+    /// entries that no voter has, which were therefore never committed, and no one could reach them.
+    fn binding<'a>(&'a self, own: &'a Members) -> impl Iterator<Item = &'a Report> {
+        let reported = self.reports.iter().map(|report| &report.members);
+        let newest = reported.fold(own, |a, b| if b.changed_at > a.changed_at { b } else { a });
+        self.reports.iter().filter(|report| {
+            newest.voters.contains(&report.from) || report.is_nominee_after(newest.changed_at)
+        })
+    }
+}
+
+impl Report {
+    /// Whether its sender's own log holds its promotion to voter, later than that index.
+    pub(super) fn is_nominee_after(&self, index: u64) -> bool {
+        self.promotions.iter().any(|&(at, replica)| at > index && replica == self.from)
+    }
 }
 
 impl Replica {
@@ -74,9 +101,16 @@ impl Replica {
         (!members.voters.is_empty()).then_some(unheard)
     }
 
-    pub fn waiting_for(&self) -> Vec<NodeId> {
-        let unheard = if self.is_held() { self.unheard() } else { None };
-        unheard.into_iter().flatten().map(ReplicaId::node).collect()
+    /// The peers whose silence holds us: they have not reported, or they reported a log that we
+    /// have yet to reach and have said nothing since.
+    pub fn waiting_for(&self, lane: &Lane) -> Vec<NodeId> {
+        let Some(rejoin) = &self.rejoin else { return vec![] };
+        if self.is_held() {
+            return self.unheard().into_iter().flatten().map(ReplicaId::node).collect();
+        }
+        let ahead = rejoin.binding(&self.members).filter(|report| report.log > self.log_end());
+        let quiet = ahead.filter(|report| rejoin.has_gone_quiet(report.from, lane.now));
+        quiet.map(|report| report.from.node()).collect()
     }
 
     pub(super) fn poll(&mut self, lane: &mut Lane) {
@@ -106,16 +140,19 @@ impl Replica {
     pub fn reported(&mut self, lane: &mut Lane, report: Report) {
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
+            rejoin.heard.insert(report.from.node(), lane.now);
             rejoin.reports.push(report);
             self.weigh_reports(lane);
         }
     }
 
     pub fn release(&mut self, lane: &mut Lane) {
-        if self.is_held()
+        let quiet = self.waiting_for(lane);
+        if (self.is_held() || !quiet.is_empty())
             && let Some(rejoin) = &mut self.rejoin
         {
             rejoin.released = true;
+            rejoin.reports.retain(|report| !quiet.contains(&report.from.node()));
             lane.counters.releases += 1;
             lane.note(
                 self.group,
@@ -131,7 +168,7 @@ impl Replica {
         let Some(rejoin) = self.rejoin.as_mut().filter(|rejoin| complete || rejoin.released) else {
             return;
         };
-        let bar = rejoin.reports.iter().map(|report| report.log).max().unwrap_or_default();
+        let bar = rejoin.binding(&self.members).map(|report| report.log).max().unwrap_or_default();
         if rejoin.bar.replace(bar).is_none() {
             let raft = &mut self.raft.raft;
             let term = rejoin.reports.iter().map(|report| report.term).fold(raft.term, u64::max);

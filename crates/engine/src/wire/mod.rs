@@ -176,8 +176,9 @@ pub struct Prepare {
     /// The owner's committed log has resolved all its attempts below this one.
     pub watermark: Serial,
     pub identity: Identity,
-    /// The request's witnessed stamp, which is also its age.
+    /// The request's witnessed stamp, and that of the transfer's first request, which is its age.
     pub stamp: Timestamp,
+    pub since: Timestamp,
     pub currency: Currency,
     /// The participant's legs only.
     pub legs: Few<Leg>,

@@ -47,14 +47,12 @@ impl World {
 }
 
 /// The price of rule 4: a replica that restarted waits for a peer that has lost its data, and the
-/// group has no majority without it. Only such a replica is released, and only if its own disk is
-/// good, since then nothing can be lost.
+/// group has no majority without it. Only such a replica is released. It has then heard from every
+/// voter whose disk is good, and those are a majority, so nothing can be lost.
 pub fn release_held_replicas(world: &mut World, nemesis: &Nemesis) {
     for node in world.node_ids() {
-        for GroupStatus { group, role, waiting_for, .. } in world.replicas_on(node) {
-            if role == Role::Held
-                && !nemesis.is_damaged(node, group)
-                && !waiting_for.is_empty()
+        for GroupStatus { group, waiting_for, .. } in world.replicas_on(node) {
+            if !waiting_for.is_empty()
                 && waiting_for.iter().all(|&peer| nemesis.is_damaged(peer, group))
                 && world.leader_of(group).is_none()
             {
