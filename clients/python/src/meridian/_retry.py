@@ -115,9 +115,9 @@ class Tries:
         self._last: TryFailed | None = None
 
     def extend(self) -> None:
-        """A long answer goes on without rows. That earns time only on a first try."""
-        if self._failures == 0:
-            self.restart()
+        """A long answer goes on without rows. That earns time only on the first few tries."""
+        if self._failures <= FREE_MOVES:
+            self._deadline = time.monotonic() + self._timeout
 
     def call(self, method: str, request: Any, short: bool = True) -> Any:
         """Makes a unary call until it is answered. A `short` one is not waited for long."""

@@ -79,10 +79,10 @@ impl<'a> Tries<'a> {
         *self = Self::new(self.client, self.destination, self.effect);
     }
 
-    /// A long answer goes on, though with no rows yet. Only a first try earns more time by that,
+    /// A long answer goes on, though with no rows yet. Only the first few tries earn time by that,
     /// or one that always broke after its first part would be retried for ever.
     pub fn extend(&mut self) {
-        if self.failures == 0 {
+        if self.failures <= FREE_MOVES {
             self.deadline = Instant::now() + self.client.0.options.deadline;
         }
     }

@@ -9,17 +9,18 @@ const TRY_ONE: u64 = 1 << SLOT_BITS;
 const TRY_MASK: u64 = ((1 << TRY_BITS) - 1) << SLOT_BITS;
 const TENANT_ONE: u64 = 1 << (SLOT_BITS + TRY_BITS);
 
-pub const ITEMS_MAX: usize = 1 << SLOT_BITS;
+const SLOTS: usize = 1 << SLOT_BITS;
+pub const ITEMS_MAX: usize = SLOTS / 2;
 
 /// One try of one item, and its tag on the wire. From the high bits down: which of its slot's
 /// tenants the item is, the try, and the slot. A slot has 2^28 tenants before a key recurs, which
-/// takes days, and no answer is that late because a silent connection is closed within seconds.
+/// takes hours, and no answer is that late because a silent connection is closed within seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(pub u64);
 
 impl Key {
     fn slot(self) -> usize {
-        self.0 as usize % ITEMS_MAX
+        self.0 as usize % SLOTS
     }
 }
 
@@ -27,26 +28,36 @@ pub struct Table<V> {
     /// Kept apart from the values, so that checking a stale key touches little memory.
     current: Vec<Key>,
     values: Vec<Option<V>>,
-    free: Vec<u32>,
+    len: usize,
+    /// Where the search for a free slot goes on.
+    cursor: usize,
 }
 
 impl<V> Table<V> {
     pub fn new() -> Self {
-        Self { current: Vec::new(), values: Vec::new(), free: Vec::new() }
+        Self { current: Vec::new(), values: Vec::new(), len: 0, cursor: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.free.len() == self.values.len()
+        self.len == 0
     }
 
+    /// Slots are dealt in address order, so that a batch's items are neighbours in memory. A free
+    /// list scatters them, and a pipeline that had once fallen behind then stayed behind, waiting
+    /// on its cache. At least half of the slots swept are free, so the search is short on average.
     pub fn insert(&mut self, value: V) -> Key {
-        let slot = self.free.pop().map_or(self.values.len(), |slot| slot as usize);
+        assert!(self.len < ITEMS_MAX, "the backlog is limited to this");
+        let swept = 2 * self.len + 1;
+        let mut slot = self.cursor;
+        while slot >= swept || self.values.get(slot).is_some_and(Option::is_some) {
+            slot = if slot >= swept { 0 } else { slot + 1 };
+        }
         if slot == self.values.len() {
-            assert!(slot < ITEMS_MAX, "the backlog is limited to this");
             self.current.push(Key(slot as u64));
             self.values.push(None);
         }
         self.values[slot] = Some(value);
+        (self.len, self.cursor) = (self.len + 1, slot + 1);
         self.current[slot]
     }
 
@@ -71,7 +82,7 @@ impl<V> Table<V> {
     pub fn remove(&mut self, key: Key) -> Option<V> {
         self.get_mut(key)?;
         self.current[key.slot()] = Key((key.0 & !TRY_MASK).wrapping_add(TENANT_ONE));
-        self.free.push(key.slot() as u32);
+        self.len -= 1;
         self.values[key.slot()].take()
     }
 }

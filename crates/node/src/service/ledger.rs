@@ -104,18 +104,21 @@ impl pb::ledger_server::Ledger for Ledger {
         let pb::StatementRequest { wallet, period } = call.into_inner();
         let Period { after, until } = period.unwrap_or_default().try_into()?;
         let read = self.long_reads.begin(until).await?;
-        Ok(Response::new(read.stream(move |read, out| read.statement(wallet, after, out))))
+        let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
+        Ok(Response::new(read.stream(empty, move |read, out| read.statement(wallet, after, out))))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
         let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
         let read = self.long_reads.begin(until).await?;
-        Ok(Response::new(read.stream(move |read, out| read.journal(after, out))))
+        let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
+        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, out))))
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
         let pb::AuditRequest { at, every_balance } = call.into_inner();
         let read = self.long_reads.begin(ReadAt::try_from(at.unwrap_or_default())?).await?;
-        Ok(Response::new(read.stream(move |read, out| read.audit(every_balance, out))))
+        let empty = |timestamp| pb::AuditPart { timestamp, ..Default::default() };
+        Ok(Response::new(read.stream(empty, move |read, out| read.audit(every_balance, out))))
     }
 }

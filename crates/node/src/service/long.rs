@@ -31,6 +31,8 @@ const JOURNAL_ROWS_HELD: u32 = 128 << 10;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A client that takes nothing for this long loses its place among the [`READS_MAX`].
 const READER_STALL: Duration = Duration::from_secs(60);
+/// A client's deadline runs from the last part, and adding up totals has no parts of its own.
+const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
 pub type Parts<T> = ReceiverStream<Result<T, Status>>;
 
@@ -107,20 +109,28 @@ pub struct LongRead {
 }
 
 impl LongRead {
-    /// Runs `read` until it ends or the client goes away.
-    pub fn stream<T, F>(self, read: impl FnOnce(Self, Out<T>) -> F) -> Parts<T>
+    /// Runs `read` until it ends or the client goes away. `empty` makes a part without rows from
+    /// the timestamp.
+    pub fn stream<T, F>(self, empty: fn(i64) -> T, read: impl FnOnce(Self, Out<T>) -> F) -> Parts<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (sender, receiver) = mpsc::channel(4);
+        let timestamp = self.at.as_nanos();
         let read = read(self, Out(sender.clone()));
         tokio::spawn(async move {
+            let signs_of_life = async {
+                while tokio::time::timeout(SIGN_OF_LIFE, sender.closed()).await.is_err() {
+                    // If the channel is full, the client has parts to read anyway.
+                    let _ = sender.try_send(Ok(empty(timestamp)));
+                }
+            };
             tokio::select! {
                 ended = read => if let Err(status) = ended {
                     let _ = sender.send(Err(status)).await;
                 },
-                () = sender.closed() => {}
+                () = signs_of_life => {}
             }
         });
         ReceiverStream::new(receiver)
