@@ -8,5 +8,6 @@ mod exchange;
 mod faults;
 mod harness;
 mod ledger;
+mod measuring;
 mod observe;
 mod resizing;
