@@ -1,11 +1,11 @@
 //! A cluster meets the three failures that Meridian was built for, while money moves.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use meridian_client::{Client, Options};
 use meridian_model::{Leg, NodeId, ReadAt, Terms, Transfer, Verdict, WalletId};
-use meridian_time::Span;
+use meridian_time::{Span, Timestamp};
 use meridian_timekeeper::cluster::inject;
 use meridian_timekeeper::{Fault, Lie};
 
@@ -59,6 +59,10 @@ pub fn demo(fleet: &mut Fleet, rate: u32) -> Result<Findings> {
     traffic.finish()
 }
 
+fn date(timestamp: Timestamp) -> humantime::Rfc3339Timestamp {
+    humantime::format_rfc3339_micros(UNIX_EPOCH + (timestamp - Timestamp::ZERO).to_duration())
+}
+
 impl Demo<'_> {
     fn bad_masters(&mut self) -> Result<()> {
         eprintln!("\n1. One time master loses its GPS signal, and another lies by 5 ms.");
@@ -91,7 +95,10 @@ impl Demo<'_> {
             "   It wakes, unaware that any time has passed, and is asked for the time at once."
         );
         match block_on(self.client.now_on(node)) {
-            Ok(now) => eprintln!("   It answers, with a second machine's word: {}", now.earliest),
+            Ok(now) => eprintln!(
+                "   It answers, with a second machine's word: it is after {}.",
+                date(now.earliest)
+            ),
             Err(error) => eprintln!("   It is {error}"),
         }
         self.show_balances()
@@ -136,7 +143,7 @@ impl Demo<'_> {
         let millis = started.elapsed().as_secs_f64() * 1e3;
         eprintln!(
             "   Payment {id} of {PRICE} is confirmed at {} ({millis:.1} ms).",
-            outcome.timestamp
+            date(outcome.timestamp)
         );
         Ok(())
     }

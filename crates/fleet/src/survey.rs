@@ -122,17 +122,17 @@ impl Survey<'_> {
     pub fn group_reached(&self, group: GroupId, goal: Goal) -> bool {
         let Some((leader, status)) = self.leader(group) else { return false };
         let wanted = &self.topology.placement[group as usize].wanted;
-        let in_step = |&node: &NodeId| {
-            status.voters.contains(&node.into())
-                && self.replica(node, group).is_some_and(|replica| {
-                    matches!(replica.role(), Role::Follower | Role::Leader)
-                        && replica.term == status.term
-                })
+        // A replica that has not yet heard of a removal would, after a restart, wait for that node.
+        let in_step = |replica: &GroupStatus| {
+            matches!(replica.role(), Role::Follower | Role::Leader)
+                && replica.term == status.term
+                && replica.learners.is_empty()
+                && replica.voters.len() == wanted.len()
+                && wanted.iter().all(|&node| replica.voters.contains(&node.into()))
         };
         let whole = || {
-            status.learners.is_empty()
-                && status.voters.len() == wanted.len()
-                && wanted.iter().all(in_step)
+            in_step(status)
+                && wanted.iter().all(|&node| self.replica(node, group).is_some_and(in_step))
         };
         match goal {
             Goal::Led | Goal::Serving => true,

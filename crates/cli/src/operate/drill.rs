@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use meridian_fleet::{Fleet, Lifetime, Load, Workload, block_on, disk};
 
-use super::local::LayoutArgs;
+use super::local::{LayoutArgs, console, told_to_end};
 use crate::common::Output;
 
 #[derive(clap::Args)]
@@ -101,7 +101,7 @@ fn with_cluster(
             cluster.nodes.len(),
             cluster.shards
         );
-        eprintln!("The console is at http://{}/", cluster.nodes[0].http);
+        eprintln!("  {}", console(cluster));
         drill(&mut fleet)
     });
     drop(fleet);
@@ -114,7 +114,7 @@ fn with_cluster(
 fn clean_up_on_interrupt(fleet: &Fleet, temporary: &Path) {
     let (cluster, temporary) = (fleet.cluster().clone(), temporary.to_owned());
     std::thread::spawn(move || {
-        if block_on(tokio::signal::ctrl_c()).is_ok() {
+        if block_on(told_to_end()).is_ok() {
             // Keeps the drill from reporting, as a failure, the deaths that follow.
             let _silence = std::io::stderr().lock();
             drop(Fleet::of("".as_ref(), cluster, Lifetime::Tied));

@@ -116,7 +116,7 @@ pub fn up(args: UpArgs) -> Result<()> {
     let from_rest = fleet.missing() == fleet.names();
     let started = match fleet.up() {
         Ok(started) => started,
-        // What was serving before is left alone.
+        // A failed start leaves nothing behind, but does not stop what was serving before.
         Err(error) if from_rest => return fleet.kill_all().and(Err(error)),
         Err(error) => return Err(error),
     };
@@ -124,12 +124,12 @@ pub fn up(args: UpArgs) -> Result<()> {
     args.output.print(&json!({ "cluster": cluster.path, "started": started }), |_| {
         format!(
             "Serving {} shards on {} nodes ({} processes started).\n  \
-             export MERIDIAN_CLUSTER={}\n  console: http://{}/\n{}",
+             export MERIDIAN_CLUSTER={}\n  {}\n{}",
             cluster.shards,
             cluster.active_nodes().count(),
             started.len(),
             cluster.path.display(),
-            cluster.active_nodes().next().expect("a cluster has nodes").1.http,
+            console(cluster),
             match args.detach {
                 true => format!("Stop it with `meridian down --dir {}`.", args.dir.display()),
                 false => "Ctrl-C stops it. The data stays.".to_owned(),
@@ -143,16 +143,35 @@ pub fn up(args: UpArgs) -> Result<()> {
     Ok(())
 }
 
+/// How to open the console.
+pub fn console(cluster: &ClusterFile) -> String {
+    let (_, node) = cluster.active_nodes().next().expect("a cluster has nodes");
+    let password = cluster.secrets.as_ref().map(|folder| {
+        format!(
+            " (any user; password in {})",
+            cluster.locate(folder).join("auditor.token").display()
+        )
+    });
+    format!("console: http://{}/{}", node.http, password.unwrap_or_default())
+}
+
+/// Waits for Ctrl-C or SIGTERM.
+pub async fn told_to_end() -> Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+        _ = terminate.recv() => Ok(()),
+    }
+}
+
 /// Reports processes that stop, until told to end or until none is left. They are not restarted:
 /// on a local cluster, whoever killed one wants to see the rest cope.
 async fn attend(fleet: &Fleet) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let mut told_to_end = std::pin::pin!(told_to_end());
     let mut reported = Vec::new();
     while reported != fleet.names() {
         tokio::select! {
-            _ = interrupt.recv() => break,
-            _ = terminate.recv() => break,
+            told = &mut told_to_end => return told,
             () = tokio::time::sleep(Duration::from_secs(1)) => {}
         }
         let missing = fleet.missing();

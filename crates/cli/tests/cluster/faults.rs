@@ -190,6 +190,25 @@ fn a_region_cut_off_under_load_is_done_without_and_gets_its_leaders_back() {
     assert_sound(traffic);
 }
 
+/// The checks that the other tests rest on can fail.
+#[test]
+fn rewinding_every_disk_is_beyond_the_promises_and_is_noticed() {
+    let mut cluster = Cluster::start();
+    let traffic = cluster.load(6);
+    let (data, old) = (cluster.folder().join("data"), cluster.folder().join("old"));
+    cluster.fleet.kill_all().unwrap();
+    disk::copy(&data, &old).unwrap();
+    cluster.fleet.up().unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("more is confirmed", || surveyor.survey().total("confirmed") > 100);
+    cluster.fleet.kill_all().unwrap();
+    disk::copy(&old, &data).unwrap();
+    cluster.fleet.up().unwrap();
+    let findings = traffic.finish().unwrap();
+    assert!(findings.measured.violations > 0 && !findings.check_passed, "{findings}");
+    findings.verdict().unwrap_err();
+}
+
 #[test]
 fn a_short_run_of_chaos_breaks_no_promise() {
     let line = "chaos --seconds 25 --seed 1 --shards 12 --lanes 2 --rate 100 --contended --json";
