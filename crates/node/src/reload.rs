@@ -57,12 +57,12 @@ impl Node {
             return Ok(());
         }
         current.check_successor(&next)?;
-        // The transport first, so that it knows every node that an engine may send to.
-        self.transport.set_peers(peers(&next, self.id));
         let topology = Arc::new(next.topology());
         for lane in 0..self.lanes.count() {
             self.lanes.tell(lane, Input::Topology(topology.clone()));
         }
+        // The transport last, so that no engine gets a frame from a node it has not heard of.
+        self.transport.set_peers(peers(&next, self.id));
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         self.cluster.store(Arc::new(next));
         Ok(())

@@ -98,6 +98,7 @@ impl Site {
             "/" => respond(ok, "text/html; charset=utf-8", console::PAGE),
             "/console.css" => respond(ok, "text/css; charset=utf-8", console::STYLE),
             "/console.js" => respond(ok, "text/javascript; charset=utf-8", console::SCRIPT),
+            "/favicon.ico" => respond(StatusCode::NO_CONTENT, TEXT, ""),
             "/overview.json" => match self.console.overview(&self.node).await {
                 Ok(overview) => respond(ok, "application/json", overview),
                 Err(error) => {

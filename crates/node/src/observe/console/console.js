@@ -143,7 +143,7 @@ function drawClock({ region, seen_by, agreed_us, masters }, rowHeight) {
         ends[0] < -reach ? arrow(ends[0], -1) : null,
         ends[1] > reach ? arrow(ends[1], 1) : null,
       ],
-      svg("text", { x: right + 16, y: y + 4, class: doubt ? "own" : "" }, doubt ?? (ends ? `± ${time((ends[1] - ends[0]) / 2)}` : "")));
+      svg("text", { x: right + 16, y: y + 4, class: doubt ? "own" : "" }, doubt?.replace(/(\.\d\d)\d+/, "$1") ?? (ends ? `± ${time((ends[1] - ends[0]) / 2)}` : "")));
   };
   const tick = (us) => [
     svg("line", { x1: x(us), x2: x(us), y1: top, y2: bottom, class: "grid" }),
