@@ -54,6 +54,10 @@ pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.
 pub const ATTEMPT: Span = ms(2_000);
 
+/// A debit that waits on undecided credits can be neither paid nor declined while more keep coming
+/// and aborting. Once it is this old, younger credits to its wallet are turned away.
+pub const STARVING: Span = ms(500);
+
 pub const STAMP_DEADLINE: Span = ms(500);
 pub const REQUEST_DEADLINE: Span = ms(5_000);
 /// A read further ahead than this is a mistake, not something to wait for.

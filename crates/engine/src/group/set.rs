@@ -206,6 +206,14 @@ impl<D: Disk> Groups<D> {
         let sum = |(a, b), (c, d)| (a + c, b + d);
         let (mut waiting, saving) = self.iter().map(Group::unsaved_bytes).fold((0, 0), sum);
         lane.unsaved_bytes = waiting + saving;
+        let share = (waiting + saving) / self.hosted.len().max(1) as u64;
+        self.each(|group| {
+            let (waiting, saving) = group.unsaved_bytes();
+            if let Some(tenure) = &mut group.tenure {
+                tenure.is_saved_enough = waiting + saving < share;
+            }
+            false
+        });
         if waiting <= limit / 2 {
             return;
         }

@@ -136,7 +136,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn retry_own(&mut self, identity: Identity, age: Age) {
         let postings = &self.tenure.transfers[&identity].postings;
-        if self.tenure.holds.rule(&self.ledger.book, postings, age) != Ruling::Wait {
+        if self.rule(postings, age) != Ruling::Wait {
             self.tenure.holds.unpark(postings, age, Waiter::Own(identity));
             let underway = self.tenure.transfers.remove(&identity).expect("it was parked");
             self.admit(underway);
@@ -147,7 +147,7 @@ impl<B: Book> Leader<'_, B> {
         let identity = underway.transfer.identity;
         let age = Age::new(underway.since, identity);
         let stamp = self.tenure.stamp_above_floor(underway.stamp);
-        match self.tenure.holds.rule(&self.ledger.book, &underway.postings, age) {
+        match self.rule(&underway.postings, age) {
             Ruling::Admit => {
                 let participants = self.participants(&underway.transfer);
                 // An attempt that cannot finish would only block readers of its other wallets.
@@ -161,6 +161,10 @@ impl<B: Book> Leader<'_, B> {
                 self.lane.counters.debits_parked += 1;
                 underway.fronts().for_each(|front| self.reassure(front));
                 self.tenure.holds.park(&underway.postings, age, Waiter::Own(identity));
+            }
+            Ruling::Yield => {
+                self.lane.counters.credits_yielded += 1;
+                return self.reply(underway, stamp, Answer::Again);
             }
             Ruling::Decline(slot) => {
                 let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };

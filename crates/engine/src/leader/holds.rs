@@ -1,6 +1,6 @@
 //! Admission: what undecided attempts have claimed of each wallet, and who waits for them.
 //!
-//! Under escrow a credit never waits. A debit is admitted if the wallet covers it however the
+//! Under escrow a credit is never parked. A debit is admitted if the wallet covers it however the
 //! undecided attempts end, declined if it cannot however they end, and waits only in between.
 //! A waiter queues on every wallet that could hold it up, or the young would take each in turn while
 //! it waited for another. Queues are in order of age, and deadlock is avoided by wait-die:
@@ -70,6 +70,8 @@ pub enum Waiter {
 pub enum Ruling {
     Admit,
     Wait,
+    /// Try again later: see [`timing::STARVING`].
+    Yield,
     Decline(Slot),
     Overflow(Slot),
 }
@@ -97,7 +99,7 @@ impl Holds {
         Self { admission, holds: FxHashMap::default(), woken: vec![] }
     }
 
-    pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age) -> Ruling {
+    pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age, now: Timestamp) -> Ruling {
         let mut ruling = Ruling::Admit;
         for &Posting { slot, change } in postings {
             let account = book.account(slot);
@@ -105,8 +107,11 @@ impl Holds {
             let (debits, credits) = hold.map_or((0, 0), |hold| (hold.debits, hold.credits));
             let after = i128::from(account.balance) + i128::from(change);
             let lowest = -i128::from(account.terms.overdraft_limit);
-            let behind_older =
-                hold.and_then(|h| h.queue.first()).is_some_and(|first| first.0 < age);
+            let older = hold.and_then(|h| h.queue.first()).filter(|first| first.0 < age);
+            let behind_older = older.is_some();
+            let starves_it = self.admission == Admission::Escrow
+                && change > 0
+                && older.is_some_and(|(Age(since, _), _)| now - *since > timing::STARVING);
             let must_wait = match self.admission {
                 Admission::Locks => behind_older || hold.is_some_and(|hold| hold.live_claims > 0),
                 Admission::Escrow => change < 0 && (behind_older || after - debits < lowest),
@@ -115,7 +120,9 @@ impl Holds {
                 return Ruling::Decline(slot);
             } else if change > 0 && after + credits > i128::from(i64::MAX) {
                 return Ruling::Overflow(slot);
-            } else if must_wait {
+            } else if starves_it {
+                ruling = Ruling::Yield;
+            } else if must_wait && ruling == Ruling::Admit {
                 ruling = Ruling::Wait;
             }
         }

@@ -23,7 +23,7 @@ use crate::ledger::{Ledger, Posting, Record};
 use crate::ports::{Book, Safeguard, Serial};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::{Attempt, Underway};
-use holds::{Age, Holds, Seniority, Waiter};
+use holds::{Age, Holds, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
 use reads::BlockedRead;
@@ -55,6 +55,9 @@ pub struct Tenure {
     lease_asked: Timestamp,
     next_sequence: u64,
     watermark: Serial,
+    /// Whether the group has less than its share of what the lane has yet to save. If so, turning
+    /// its guests away would not relieve the lane.
+    pub is_saved_enough: bool,
     holds: Holds,
     seniority: Seniority,
     transfers: FxHashMap<Identity, Underway>,
@@ -95,6 +98,7 @@ impl Tenure {
                 0
             },
             watermark: ledger.watermark(),
+            is_saved_enough: true,
             holds: Holds::new(lane.config.admission),
             seniority: Seniority::default(),
             transfers: FxHashMap::default(),
@@ -297,21 +301,27 @@ impl<B: Book> Leader<'_, B> {
         self.lane.answer(caller, self.ledger.group, after, answer);
     }
 
+    #[inline]
+    fn rule(&self, postings: &[Posting], age: Age) -> Ruling {
+        let now = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
+        self.tenure.holds.rule(&self.ledger.book, postings, age, now)
+    }
+
     /// Whether new writes must wait. Those that finish old ones never do.
     fn is_full(&mut self) -> bool {
-        self.is_beyond(1)
+        self.is_beyond(1, self.lane.unsaved_bytes)
     }
 
     /// Guests are let in for longer. Their owners have logged them already, so were they turned away
     /// as soon as our own, busy groups would fill each other's logs with Aborts and commit nothing.
     fn is_full_for_guests(&mut self) -> bool {
-        self.is_beyond(2)
+        self.is_beyond(2, if self.tenure.is_saved_enough { 0 } else { self.lane.unsaved_bytes })
     }
 
-    fn is_beyond(&mut self, times_the_limit: u64) -> bool {
+    fn is_beyond(&mut self, times_the_limit: u64, unsaved_bytes: u64) -> bool {
         let (tenure, limits) = (&self.tenure, self.lane.config.limits);
         let underway = tenure.transfers.len() + tenure.guests.len() + tenure.then.len();
-        let full = self.lane.unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
+        let full = unsaved_bytes > times_the_limit * 3 * limits.unsaved_bytes
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.counters.congested += u64::from(full);
         full

@@ -105,7 +105,7 @@ impl<B: Book> Leader<'_, B> {
         let age = Age::new(prepare.since, identity);
         let stamp = self.tenure.stamp_above_floor(prepare.stamp);
         let coordinator = Some(from);
-        match self.tenure.holds.rule(&self.ledger.book, &postings, age) {
+        match self.rule(&postings, age) {
             Ruling::Admit => {
                 self.tenure.holds.claim(&postings, stamp, age);
                 let claim = Claim { stamp, identity, postings: postings.clone() };
@@ -121,7 +121,7 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Parked { prepare: Box::new(prepare), postings };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
-            Ruling::Wait => self.vote(from, attempt, Vote::Busy),
+            Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Busy),
             Ruling::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
@@ -135,7 +135,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn retry_guest(&mut self, attempt: AttemptId, age: Age) {
         if let Stage::Parked { postings, .. } = &self.tenure.guests[&attempt].stage
-            && self.tenure.holds.rule(&self.ledger.book, postings, age) != Ruling::Wait
+            && self.rule(postings, age) != Ruling::Wait
             && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
         {
             self.admit_guest(from, *prepare, postings);

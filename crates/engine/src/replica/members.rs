@@ -45,6 +45,11 @@ impl Replica {
             voters: sorted(&state.voters),
             learners: sorted(&state.learners),
         };
+        // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
+        if self.leads() && self.members.has_removed(self.id) {
+            self.raft.ping();
+            self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
+        }
     }
 
     pub(super) fn mark_lost(&mut self, replica: ReplicaId) {
