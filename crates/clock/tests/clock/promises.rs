@@ -1,10 +1,10 @@
 //! What the clock promises under each kind of failure.
 
-use meridian_clock::{DRIFT_PPM_MAX, Doubt, Fault, Lie};
-use meridian_time::{ClockRefusal, Interval, Span};
+use meridian_clock::{Client, ClientOptions, DRIFT_PPM_MAX, Doubt, Fault, Lie, SourceOptions};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 use rand::Rng;
 
-use crate::world::{POLL, World};
+use crate::world::{POLL, World, key};
 
 const SECOND: Span = Span::from_secs(1);
 
@@ -100,7 +100,7 @@ fn without_masters_it_widens_at_the_drift_rate_then_refuses_then_recovers() {
         let before = world.read().unwrap().width();
         let seen = world.run(SECOND);
         assert_eq!((seen.missed, seen.refused), (0, 0));
-        let growth = world.read().unwrap().width() - Span::from_nanos(before.as_nanos());
+        let growth = world.read().unwrap().width() - before;
         assert!((399_990..=400_010).contains(&growth.as_nanos()), "{growth}");
     }
     let seen = world.run(SECOND * 2);
@@ -248,20 +248,32 @@ fn a_clock_that_cannot_synchronise_backs_off_to_the_usual_rate() {
     }
 }
 
+/// Prints the table in `journal/sync-storm.md` when run with `--nocapture`.
 #[test]
-fn clients_that_start_together_drift_apart() {
-    const CLIENTS: usize = 1_000;
-    let mut rounds_by_millisecond = [0; 1_000];
-    for seed in 0..CLIENTS {
-        let mut world = World::new(seed as u64, 1, 0);
-        world.run(SECOND * 3);
-        for sent in world.sent.iter().map(|at| at.as_nanos() as usize / 1_000_000) {
-            if let Some(rounds) = rounds_by_millisecond.get_mut(sent.wrapping_sub(2_000)) {
-                *rounds += 1;
-            }
+fn clients_that_start_together_stop_queueing_at_a_small_master() {
+    const CLIENTS: u64 = 600;
+    /// A one-core machine that saturates at 8,000 round trips a second.
+    const SERVICE: Span = Span::from_micros(125);
+    let longest_waits = |jitter_percent| {
+        let mut arrivals = Vec::new();
+        for seed in 0..CLIENTS {
+            let mut world = World::new(seed, 1, 0);
+            let sources = vec![SourceOptions { name: "master".into(), key: Some(key()) }];
+            let options = ClientOptions::new(sources, 0, POLL, seed);
+            world.client = Client::new(ClientOptions { jitter_percent, ..options }, world.now);
+            world.run(SECOND * 5);
+            arrivals.append(&mut world.sent);
         }
-    }
-    let busiest = rounds_by_millisecond.into_iter().max().unwrap();
-    println!("{busiest} of {CLIENTS} clients in the busiest millisecond of the third second");
-    assert!(busiest <= 3 * CLIENTS / 100, "an even spread would be one in a hundred");
+        arrivals.sort();
+        let (mut free, mut longest_by_second) = (Monotonic::ZERO, [0; 5]);
+        for arrival in arrivals {
+            let longest = &mut longest_by_second[arrival.as_nanos() as usize / 1_000_000_000];
+            *longest = (free - arrival).as_micros().max(*longest);
+            free = free.max(arrival) + SERVICE;
+        }
+        println!("jitter {jitter_percent}%: longest wait in each second {longest_by_second:?} µs");
+        longest_by_second
+    };
+    let usual = ClientOptions::new(Vec::new(), 0, POLL, 0).jitter_percent;
+    assert!(longest_waits(usual)[4] * 10 < longest_waits(0)[4]);
 }
