@@ -103,9 +103,9 @@ pub struct Background {
     pub checkpoints: Workers,
     pub short_merges: Workers,
     pub long_merges: Workers,
-    /// Frees memory and deletes files.
+    /// Frees memory, unmaps filters and erases what fjall no longer needs.
     pub disposal: Workers,
-    /// Two jobs that never end: the log's upkeep and the scrubbing of runs.
+    /// Jobs that never end: the log's upkeep, and the scrubbing and deleting of runs.
     pub upkeep: Workers,
 }
 
@@ -118,7 +118,7 @@ impl Background {
             long_merges: Workers::start("store-merge", 1, 10)?,
             disposal: Workers::start("store-dispose", 1, 3)?,
             // Not lowered: the log's upkeep takes locks that the log's writer needs.
-            upkeep: Workers::start("store-upkeep", 2, 0)?,
+            upkeep: Workers::start("store-upkeep", 3, 0)?,
         })
     }
 

@@ -125,6 +125,10 @@ impl Store {
         let job = move || services.finish(log.keep_up(&services.counters, &services.closing));
         background.upkeep.run(job);
 
+        let Archives::Runs(runs) = archives else { return };
+        let (services, runs) = (self.0.services.clone(), runs.clone());
+        background.upkeep.run(move || services.finish(runs.delete_unwanted()));
+
         let (services, shelves) = (self.0.services.clone(), self.0.shelves.clone());
         let all_runs = move || {
             let runs_of = |shelf: &Arc<Shelf>| match shelf.edition().archive {

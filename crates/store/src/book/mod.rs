@@ -237,12 +237,11 @@ impl meridian_engine::Book for Book {
 }
 
 impl Drop for Book {
-    /// Freeing gigabytes and deleting files take too long for a lane.
+    /// Freeing gigabytes and erasing an archive take too long for a lane.
     fn drop(&mut self) {
         let past = self.past.get_mut();
         let memory = (std::mem::take(&mut self.wallets), std::mem::take(&mut self.active));
-        // Files go with the last reference to them. Behind the memory in the queue, that is this one.
-        let files = (past.edition.clone(), self.shelf.clone());
-        self.shelf.services.background.dispose((memory, past.frozen.take(), files));
+        let archive = (past.edition.clone(), self.shelf.clone());
+        self.shelf.services.background.dispose((memory, past.frozen.take(), archive));
     }
 }

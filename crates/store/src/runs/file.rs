@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use meridian_model::GroupId;
 use parking_lot::Mutex;
@@ -20,9 +21,15 @@ use crate::system;
 
 /// The most that one writer ever has in the device's queue ahead of the log.
 pub const PIECE_BYTES: usize = 256 << 10;
+const DELETION_PERIOD: Duration = Duration::from_millis(200);
+const DELETION_STEP_BYTES: u64 = 2 << 20;
+const DELETION_STEP_PAUSE: Duration = Duration::from_millis(2);
 
 /// Open runs of every store in the process. They may take a quarter of its descriptors.
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
+
+/// Files that no manifest names and nobody reads any more.
+type Unwanted = Arc<Mutex<Vec<PathBuf>>>;
 
 /// The one folder of all a node's runs. A file's name never changes and is never reused while it
 /// exists, so a run belongs to a book only because a manifest says so, and staging needs no moves.
@@ -31,6 +38,7 @@ pub struct RunFolder {
     path: PathBuf,
     next_number: AtomicU64,
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
+    unwanted: Unwanted,
     counters: Arc<Counters>,
     closing: Arc<Closing>,
 }
@@ -53,13 +61,49 @@ impl RunFolder {
         }
         let last = found.iter().map(|(_, number)| *number).max().unwrap_or(0);
         let (next_number, unclaimed) = (AtomicU64::new(last + 1), Mutex::new(found));
-        let data_folder = data_folder.into();
-        Ok(Arc::new(Self { data_folder, path, next_number, unclaimed, counters, closing }))
+        let (data_folder, unwanted) = (data_folder.into(), Unwanted::default());
+        Ok(Arc::new(Self {
+            data_folder,
+            path,
+            next_number,
+            unclaimed,
+            unwanted,
+            counters,
+            closing,
+        }))
     }
 
     fn name(&self, group: GroupId, number: u64, kept: bool) -> RunFile {
         let path = self.path.join(format!("{group}-{number}.run"));
-        RunFile { path, number, bytes: 0, descriptor: None, kept: AtomicBool::new(kept) }
+        let (kept, unwanted) = (AtomicBool::new(kept), self.unwanted.clone());
+        RunFile { path, number, bytes: 0, descriptor: None, kept, unwanted }
+    }
+
+    /// Deletes unwanted files until the store closes. What it leaves, the next start finds again.
+    pub fn delete_unwanted(&self) -> io::Result<()> {
+        loop {
+            self.closing.pause(DELETION_PERIOD)?;
+            let paths = std::mem::take(&mut *self.unwanted.lock());
+            for path in paths {
+                // A file that stays only wastes room.
+                let _ = self.delete_gently(&path);
+            }
+        }
+    }
+
+    /// A file system that discards freed blocks does so at once, and holds up the log's syncs for
+    /// tens of milliseconds if a whole run goes in one step.
+    fn delete_gently(&self, path: &Path) -> io::Result<()> {
+        let file = File::options().write(true).open(path)?;
+        fs::remove_file(path)?;
+        let metadata = file.metadata()?;
+        // Another link means that a backup shares the data.
+        let steps = if metadata.nlink() == 0 { metadata.len() / DELETION_STEP_BYTES } else { 0 };
+        for step in (0..steps).rev() {
+            file.set_len(step * DELETION_STEP_BYTES)?;
+            self.closing.pause(DELETION_STEP_PAUSE)?;
+        }
+        Ok(())
     }
 
     pub fn take_unclaimed(&self) -> Vec<RunFile> {
@@ -94,6 +138,7 @@ pub struct RunFile {
     descriptor: Option<File>,
     /// Whether a durable manifest names the file. If none does, it goes with its last reader.
     pub kept: AtomicBool,
+    unwanted: Unwanted,
 }
 
 impl RunFile {
@@ -122,8 +167,7 @@ impl Drop for RunFile {
             DESCRIPTORS.fetch_sub(1, SeqCst);
         }
         if !*self.kept.get_mut() {
-            // If this fails, the next start tries again.
-            let _ = fs::remove_file(&self.path);
+            self.unwanted.lock().push(std::mem::take(&mut self.path));
         }
     }
 }
@@ -169,7 +213,8 @@ impl FileWriter {
         self.write_out(self.buffer.len())?;
         let RunFile { number, bytes, .. } = self.file;
         let (path, kept) = (self.file.path.clone(), AtomicBool::new(true));
-        let mut reader = RunFile { path, number, bytes, descriptor: None, kept };
+        let unwanted = self.file.unwanted.clone();
+        let mut reader = RunFile { path, number, bytes, descriptor: None, kept, unwanted };
         reader.hold(self.descriptor.try_clone()?);
         Ok(reader)
     }

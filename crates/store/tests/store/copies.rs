@@ -90,7 +90,7 @@ fn a_copy_that_is_cut_short_or_changed_is_refused_and_leaves_nothing() {
             assert!(node.store.receive_copy(GROUP, &changed[..]).is_err());
         }
         assert!(node.store.receive_copy(GROUP + 1, &copy[..]).is_err());
-        assert_eq!(files(folder.path(), ".run"), runs);
+        wait_until("the staged runs go", || files(folder.path(), ".run") == runs);
     }
 }
 
