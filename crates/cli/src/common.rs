@@ -35,7 +35,11 @@ impl Output {
         text: impl FnOnce(&T) -> String,
     ) -> anyhow::Result<()> {
         let text = if self.json { serde_json::to_string(value)? } else { text(value) };
-        Ok(writeln!(std::io::stdout(), "{}", text.trim_end())?)
+        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+            // The reader, such as `head`, has all that it wants.
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => Ok(()),
+            written => Ok(written?),
+        }
     }
 }
 
