@@ -192,7 +192,7 @@ impl Listing {
             }
             writeln!(self.out, "],{}", object.trim_start_matches('{'))?;
         } else if let Ok(ending) = &ending {
-            writeln!(self.out, "{} {}\n{ending}", self.rows, self.what)?;
+            writeln!(self.out, "{}: {}\n{ending}", self.what, self.rows)?;
         }
         self.out.flush()?;
         ending.map(drop).map_err(|error| match self.rows {

@@ -3,6 +3,7 @@
 
 mod access;
 mod bad_input;
+mod client_commands;
 mod clock;
 mod commands;
 mod exchange;

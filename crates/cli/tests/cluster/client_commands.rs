@@ -1,0 +1,54 @@
+//! The client commands, as a script would use them: their JSON and their exit codes.
+
+use serde_json::{Value, json};
+
+use crate::harness::Cluster;
+
+/// What a command that exits with 1 prints.
+fn failing(cluster: &Cluster, line: &str) -> Value {
+    let output = cluster.run(line).0;
+    assert_eq!(output.status.code(), Some(1), "{line}");
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn a_transfer_can_be_followed_through_every_command() {
+    let mut cluster = Cluster::start();
+    let run = |line: &str| cluster.run(&format!("{line} --json --timeout 2m")).json();
+    assert_eq!(run("open 1-9 20 --balance 100")["created"], 10);
+    let paid = run("transfer --id 7 20:30 1:-30 --reference rent");
+    let ts = paid["ts"].as_i64().unwrap();
+    assert_eq!(paid, json!({"owner": 1, "id": 7, "outcome": "confirmed", "ts": ts}));
+    assert_eq!(run("transfer --id 7 1:-30 20:30 --reference rent"), paid);
+
+    assert!(run("now")["earliest"].as_i64().unwrap() > ts);
+    assert_eq!(run("lookup --owner 1 --id 7")["legs"], json!([[1, -30], [20, 30]]));
+    assert_eq!(run("lookup --owner 20 --id 7"), json!({"outcome": "nothing"}));
+    assert_eq!(run("balance 20 1")["balances"], json!([130, 70]));
+    assert_eq!(run(&format!("balance 20 1 --at {}", ts - 1))["balances"], json!([100, 100]));
+    let posting = json!({"ts": ts, "owner": 1, "id": 7, "change": 30, "balance": 130});
+    assert_eq!(run("statement 20")["postings"], json!([posting]));
+    assert_eq!(run(&format!("journal --until {ts}"))["commits"][0]["reference"], "rent");
+    assert_eq!(run(&format!("journal --after {ts}"))["commits"], json!([]));
+    let audit = run("audit --balances");
+    assert_eq!((&audit["total"], &audit["adds_up"]), (&json!(1_000), &json!(true)));
+    assert_eq!(audit["balances"].as_array().unwrap().len(), 10);
+
+    for (line, outcome) in [
+        ("transfer --id 8 1:-71 2:71", "declined"),
+        ("transfer --id 7 1:-1 2:1", "conflict"),
+        ("transfer --id 9 1:-1 99:1", "invalid"),
+        ("statement 99", "invalid"),
+    ] {
+        assert_eq!(failing(&cluster, &format!("{line} --json --timeout 2m"))["outcome"], outcome);
+    }
+    cluster.run("transfer 1:-1 2:lots").fails(2, "WALLET:CHANGE");
+    cluster.run("now --node nobody").fails(2, "no node named");
+
+    // Other nodes could still answer, so this shows that only the one named is asked.
+    cluster.fleet.kill("node1").unwrap();
+    assert_eq!(failing(&cluster, "now --node node1 --json")["outcome"], "refused");
+    cluster.run("now --timeout 2m").succeeds();
+    cluster.fleet.kill_all().unwrap();
+    assert_eq!(failing(&cluster, "transfer 1:-1 2:1 --json --timeout 1s")["outcome"], "refused");
+}
