@@ -23,6 +23,9 @@ Measured on a synthetic history with 40M wallets, 8 threads, on a machine busy w
 | 10M lines as JSON | 1.88 GB, loaded in 2.3 s |
 | 10M lines packed | 0.38 GB, loaded in 0.2 s |
 
+The profile then showed the replay waiting for memory, a cache miss for each wallet. Decoding 128
+records and touching their wallets first took a check of 20M records from 10.1 and 9.6 s to 6.8 and 5.9 s.
+
 **Where a simple checker raises false alarms.** Each has a test in `crates/history/tests/promises.rs`.
 
 - A retry is answered with the first outcome, so its timestamp is older than its own start. A transfer

@@ -24,3 +24,7 @@ count if they come within 1 s of the end, over the time up to the last of those.
 
 **Server CPU** is read from `/proc` four times a second rather than at the two ends, so that a node that
 is killed during the run is still paid for.
+
+**Its own cost**, on `peak` with 40M wallets and a busy machine: 210 ns to generate a request (490 ns
+when confined to one of three regions, as it draws until a wallet fits) and 185 ns to record and count
+its answer. A million transfers and a million reads a second thus take 0.8 of a core besides the client's.

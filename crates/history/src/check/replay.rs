@@ -12,6 +12,8 @@ use crate::{Answer, Op, Record, Setup};
 
 /// Wallets up to this number get a slot in an array, whose untouched pages cost nothing.
 const DENSE_WALLETS_MAX: u64 = 1 << 28;
+/// Records are decoded about this many at a time, for [`Balances::warm`].
+const BLOCK_EVENTS: usize = 128;
 /// How many wrong reads are traced to their cause, which takes a pass over the history each.
 const DIAGNOSES_MAX: u64 = 3;
 
@@ -26,26 +28,18 @@ pub(super) fn check(lines: &Lines, events: &[Event], transfers: &Transfers, repo
         total: setup.total.unwrap_or(i128::from(setup.wallets) * i128::from(setup.balance)),
         wrong_reads: 0,
     };
-    let mut tied = Vec::new();
-    for same in events.chunk_by(|a, b| a.ts == b.ts) {
-        let ts = same[0].ts;
-        tied.clear();
-        tied.extend(same.iter().map(|event| lines.get(event.place)));
-        if lines.predates(ts) {
-            if setup.since == Some(ts) {
-                tied.iter().for_each(|(_, record)| replay.take_over(record));
-            }
-            continue;
+    let (mut rest, mut block) = (events, Vec::new());
+    while let Some(last) = rest.get(BLOCK_EVENTS).or(rest.last()) {
+        let (now, later) = rest.split_at(rest.iter().take_while(|it| it.ts <= last.ts).count());
+        rest = later;
+        block.clear();
+        block.extend(now.iter().map(|event| lines.get(event.place)));
+        replay.balances.warm(block.iter().map(|(_, record)| record));
+        for tied in
+            block.chunk_by_mut(|(_, a), (_, b)| a.answer.timestamp() == b.answer.timestamp())
+        {
+            replay.moment(tied);
         }
-        if tied.len() > 1 {
-            // Reads come after all the transfers of their timestamp, and a repeated one counts once.
-            tied.sort_by_key(|(_, record)| (record.op.legs().is_empty(), record.op.identity()));
-            tied.dedup_by(|(_, a), (_, b)| {
-                a.op.identity().is_some() && a.op.identity() == b.op.identity()
-            });
-        }
-        replay.doubts.advance_to(ts);
-        tied.iter().for_each(|(domain, record)| replay.step(*domain, record));
     }
 }
 
@@ -60,6 +54,24 @@ struct Replay<'a> {
 }
 
 impl Replay<'_> {
+    /// All the records of one timestamp.
+    fn moment(&mut self, tied: &mut [(Domain, Record)]) {
+        let ts = tied[0].1.answer.timestamp().expect("an event has a timestamp");
+        if self.lines.setup.since == Some(ts) {
+            tied.iter().for_each(|(_, record)| self.take_over(record));
+        }
+        if self.lines.predates(ts) {
+            return;
+        }
+        self.doubts.advance_to(ts);
+        // Reads come after all the transfers, and a transfer with several lines counts once.
+        tied.sort_by_key(|(_, record)| (record.op.legs().is_empty(), record.op.identity()));
+        let repeats = |a: &Op, b: &Op| a.identity().is_some() && a.identity() == b.identity();
+        for copies in tied.chunk_by(|(_, a), (_, b)| repeats(&a.op, &b.op)) {
+            self.step(copies[0].0, &copies[0].1);
+        }
+    }
+
     fn take_over(&mut self, record: &Record) {
         if let (Op::Read { wallets, .. }, Answer::Balances(_, seen)) = (&record.op, &record.answer)
         {
@@ -193,6 +205,19 @@ impl Balances {
     fn new(setup: &Setup) -> Self {
         let dense = vec![0; setup.wallets.min(DENSE_WALLETS_MAX) as usize + 1];
         Self { opening: setup.balance, dense, sparse: FxHashMap::default() }
+    }
+
+    /// Millions of wallets miss every cache. Touched in one tight loop, their misses overlap.
+    fn warm<'a>(&self, records: impl Iterator<Item = &'a Record>) {
+        let mut all = 0;
+        let mut touch = |wallet: WalletId| all ^= self.dense.get(wallet as usize).unwrap_or(&0);
+        for record in records {
+            match &record.op {
+                Op::Read { wallets, .. } => wallets.iter().for_each(|&wallet| touch(wallet)),
+                op => op.legs().iter().for_each(|leg| touch(leg.wallet)),
+            }
+        }
+        std::hint::black_box(all);
     }
 
     #[inline]
