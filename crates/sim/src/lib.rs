@@ -14,6 +14,8 @@
 
 mod dice;
 mod disk;
+#[cfg(test)]
+mod fuzz;
 mod oracle;
 mod run;
 mod shape;

@@ -1,6 +1,6 @@
 //! Each reply against true time and against the rebuilt ledger.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
 use meridian_model::{
     Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Page, ReadAt, Reply,
@@ -27,10 +27,10 @@ fn each_reply(world: &World, check: impl Fn(&Call, Timestamp, &Reply) -> Judgeme
 /// Rules 1 and 2: a fresh timestamp is no earlier than the first request for it, and no reply
 /// leaves before the timestamp that it names.
 pub fn check_timing(world: &World) -> Judgement {
-    let mut first_sent = BTreeMap::new();
+    let mut first_sent = HashMap::new();
     for call in world.calls() {
         if let Request::Transfer(transfer) = &call.request {
-            first_sent.entry(transfer.identity).or_insert(call.start);
+            first_sent.entry((transfer.identity, &transfer.legs)).or_insert(call.start);
         }
     }
     let wait = match world.shape.commit_wait {
@@ -48,7 +48,7 @@ pub fn check_timing(world: &World) -> Judgement {
                 (call.start, now.earliest, Span::ZERO)
             }
             (Request::Transfer(transfer), Reply::Transfer(outcome)) => {
-                (first_sent[&transfer.identity], outcome.timestamp, wait)
+                (first_sent[&(transfer.identity, &transfer.legs)], outcome.timestamp, wait)
             }
             (Request::Balances { at, .. }, &Reply::Balances { timestamp, .. }) => match *at {
                 ReadAt::Strong => (call.start, timestamp, wait),

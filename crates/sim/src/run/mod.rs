@@ -35,29 +35,33 @@ pub struct Verdict {
 
 /// A panic in the engine is left to the caller; a [`Campaign`] reports it with its seed.
 pub fn run_seed(seed: u64, options: Options) -> Verdict {
-    let mut dice = Dice::new(seed);
-    let mut world = World::new(Shape::draw(&mut dice), dice.seed(), options);
-    let mut run = Run {
-        clients: Clients::new(Dice::new(dice.seed())),
-        workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),
-        nemesis: Nemesis::new(Dice::new(dice.seed()), &mut world),
-        dice,
-        world,
-    };
+    let mut run = Run::new(seed, options);
     let violation = run.play().err();
     Verdict { violation, coverage: run.world.coverage(), digest: run.world.digest() }
 }
 
-struct Run {
+pub struct Run {
     dice: Dice,
-    world: World,
+    pub world: World,
     clients: Clients,
     workload: Workload,
     nemesis: Nemesis,
 }
 
 impl Run {
-    fn play(&mut self) -> Result<(), Violation> {
+    pub fn new(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed);
+        let world = World::new(Shape::draw(&mut dice), dice.seed(), options);
+        Self {
+            clients: Clients::new(Dice::new(dice.seed())),
+            workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),
+            nemesis: Nemesis::new(Dice::new(dice.seed())),
+            dice,
+            world,
+        }
+    }
+
+    pub fn play(&mut self) -> Result<(), Violation> {
         self.insist_on(self.workload.opening());
         self.calm(self.world.now(), false)?;
         let quiet_from = self.storm()?;
@@ -78,7 +82,8 @@ impl Run {
     /// Each fault lands in a burst of requests, and others follow while it lasts and as it ends.
     /// Returns when the last fault will be over.
     fn storm(&mut self) -> Result<Timestamp, Violation> {
-        let gap_max = self.dice.pick(&[millis(300), secs(1), secs(3)]);
+        self.world.spite = self.dice.pick(&[0, 0, 5, 25]);
+        let gap_max = self.dice.pick(&[millis(300), secs(1), secs(3), secs(10)]);
         for _ in 0..self.dice.between(4, 14) {
             let spread = self.burst(self.world.now(), None);
             let into_it = self.dice.up_to(spread * 2);
@@ -87,7 +92,8 @@ impl Run {
             let now = self.world.now();
             self.burst(now, Some(strike.victim));
             let meanwhile = now + self.dice.up_to(strike.length);
-            self.burst(meanwhile, None);
+            let spread = self.burst(meanwhile, None);
+            self.burst(meanwhile + spread, Some(strike.victim));
             self.burst(now + strike.length, Some(strike.victim));
             let gap = self.dice.scaled(millis(30), gap_max);
             self.clients.run_for(&mut self.world, gap)?;

@@ -18,11 +18,13 @@ const NODES_MAX: usize = 8;
 
 type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
 
-const KINDS: [(&str, Plan); 19] = [
+const TWO_STRIKES: (&str, Plan) =
+    ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum);
+const KINDS: [(&str, Plan); 20] = [
     ("fault: crash", Nemesis::crash),
     ("fault: whole-cluster restart", Nemesis::blackout),
     ("fault: old disk", Nemesis::old_disk),
-    ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum),
+    TWO_STRIKES,
     ("fault: empty disk", Nemesis::empty_disk),
     ("fault: machine replaced", Nemesis::replace),
     ("fault: slow disk", Nemesis::slow_disk),
@@ -35,6 +37,7 @@ const KINDS: [(&str, Plan); 19] = [
     ("fault: lying masters", Nemesis::liars),
     ("fault: unlocked or dead masters", Nemesis::sick_masters),
     ("fault: partition", Nemesis::partition),
+    ("fault: leader cut from its followers", Nemesis::strand_leader),
     ("fault: one link cut", Nemesis::cut_link),
     ("fault: loss, delay and duplication", Nemesis::weather),
     ("fault: nodes added, drained or pinned", Nemesis::reshape),
@@ -45,7 +48,7 @@ pub struct Nemesis {
     kinds: Vec<(&'static str, Plan)>,
     /// Nodes that lost durable data, each with the groups that have not yet made up for it.
     damaged: Vec<(NodeId, Vec<GroupId>)>,
-    /// Faults that follow from earlier ones, for the next strike.
+    /// The leader, and the follower that is to forget, between the two strikes of [`TWO_STRIKES`].
     sequel: Option<(NodeId, NodeId)>,
 }
 
@@ -56,9 +59,8 @@ pub struct Strike {
 }
 
 impl Nemesis {
-    pub fn new(mut dice: Dice, world: &mut World) -> Self {
+    pub fn new(mut dice: Dice) -> Self {
         let count = dice.pick(&[1, 2, 3, 4, 6, 9, KINDS.len()]);
-        world.crash_on_book_swap = dice.pick(&[0, 0, 25]);
         Self { kinds: dice.some(&KINDS, count), dice, damaged: Vec::new(), sequel: None }
     }
 
@@ -73,10 +75,8 @@ impl Nemesis {
         let victim = leader.unwrap_or_else(|| self.any_node(world));
         let shortest = self.dice.pick(&[millis(2), millis(500)]);
         let length = self.dice.scaled(shortest, FAULT_LENGTH_MAX);
-        let (name, plan) = match self.sequel {
-            Some(_) => KINDS[3],
-            None => self.dice.pick(&self.kinds),
-        };
+        let (name, plan) =
+            if self.sequel.is_some() { TWO_STRIKES } else { self.dice.pick(&self.kinds) };
         let faults = plan(self, world, victim, length);
         if !faults.is_empty() {
             world.count(name);
@@ -274,6 +274,12 @@ impl Nemesis {
         side.push(node);
         let rest: Vec<_> = world.node_ids().filter(|it| !side.contains(it)).collect();
         self.sever_somehow(&side, &rest, length)
+    }
+
+    /// Clients and witnesses still reach it, so only its lease keeps it from serving the past.
+    fn strand_leader(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let led = world.replicas_on(node).into_iter().find(|it| it.role == Role::Leader);
+        led.map_or(Vec::new(), |it| sever(&[node], &it.voters, false, length))
     }
 
     fn cut_link(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {

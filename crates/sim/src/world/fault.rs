@@ -175,7 +175,7 @@ impl World {
 
     /// Calls off the faults that are waiting for their moment.
     pub(crate) fn disarm(&mut self) {
-        self.crash_on_book_swap = 0;
+        self.spite = 0;
         self.nodes.iter_mut().flat_map(|node| &mut node.process).for_each(|it| it.ambush = None);
     }
 
@@ -216,7 +216,7 @@ impl World {
         let wanted: Vec<_> = self.topology.placement.iter().map(|it| &it.wanted).collect();
         self.narrate(format_args!("epoch {} wants {wanted:?}", self.file.epoch));
         for node in self.node_ids() {
-            let at = self.now + self.dice.scaled(millis(1), millis(1_000));
+            let at = self.now + self.dice.scaled(millis(1), millis(4_000));
             for lane in 0..self.shape.lanes {
                 let input = Input::Topology(self.topology.clone());
                 self.schedule_for(node, at, Event::Input { lane, input });

@@ -85,9 +85,12 @@ pub(crate) struct Traffic {
 pub struct World {
     pub(crate) shape: Shape,
     pub(crate) topology: Arc<Topology>,
-    /// In percent: a book is swapped in the middle of a turn, which is a bad moment to die.
-    pub(crate) crash_on_book_swap: u32,
+    /// In percent: how often a fault strikes in a turn in which a replica's life takes a rare step,
+    /// such as an election, a change of members or the swapping of a book.
+    pub(crate) spite: u32,
     pub(crate) traffic: Vec<Traffic>,
+    #[cfg(test)]
+    pub(crate) specimens: crate::fuzz::Specimens,
     options: Options,
     file: ClusterFile,
     now: Timestamp,
@@ -119,8 +122,10 @@ impl World {
                 .collect(),
             topology: Arc::new(file.topology()),
             shape,
-            crash_on_book_swap: 0,
+            spite: 0,
             traffic: Vec::new(),
+            #[cfg(test)]
+            specimens: BTreeMap::new(),
             options,
             file,
             now: START,
@@ -245,6 +250,11 @@ impl World {
             }
             Event::Saved(book) => {
                 book.finish_checkpoint();
+                #[cfg(test)]
+                self.keep_specimen(
+                    crate::fuzz::Origin::Checkpoint,
+                    &meridian_engine::Book::saved(&book).unwrap(),
+                );
                 self.count("checkpoints finished");
             }
             Event::Fetch { lane, group, from } => self.fetch(at(lane), group, from),

@@ -7,7 +7,7 @@ use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
-use super::{Event, Fault, Loss, World};
+use super::{Cut, Event, Fault, Loss, World};
 use crate::Safeguard;
 use crate::dice::{micros, millis};
 use crate::disk::{MemoryBook, MemoryDisk};
@@ -128,7 +128,8 @@ impl World {
             let done = self.disk_free(me.node) + self.dice.up_to(self.shape.checkpoint_delay);
             self.schedule_for(me.node, done, Event::Saved(book));
         }
-        let ambush = self.ambush(me.node, disk.take_swapped_a_book(), !effects.is_empty());
+        let noted = effects.iter().any(|effect| matches!(effect, Effect::Note(_)));
+        let ambush = self.ambush(me.node, disk.take_swapped_a_book() || noted, !effects.is_empty());
         if ambush.is_some() {
             self.lane(me).unfinished = effects.split_off(self.dice.below(effects.len() + 1));
             self.wake_lane(me, self.now);
@@ -140,15 +141,24 @@ impl World {
     }
 
     /// The fault, if any, that strikes between a turn's reading and some of its effects.
-    fn ambush(&mut self, node: NodeId, swapped_a_book: bool, busy: bool) -> Option<Fault> {
-        if swapped_a_book && self.dice.percent(self.crash_on_book_swap) {
-            self.count("crashes while swapping a book");
-            return Some(Fault::Crash { node, loss: Loss::Unsynced, length: millis(50) });
+    fn ambush(&mut self, node: NodeId, rare_step: bool, busy: bool) -> Option<Fault> {
+        if rare_step && self.dice.percent(self.spite) {
+            self.count("fault: at a rare step");
+            let length = self.dice.scaled(millis(20), millis(1_500));
+            let (from, to) = (self.node_ids().filter(|&it| it != node).collect(), vec![node]);
+            return Some(self.dice.pick(&[
+                Fault::Crash { node, loss: Loss::Unsynced, length },
+                Fault::Pause { node, length },
+                // It is still heard, so what it has just proposed spreads without its knowing.
+                Fault::Cut { cut: Cut { from, to, holds: false }, length },
+            ]));
         }
         self.process(node).ambush.take_if(|_| busy)
     }
 
     fn carry_out(&mut self, me: Endpoint, effect: Effect) {
+        #[cfg(test)]
+        self.keep_specimens_of(&effect);
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
             Effect::Send { to, frame } => self.send(me, to, frame),

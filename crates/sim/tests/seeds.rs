@@ -1,0 +1,64 @@
+//! Seeds must pass, replay exactly, and fail when a safeguard is taken away.
+
+use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
+
+/// Every seed that ever failed; `journal/bugs-found-by-simulation.md` tells their stories.
+const ONCE_FAILED: &[u64] =
+    &[2, 274, 313, 891, 1177, 1411, 1555, 1616, 2093, 2375, 2410, 2664, 4496, 6116, 14190, 14303];
+
+/// The same wall time on any machine: 4,000 seeds on 32 cores, and 500 on two.
+#[test]
+fn seeds_keep_every_promise() {
+    let mut campaign = Campaign::new(0..0, Options::default());
+    campaign.seeds = 0..(campaign.threads as u64 * 250).min(4_000);
+    let summary = campaign.run();
+    assert_eq!(summary.violations, 0, "{summary}");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    for &seed in ONCE_FAILED {
+        let summary =
+            Campaign { threads: 1, ..Campaign::new(seed..seed + 1, Options::default()) }.run();
+        assert_eq!(summary.violations, 0, "{summary}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
+    for seed in 0..20 {
+        let first = run_seed(seed, Options::default());
+        let options = Options { trace: u8::from(seed == 0), ..Options::default() };
+        let second = std::thread::spawn(move || run_seed(seed, options)).join().unwrap();
+        assert_eq!(first, second, "seed {seed}");
+        assert_ne!(first.digest, run_seed(seed + 1, Options::default()).digest);
+    }
+}
+
+/// A panic or a stall would not do: the oracle must see a promise broken.
+#[test]
+fn each_safeguard_is_missed_within_500_seeds() {
+    for (name, safeguard) in Safeguard::ALL {
+        let options = Options { without: Some(safeguard), ..Options::default() };
+        let mut campaign = Campaign::new(0..500, options);
+        loop {
+            let summary = campaign.run();
+            assert_ne!(summary.violations, 0, "500 seeds passed without {name}");
+            let mut checks = summary.failures.iter().map(|failure| failure.violation.check);
+            if checks.any(|check| !matches!(check, Check::Panic | Check::Progress)) {
+                break;
+            }
+            campaign.seeds.start += summary.seeds;
+        }
+    }
+}
+
+#[test]
+fn an_idle_node_sends_no_more_in_a_larger_cluster() {
+    let idle_frames = |nodes: u16| {
+        let run = LargeRun { nodes, groups: u32::from(nodes) * 3, rate: 1_000, seed: 1 };
+        run.run().unwrap().idle.frames.mean
+    };
+    let (small, large) = (idle_frames(30), idle_frames(120));
+    assert!(large <= small * 3 / 2, "{small} frames a second at 30 nodes, but {large} at 120");
+}
