@@ -16,6 +16,8 @@ use crate::codec;
 
 const PAGE_BYTES: usize = u16::MAX as usize;
 const ZONE_ROWS: u32 = 256;
+/// A row enters the index this many decisions late, by when its cell has been fetched from memory.
+const INDEX_LAG: u32 = 4;
 
 /// Clients choose identities, so their hash has a secret key. Runs are sorted by the hash, so the
 /// key stays with a book for life and travels with its copies.
@@ -64,6 +66,8 @@ pub struct Decisions {
     rows: Arena<Row>,
     pages: Vec<Vec<u8>>,
     index: HashIndex,
+    /// The hashes of the rows not yet in the index, by row number modulo [`INDEX_LAG`].
+    unindexed: [u64; INDEX_LAG as usize],
     /// The oldest and newest timestamp of every [`ZONE_ROWS`] rows. Arrival is nearly in order, so
     /// a page of the journal looks into few zones.
     zones: Vec<(Timestamp, Timestamp)>,
@@ -99,7 +103,10 @@ impl Decisions {
             Some(zone) => *zone = (zone.0.min(timestamp), zone.1.max(timestamp)),
             None => self.zones.push((timestamp, timestamp)),
         }
-        self.index.insert(hash, row);
+        let due = std::mem::replace(&mut self.unindexed[(row % INDEX_LAG) as usize], hash);
+        if row >= INDEX_LAG {
+            self.index.insert(due, row - INDEX_LAG);
+        }
     }
 
     fn encoded(&self, row: &Row) -> &[u8] {
@@ -113,7 +120,10 @@ impl Decisions {
 
     #[inline]
     pub fn find(&self, hash: u64, identity: Identity) -> Option<Decision> {
-        let row = self.index.find(hash, |row| self.rows[row].position().identity == identity)?;
+        let is_wanted = |row| self.rows[row].position().identity == identity;
+        let row = (self.len().saturating_sub(INDEX_LAG)..self.len())
+            .find(|&row| self.unindexed[(row % INDEX_LAG) as usize] == hash && is_wanted(row))
+            .or_else(|| self.index.find(hash, is_wanted))?;
         let row = &self.rows[row];
         Some(codec::decision(row.position(), self.encoded(row)).expect("we encoded it"))
     }
