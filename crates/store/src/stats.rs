@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Stats {
     pub log_syncs: u64,
-    /// Spent in the log writes that ended in a sync.
+    /// Spent writing and syncing the log.
     pub log_sync_nanos: u64,
     pub log_bytes_written: u64,
     pub checkpoints: u64,

@@ -8,9 +8,11 @@
 
 mod files;
 mod recover;
+mod segment;
 mod writer;
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,8 +30,6 @@ pub use recover::Recovered;
 use writer::Staging;
 pub use writer::{Persisted, Writer};
 
-/// raft-engine's groups are ours, and one more that holds the manifests.
-const CATALOG: u64 = 1 << GroupId::BITS;
 /// In the catalog, beside the manifests: without it the start of the log is missing.
 const FORMATTED_KEY: &[u8] = b"formatted";
 const STATE_KEY: &[u8] = b"state";
@@ -96,7 +96,7 @@ impl LogFiles {
     pub fn format(folder: &Path, founding: LogBatch) -> io::Result<()> {
         let log = Self::open(folder, configure(folder, FILE_BYTES_MAX)?)?;
         let mut staging = Staging::default();
-        staging.add(LogBatch { sync: true, ..founding });
+        staging.add(founding);
         staging.mark_formatted();
         staging.write(&log, &Counters::default())
     }
@@ -108,15 +108,25 @@ impl LogFiles {
         high: u64,
         bytes_max: u64,
     ) -> io::Result<Vec<Entry>> {
-        // raft-engine sums sizes in 32 bits, and reserves room for the whole range.
-        let bytes_max = Some(bytes_max.min(1 << 30) as usize);
-        let high = high.min(low.saturating_add(1 << 20));
-        let mut entries = Vec::new();
-        self.engine
-            .fetch_entries_to::<Entries>(group.into(), low, high, bytes_max, &mut entries)
-            .map_err(from_engine)?;
-        if entries.is_empty() && low < high {
-            return Err(damaged(format_args!("the log lacks entry {low} of group {group}")));
+        // raft-engine sums sizes in 32 bits.
+        let (mut entries, mut room) = (Vec::new(), bytes_max.min(1 << 31) as usize);
+        for (region, Range { start, end }) in segment::split(group, low..high) {
+            let before = entries.len();
+            let count = (self.engine)
+                .fetch_entries_to::<Entries>(region, start, end, Some(room), &mut entries)
+                .map_err(from_engine)?;
+            if count == 0 {
+                return Err(damaged(format_args!("the log lacks entry {start} of group {group}")));
+            }
+            let bytes: usize = entries[before..].iter().map(|entry| entry.data.len()).sum();
+            if bytes > room {
+                // raft-engine gives one entry even if it does not fit.
+                entries.truncate(before.max(1));
+            }
+            if bytes > room || start + (count as u64) < end {
+                break;
+            }
+            room -= bytes;
         }
         Ok(entries)
     }

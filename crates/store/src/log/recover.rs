@@ -9,15 +9,15 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use meridian_engine::{EntryInfo, LogBatch, ReplicaState};
+use meridian_engine::{EntryInfo, ReplicaState};
 use meridian_model::GroupId;
 use raft_engine::Config;
 use raft_engine::internals::{FilePipeLogBuilder, MemTableRecoverContextFactory, MemTables};
 
+use super::segment::{self, CATALOG};
 use super::writer::{Staging, Writer};
 use super::{
-    CATALOG, FIRST_KEY, FORMATTED_KEY, Files, LogFiles, STATE_KEY, configure, forget_lock,
-    from_engine,
+    FIRST_KEY, FORMATTED_KEY, Files, LogFiles, STATE_KEY, configure, forget_lock, from_engine,
 };
 use crate::failure::{damaged, ensure};
 use crate::stats::Counters;
@@ -44,7 +44,7 @@ impl LogFiles {
         let mut staging = Staging::default();
         let replicas = log.replicas(&sizes, &mut staging)?;
         // What a killed process left in the page cache is about to be relied on, so sync it.
-        staging.add(LogBatch { number: 0, writes: Vec::new(), sync: true });
+        staging.mark_formatted();
         staging.write(&log, counters)?;
         Ok((log.clone(), Writer::start(log, staging, counters.clone())?, replicas))
     }
@@ -57,16 +57,25 @@ impl LogFiles {
         let mut manifests = self.manifests()?;
         staging.catalogued.extend(manifests.keys());
         let mut replicas = BTreeMap::new();
-        for group in self.engine.raft_groups().into_iter().flat_map(GroupId::try_from) {
-            let indexes = self.indexes(group, staging)?;
+        let mut regions = BTreeMap::<GroupId, Vec<u64>>::new();
+        for region in self.engine.raft_groups() {
+            if let Some(group) = segment::group_of(region) {
+                regions.entry(group).or_default().push(region);
+            }
+        }
+        for (group, regions) in regions {
+            let indexes = self.indexes(group, regions, staging)?;
             staging.indexes.insert(group, indexes.clone());
-            let Some(state) = self.engine.get(group.into(), STATE_KEY) else { continue };
+            let Some(state) = self.engine.get(segment::head(group), STATE_KEY) else { continue };
             let manifest = manifests.remove(&group);
             let manifest = manifest.ok_or_else(|| lost(group, "its book's manifest"))?;
-            let sizes = sizes.get(group.into());
-            let size = |index| Some(sizes.as_ref()?.read().get_entry(index)?.entry_len);
-            let info = |index| EntryInfo { index, term: 0, bytes: size(index).unwrap_or(0) };
-            let mut entries: Vec<_> = indexes.map(info).collect();
+            let mut entries = Vec::new();
+            for (region, part) in segment::split(group, indexes) {
+                let sizes = sizes.get(region);
+                let size = |index| Some(sizes.as_ref()?.read().get_entry(index)?.entry_len);
+                let info = |index| EntryInfo { index, term: 0, bytes: size(index).unwrap_or(0) };
+                entries.extend(part.map(info));
+            }
             self.fill_terms(group, &mut entries)?;
             let state = borsh::from_slice(&state)?;
             replicas.insert(group, Recovered { state, entries, manifest });
@@ -91,20 +100,34 @@ impl LogFiles {
         Ok(manifests)
     }
 
-    fn indexes(&self, group: GroupId, staging: &mut Staging) -> io::Result<Range<u64>> {
-        let id = u64::from(group);
-        let (Some(found), Some(last)) = (self.engine.first_index(id), self.engine.last_index(id))
-        else {
-            return Ok(0..0);
-        };
-        let first = self.engine.get(id, FIRST_KEY).and_then(|bytes| bytes.try_into().ok());
-        let first = first.map(u64::from_le_bytes).filter(|first| found <= *first);
-        let first = first.ok_or_else(|| lost(group, "its first entries"))?;
-        if found < first {
+    fn indexes(
+        &self,
+        group: GroupId,
+        mut regions: Vec<u64>,
+        staging: &mut Staging,
+    ) -> io::Result<Range<u64>> {
+        let first = self.engine.get(segment::head(group), FIRST_KEY);
+        let first = first.and_then(|bytes| bytes.try_into().ok()).map(u64::from_le_bytes);
+        let mut held = first.unwrap_or(0)..first.unwrap_or(0);
+        regions.sort_unstable();
+        for region in regions {
+            let (Some(low), Some(last)) =
+                (self.engine.first_index(region), self.engine.last_index(region))
+            else {
+                continue;
+            };
+            if first.is_none() || low > held.end {
+                return Err(lost(group, "some of its entries"));
+            }
             // Entries that were copied forward come back if the file that dropped them is purged.
-            staging.compact(group, first);
+            if last < held.start {
+                staging.drop_region(region);
+            } else if low < held.start {
+                staging.drop_below(region, held.start);
+            }
+            held.end = held.end.max(last + 1);
         }
-        Ok(first..first.max(last + 1))
+        Ok(held)
     }
 
     /// Terms never fall, so a stretch whose ends agree needs no more reading.

@@ -1,5 +1,8 @@
 //! The log's one writer. Whatever the lanes queued while the last sync ran becomes one write and
 //! one sync, so the cost of a sync is shared more widely the busier the node is.
+//!
+//! Every write is synced, whether asked or not. Recovery checks the entries of the last write only,
+//! so no earlier one may be torn, and purging deletes files on the word of the latest compaction.
 
 use std::io;
 use std::ops::Range;
@@ -14,7 +17,8 @@ use parking_lot::Mutex;
 use raft_engine::Command;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{CATALOG, Entries, FIRST_KEY, FORMATTED_KEY, LogFiles, STATE_KEY, from_engine};
+use super::segment::{self, CATALOG};
+use super::{Entries, FIRST_KEY, FORMATTED_KEY, LogFiles, STATE_KEY, from_engine};
 use crate::failure::Outcome;
 use crate::stats::Counters;
 
@@ -36,7 +40,6 @@ enum Job {
 #[derive(Default)]
 pub(super) struct Staging {
     batch: raft_engine::LogBatch,
-    sync: bool,
     pub indexes: FxHashMap<GroupId, Range<u64>>,
     /// The groups with a manifest, if only an empty one. Every replica has one, so that a lost
     /// manifest is not taken for an empty book.
@@ -55,11 +58,9 @@ impl Staging {
     pub fn set_manifest(&mut self, group: GroupId, manifest: Vec<u8>) {
         self.catalogued.insert(group);
         self.put(CATALOG, &group.to_be_bytes(), manifest);
-        self.sync = true;
     }
 
     pub fn add(&mut self, batch: LogBatch) {
-        self.sync |= batch.sync;
         for (group, write) in batch.writes {
             match write {
                 LogWrite::Append(entries) => self.append(group, &entries),
@@ -68,61 +69,76 @@ impl Staging {
                         self.set_manifest(group, Vec::new());
                     }
                     let state = borsh::to_vec(&state).expect("a vector takes any write");
-                    self.put(group.into(), STATE_KEY, state);
+                    self.put(segment::head(group), STATE_KEY, state);
                 }
-                LogWrite::Compact(first) => {
-                    if let Some(held) = self.indexes.get_mut(&group)
-                        && first > held.start
-                    {
-                        *held = first..held.end.max(first);
-                        self.compact(group, first);
-                    }
-                }
+                LogWrite::Compact(first) => self.compact(group, first),
                 LogWrite::Clear => {
-                    self.indexes.remove(&group);
-                    self.batch.add_command(group.into(), Command::Clean);
+                    let held = self.indexes.remove(&group).unwrap_or_default();
+                    segment::split(group, held).for_each(|(region, _)| self.drop_region(region));
+                    self.drop_region(segment::head(group));
                 }
             }
         }
     }
 
-    pub fn compact(&mut self, group: GroupId, first: u64) {
-        self.batch.add_command(group.into(), Command::Compact { index: first });
-        self.put(group.into(), FIRST_KEY, first.to_le_bytes().into());
+    pub fn drop_region(&mut self, region: u64) {
+        self.batch.add_command(region, Command::Clean);
+    }
+
+    pub fn drop_below(&mut self, region: u64, index: u64) {
+        self.batch.add_command(region, Command::Compact { index });
+    }
+
+    fn set_first(&mut self, group: GroupId, first: u64) {
+        self.put(segment::head(group), FIRST_KEY, first.to_le_bytes().into());
+    }
+
+    fn compact(&mut self, group: GroupId, first: u64) {
+        let held = self.indexes.get(&group).cloned().unwrap_or_default();
+        if held.is_empty() || first <= held.start {
+            return;
+        }
+        for (region, part) in segment::split(group, held.clone()) {
+            if first < part.end {
+                self.drop_below(region, first);
+                break;
+            }
+            self.drop_region(region);
+        }
+        self.indexes.insert(group, first..held.end.max(first));
+        self.set_first(group, first);
     }
 
     fn append(&mut self, group: GroupId, entries: &[Entry]) {
         let Some(first) = entries.first().map(|entry| entry.index) else { return };
         let end = first + entries.len() as u64;
-        match self.indexes.get_mut(&group).filter(|held| !held.is_empty()) {
-            Some(held) => {
-                let joins = (held.start..=held.end).contains(&first);
-                assert!(joins, "group {group} appends at {first} to a log that holds {held:?}");
-                held.end = end;
-            }
-            None => {
-                self.indexes.insert(group, first..end);
-                self.put(group.into(), FIRST_KEY, first.to_le_bytes().into());
-            }
+        let mut held = self.indexes.get(&group).cloned().unwrap_or_default();
+        if held.is_empty() {
+            held = first..first;
+            self.set_first(group, first);
         }
-        self.batch.add_entries::<Entries>(group.into(), entries).expect("a batch is under 2 GiB");
-        // Recovery checks the entries of the last write only, so no earlier one may be torn.
-        self.sync = true;
+        let joins = (held.start..=held.end).contains(&first);
+        assert!(joins, "group {group} appends at {first} to a log that holds {held:?}");
+        // Within the first segment, raft-engine replaces the tail by itself.
+        segment::split(group, first..held.end)
+            .skip(1)
+            .for_each(|(region, _)| self.drop_region(region));
+        for (region, part) in segment::split(group, first..end) {
+            let part = &entries[(part.start - first) as usize..(part.end - first) as usize];
+            self.batch.add_entries::<Entries>(region, part).expect("a batch is under 2 GiB");
+        }
+        self.indexes.insert(group, held.start..end);
     }
 
     pub fn write(&mut self, log: &LogFiles, counters: &Counters) -> io::Result<()> {
-        let sync = std::mem::take(&mut self.sync);
-        if sync && self.batch.is_empty() {
-            // raft-engine skips an empty write, and with it the sync of those before.
-            self.mark_formatted();
+        if self.batch.is_empty() {
+            return Ok(());
         }
         let began = Instant::now();
-        let bytes = log.engine.write(&mut self.batch, sync).map_err(from_engine)?;
+        let bytes = log.engine.write(&mut self.batch, true).map_err(from_engine)?;
         counters.log_bytes_written.add(bytes as u64);
-        if sync {
-            counters.log_syncs.add(1);
-            counters.log_sync_nanos.add(began.elapsed().as_nanos() as u64);
-        }
+        counters.log_syncs.add(1);
+        counters.log_sync_nanos.add(began.elapsed().as_nanos() as u64);
         Ok(())
     }
 }

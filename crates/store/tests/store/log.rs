@@ -41,10 +41,12 @@ impl Replica {
             _ => {}
         }
         // An empty log may start again anywhere.
-        let next = self.entries.last().map_or(random.random_range(1..1_000), |last| last.index + 1);
-        let indexes = next..next + random.random_range(1..5);
+        let next = self.entries.last().map_or(random.random_range(1..5_000), |last| last.index + 1);
+        // A few appends are long enough to span the log's segments.
+        let (count, bytes) = if random.random_ratio(1, 20) { (2_500, 20) } else { (5, 2_000) };
+        let indexes = next..next + random.random_range(1..count);
         let new: Vec<_> = indexes
-            .map(|index| entry(index, self.state.term, random.random_range(0..2_000)))
+            .map(|index| entry(index, self.state.term, random.random_range(0..bytes)))
             .collect();
         self.entries.extend(new.clone());
         self.state.commit += 1;
@@ -57,6 +59,9 @@ impl Replica {
         let (disk, end) = (node.store.disk(), first + self.entries.len() as u64);
         assert_eq!(disk.entries(group, first, end, u64::MAX), self.entries);
         assert_eq!(disk.entries(group, first, end, 0), self.entries[..1]);
+        let some = disk.entries(group, first, end, 20_000);
+        assert_eq!(some, self.entries[..some.len()]);
+        assert!(some.iter().map(|entry| entry.data.len()).sum::<usize>() <= 20_000);
     }
 }
 
