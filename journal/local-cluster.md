@@ -20,3 +20,15 @@ on one host, and outside tools kill those processes too. These choices were argu
 - **Staying inside the fault model.** If `chaos` could lose two disks or bend two clocks at once, a failure
   would prove nothing. `chaos/plan.rs` holds the rules, and each round ends only when the cluster is whole.
   The price is that faults of different rounds never overlap; the simulator covers that.
+
+## What running it found
+Doubling 3 nodes to 6 under 8,000 transfers/s (`add-node --count 3` during `bench --workload peak`) had one
+second with a p99 of 401 ms, in both of two runs. The logs showed 2 of 12 handovers taking 430 ms and two
+terms, where the rest took about 10 ms. Both were among the first. A lane's first message to a lane whose
+boot it does not know is replaced by a greeting, and two new followers had never spoken, so the successor's
+requests for votes were lost. Followers now greet their fellow voters beforehand. In two runs after that the
+longest wait was 124 and 141 ms, against 490 and 489, on a machine so busy that its quiet seconds had p99s
+of 17 to 120 ms; the p99 during growth still needs measuring on a quiet one.
+
+The first form of that fix skipped only the replica's own id, and stopped two nodes: a node that is
+re-admitted to a group can find its earlier id among the voters, and so greeted itself.

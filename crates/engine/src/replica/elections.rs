@@ -25,6 +25,9 @@ impl Replica {
             }
             return beat;
         }
+        if beat {
+            self.meet_voters(lane);
+        }
         let orphaned =
             lane.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED;
         let polls = self.is_held() || beat && (!self.has_rejoined() || orphaned);
@@ -42,6 +45,18 @@ impl Replica {
             self.raft.campaign().expect("campaigning has no errors");
         }
         polls || campaigns
+    }
+
+    /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
+    /// each other before an election, so without this it would be a request for a vote.
+    fn meet_voters(&self, lane: &mut Lane) {
+        for voter in self.members.voters.iter().filter(|voter| voter.node() != self.id.node()) {
+            if let Some(peer) = lane.endpoint(voter.node(), self.group)
+                && !lane.links.knows_boot(peer)
+            {
+                lane.links.greet(peer, lane.now);
+            }
+        }
     }
 
     /// A learner whose log holds its promotion may be a voter already, and the only one left with
