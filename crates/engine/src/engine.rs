@@ -219,6 +219,7 @@ impl<D: Disk> Engine<D> {
             for (group, serial) in self.front.open_gate(&mut self.lane) {
                 self.unlock(group, serial);
             }
+            self.front.admit_queued(&mut self.lane);
             self.groups.each_stirred(|group| group.wake(&mut self.lane));
             if self.lane.loopback.is_empty() {
                 break;

@@ -58,6 +58,8 @@ pub const ATTEMPT: Span = ms(2_000);
 /// and aborting. Once it is this old, younger credits to its wallet are turned away.
 pub const STARVING: Span = ms(500);
 
+/// A request that has waited this long to be let in is refused, so that its client can go elsewhere.
+pub const QUEUE_DEADLINE: Span = ms(1_000);
 pub const STAMP_DEADLINE: Span = ms(500);
 pub const REQUEST_DEADLINE: Span = ms(5_000);
 /// A read further ahead than this is a mistake, not something to wait for.

@@ -5,13 +5,16 @@
 //! the request came and the reply left, whichever node's groups did the work.
 
 mod calls;
+mod window;
 mod witness;
+
+use std::collections::VecDeque;
 
 use meridian_model::{
     CommitWait, Endpoint, Failure, Few, GroupId, Invalid, OPEN_WALLETS_MAX, READ_WALLETS_MAX,
     ReadAt, Refusal, Reply, Request, Scan, Sharding, Verdict,
 };
-use meridian_time::{ERROR_BOUND_MAX, Interval, Span, Timestamp};
+use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 use rand::Rng;
 
 use crate::lane::{Lane, Passenger};
@@ -19,21 +22,29 @@ use crate::ports::{Effect, Safeguard, Serial, Ticket};
 use crate::timing;
 use crate::wire::{Answer, CallId, LedgerMessage};
 use calls::{Asking, CALLS_MAX, Call, Calls, Stage};
+use window::Window;
 use witness::Witnesses;
+
+const OVERLOADED: Failure = Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
+/// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
+const RESENDS_PER_SWEEP: usize = 1_024;
 
 pub struct Front {
     calls: Calls,
+    window: Window,
+    /// Requests that wait for room in the window, with when they came.
+    queue: VecDeque<(Monotonic, Ticket, Request)>,
     witnesses: Witnesses,
 }
 
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
         assert!(lane.config.limits.requests <= CALLS_MAX);
-        Self { calls: Calls::new(lane.rng.random()), witnesses: Witnesses::new(lane) }
+        Self { calls: Calls::new(lane.rng.random()), window: Window::new(&lane.config.topology), queue: VecDeque::new(), witnesses: Witnesses::new(lane) }
     }
 
     pub fn under_way(&self) -> usize {
-        self.calls.len()
+        self.calls.len() + self.queue.len()
     }
 
     pub fn topology_changed(&mut self, lane: &Lane) {
@@ -41,9 +52,30 @@ impl Front {
     }
 
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
-        let own = match self.screen(lane, &request) {
+        if let Err(invalid) = check(&request, lane.config.topology.sharding) {
+            reply(lane, ticket, Reply::Failed(invalid.into()));
+        } else if self.under_way() >= lane.config.limits.requests {
+            reply(lane, ticket, Reply::Failed(OVERLOADED));
+        } else if self.queue.is_empty() && self.window.has_room(self.calls.len()) {
+            self.admit(lane, ticket, request);
+        } else {
+            lane.counters.queued += 1;
+            self.queue.push_back((lane.now, ticket, request));
+        }
+    }
+
+    pub fn admit_queued(&mut self, lane: &mut Lane) {
+        while self.window.has_room(self.calls.len())
+            && let Some((_, ticket, request)) = self.queue.pop_front()
+        {
+            self.admit(lane, ticket, request);
+        }
+    }
+
+    fn admit(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
+        let own = match lane.clock {
             Ok(own) => own,
-            Err(failure) => return reply(lane, ticket, Reply::Failed(failure)),
+            Err(why) => return reply(lane, ticket, Reply::Failed(Refusal::Clock(why).into())),
         };
         let past = read_at(&request).filter(|&at| at < lane.frontier());
         let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
@@ -55,14 +87,6 @@ impl Front {
         } else {
             self.stamp(lane, id, own.latest);
         }
-    }
-
-    fn screen(&self, lane: &Lane, request: &Request) -> Result<Interval, Failure> {
-        check(request, lane.config.topology.sharding)?;
-        if self.calls.len() >= lane.config.limits.requests {
-            return Err(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY }.into());
-        }
-        Ok(lane.clock.map_err(Refusal::Clock)?)
     }
 
     pub fn witnessed(
@@ -207,6 +231,7 @@ impl Front {
             lane.counters.transfer_nanos += (lane.now - call.arrived).as_nanos() as u64;
         }
         reply(lane, call.ticket, answer);
+        self.window.finish();
         self.calls.remove(id);
     }
 
@@ -225,12 +250,19 @@ impl Front {
 
     /// Sends again what is due, and fails what has taken too long.
     pub fn sweep(&mut self, lane: &mut Lane) {
-        let mut failed = vec![];
+        let too_late = |queued: &mut (Monotonic, _, _), now| now - queued.0 > timing::QUEUE_DEADLINE;
+        while let Some((_, ticket, _)) = self.queue.pop_front_if(|queued| too_late(queued, lane.now)) {
+            reply(lane, ticket, Reply::Failed(OVERLOADED));
+        }
+        self.window.adapt(lane.now);
+        self.window.stalled = 0;
+        let (mut failed, mut resent) = (vec![], 0);
         for call in self.calls.iter_mut() {
+            self.window.stalled += usize::from(self.window.counts_as_stalled(lane.now - call.arrived));
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
-            } else if let Stage::Asking(asking) = &call.stage {
-                (0..asking.parts.len()).for_each(|part| resend_if_due(lane, call, part));
+            } else if let Stage::Asking(asking) = &call.stage && resent < RESENDS_PER_SWEEP {
+                resent += (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
             }
         }
         for &(id, ref failure) in &failed {
@@ -289,17 +321,16 @@ fn send(lane: &mut Lane, call: &mut Call, at: usize) {
     (part.sent, part.nearby) = (sent, nearby.is_some());
 }
 
-fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) {
-    let Stage::Asking(asking) = &mut call.stage else { return };
+fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
+    let Stage::Asking(asking) = &mut call.stage else { return false };
     let part = &mut asking.parts[at];
     let patience = if part.nearby { timing::SILENCE } else { timing::RESEND };
-    if !part.answered
-        && lane.now >= part.not_before
-        && lane.should_resend(part.group, part.sent, patience)
-    {
+    let due = !part.answered && lane.now >= part.not_before && lane.should_resend(part.group, part.sent, patience);
+    if due {
         part.nearby = false;
         send(lane, call, at);
     }
+    due
 }
 
 fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {

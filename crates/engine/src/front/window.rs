@@ -1,0 +1,79 @@
+//! Admission control: how many requests a lane works on at once. The rest wait, unstamped, at no cost.
+//!
+//! Work that is let in faster than it is finished outlives its timeouts and is done again, and
+//! throughput collapses. No fixed limit fits: the bottleneck may be this lane, a hot group on
+//! another node, or a disk. So the window is what the lane has lately been able to finish in a
+//! target time. By Little's law that bounds the latency of admitted work, whatever is slow.
+
+use meridian_model::Topology;
+use meridian_time::{Monotonic, Span};
+
+/// Well above a healthy commit, so that the window grows whenever there is room, and well below
+/// every timeout.
+const TARGET_ONE_REGION: Span = Span::from_millis(40);
+const TARGET_ACROSS_REGIONS: Span = Span::from_millis(250);
+const WINDOW_MIN: usize = 1_024;
+/// A fall in the rate is believed slowly, so that a failover does not leave the window shut.
+const DECAY: usize = 16;
+
+pub struct Window {
+    target: Span,
+    size: usize,
+    finished: usize,
+    period_ends: Monotonic,
+    /// Requests that have long been waiting for something that is down. They do not fill the
+    /// window, or one lost group would starve all the others.
+    pub stalled: usize,
+}
+
+impl Window {
+    pub fn new(topology: &Topology) -> Self {
+        let target = if topology.sharding.regions > 1 { TARGET_ACROSS_REGIONS } else { TARGET_ONE_REGION };
+        Self { target, size: WINDOW_MIN, finished: 0, period_ends: Monotonic::ZERO, stalled: 0 }
+    }
+
+    pub fn has_room(&self, under_way: usize) -> bool {
+        under_way < self.size + self.stalled
+    }
+
+    pub fn counts_as_stalled(&self, age: Span) -> bool {
+        age > self.target * 3
+    }
+
+    pub fn finish(&mut self) {
+        self.finished += 1;
+    }
+
+    pub fn adapt(&mut self, now: Monotonic) {
+        if now >= self.period_ends {
+            let period = self.target + (now - self.period_ends);
+            let per_target = self.finished as i64 * self.target.as_nanos() / period.as_nanos();
+            self.size = (self.size - self.size / DECAY).max(per_target as usize).max(WINDOW_MIN);
+            (self.finished, self.period_ends) = (0, now + self.target);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after a while, for a server that finishes `capacity` a millisecond and takes 5 ms.
+    fn settle(window: &mut Window, now: &mut Monotonic, capacity: usize) -> usize {
+        for _ in 0..5_000 {
+            *now += Span::from_millis(1);
+            (0..capacity.min(window.size / 5)).for_each(|_| window.finish());
+            window.adapt(*now);
+        }
+        window.size
+    }
+
+    #[test]
+    fn the_window_follows_capacity_up_and_down() {
+        let (target, period_ends, mut now) = (TARGET_ONE_REGION, Monotonic::ZERO, Monotonic::ZERO);
+        let mut window = Window { target, size: WINDOW_MIN, finished: 0, period_ends, stalled: 0 };
+        assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
+        assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
+        assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);
+    }
+}
