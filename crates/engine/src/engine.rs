@@ -11,6 +11,8 @@ use crate::replica::FOUNDING;
 use crate::timing;
 use crate::wire::{self, Header, Message, ReplicaId};
 
+const PREFETCH_BATCH: usize = 32;
+
 /// One lane of a node.
 pub struct Engine<D: Disk> {
     lane: Lane,
@@ -71,7 +73,7 @@ impl<D: Disk> Engine<D> {
         self.lane.end_turn(effects);
 
         self.busy |= self.front.under_way() > 0;
-        if self.groups.any_stirred() || !self.lane.loopback.is_empty() || self.lane.routes.found {
+        if self.groups.any_stirred() || !self.lane.inbox.is_empty() || self.lane.routes.found {
             return Span::ZERO;
         }
         let timer = if self.busy { self.sweep_at.min(self.tick_at) } else { self.tick_at };
@@ -120,6 +122,7 @@ impl<D: Disk> Engine<D> {
         }
         let fresh = lane.links.receive(from, &header, lane.now);
         for message in wire::decode_each::<Message>(messages) {
+            let mut malformed = false;
             match message {
                 Ok(Message::Replica { .. }) if !fresh => {
                     self.lane.counters.frames_fenced += 1;
@@ -132,13 +135,19 @@ impl<D: Disk> Engine<D> {
                     }
                 }
                 Ok(Message::Welcome { challenge }) => self.welcomed(from, &header, challenge),
-                Ok(message) if message.fits(self.lane.config.topology.sharding.groups) => {
-                    self.deliver(from, message)
+                Ok(message) if !message.fits(self.lane.config.topology.sharding.groups) => {
+                    malformed = true
                 }
-                Ok(_) | Err(_) => {
-                    self.lane.counters.frames_malformed += 1;
-                    return;
-                }
+                Ok(message @ Message::Ledger { .. }) => self.lane.inbox.push_back((from, message)),
+                Ok(message) => self.deliver(from, message),
+                Err(_) => malformed = true,
+            }
+            if malformed {
+                self.lane.counters.frames_malformed += 1;
+                return;
+            }
+            if self.lane.inbox.len() >= PREFETCH_BATCH {
+                self.empty_inbox();
             }
         }
     }
@@ -189,18 +198,20 @@ impl<D: Disk> Engine<D> {
 
     fn run_timers(&mut self) {
         let lane = &mut self.lane;
-        if lane.now >= self.tick_at {
+        let ticks = lane.now >= self.tick_at;
+        if ticks {
             self.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
         }
-        if std::mem::take(&mut lane.routes.found) || lane.now >= self.sweep_at {
+        let thorough = std::mem::take(&mut lane.routes.found) || ticks;
+        if thorough || lane.now >= self.sweep_at {
             self.sweep_at = lane.now + timing::SWEEP;
             self.front.sweep(lane);
             let mut busy = false;
             self.groups.each(|group| {
                 let needed = group.needs_sweeping();
                 if needed {
-                    group.sweep(lane);
+                    group.sweep(lane, thorough);
                 }
                 busy |= needed;
                 needed
@@ -213,15 +224,13 @@ impl<D: Disk> Engine<D> {
     fn settle(&mut self) {
         self.groups.each_stirred(|group| group.advance(&mut self.lane));
         loop {
-            while let Some(message) = self.lane.loopback.pop_front() {
-                self.deliver(self.lane.config.me, message);
-            }
+            self.empty_inbox();
             for (group, serial) in self.front.open_gate(&mut self.lane) {
                 self.unlock(group, serial);
             }
             self.front.admit_queued(&mut self.lane);
             self.groups.each_stirred(|group| group.wake(&mut self.lane));
-            if self.lane.loopback.is_empty() {
+            if self.lane.inbox.is_empty() {
                 break;
             }
         }
@@ -233,6 +242,24 @@ impl<D: Disk> Engine<D> {
             group.propose(&mut self.lane);
         });
         self.groups.calm();
+    }
+
+    /// With tens of millions of wallets, most of a look-up is waiting for memory. So messages are
+    /// taken a few at a time, and their cache misses overlap.
+    fn empty_inbox(&mut self) {
+        while let count @ 1.. = self.lane.inbox.len().min(PREFETCH_BATCH) {
+            for step in 0..2 {
+                for (_, message) in self.lane.inbox.range(..count) {
+                    if let Message::Ledger { group, message } = message {
+                        self.groups.get(*group).inspect(|group| group.prefetch(message, step));
+                    }
+                }
+            }
+            for _ in 0..count {
+                let (from, message) = self.lane.inbox.pop_front().expect("it was counted");
+                self.deliver(from, message);
+            }
+        }
     }
 
     fn unlock(&mut self, group: GroupId, serial: Serial) {

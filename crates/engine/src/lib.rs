@@ -22,6 +22,7 @@ mod leader;
 mod ledger;
 pub mod ports;
 mod replica;
+mod tables;
 mod timing;
 mod wire;
 

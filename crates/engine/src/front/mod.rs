@@ -25,7 +25,8 @@ use calls::{Asking, CALLS_MAX, Call, Calls, Stage};
 use window::Window;
 use witness::Witnesses;
 
-const OVERLOADED: Failure = Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
+const OVERLOADED: Failure =
+    Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
 
@@ -40,7 +41,12 @@ pub struct Front {
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
         assert!(lane.config.limits.requests <= CALLS_MAX);
-        Self { calls: Calls::new(lane.rng.random()), window: Window::new(&lane.config.topology), queue: VecDeque::new(), witnesses: Witnesses::new(lane) }
+        Self {
+            calls: Calls::new(lane.rng.random()),
+            window: Window::new(&lane.config.topology),
+            queue: VecDeque::new(),
+            witnesses: Witnesses::new(lane),
+        }
     }
 
     pub fn under_way(&self) -> usize {
@@ -56,7 +62,7 @@ impl Front {
             reply(lane, ticket, Reply::Failed(invalid.into()));
         } else if self.under_way() >= lane.config.limits.requests {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
-        } else if self.queue.is_empty() && self.window.has_room(self.calls.len()) {
+        } else if self.queue.is_empty() && self.has_room(lane) {
             self.admit(lane, ticket, request);
         } else {
             lane.counters.queued += 1;
@@ -65,11 +71,16 @@ impl Front {
     }
 
     pub fn admit_queued(&mut self, lane: &mut Lane) {
-        while self.window.has_room(self.calls.len())
+        while self.has_room(lane)
             && let Some((_, ticket, request)) = self.queue.pop_front()
         {
             self.admit(lane, ticket, request);
         }
+    }
+
+    /// Those at the gate cost nothing more, however wide the intervals are.
+    fn has_room(&self, lane: &Lane) -> bool {
+        self.window.has_room(self.calls.len().saturating_sub(lane.gate.waiting()))
     }
 
     fn admit(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
@@ -250,19 +261,26 @@ impl Front {
 
     /// Sends again what is due, and fails what has taken too long.
     pub fn sweep(&mut self, lane: &mut Lane) {
-        let too_late = |queued: &mut (Monotonic, _, _), now| now - queued.0 > timing::QUEUE_DEADLINE;
-        while let Some((_, ticket, _)) = self.queue.pop_front_if(|queued| too_late(queued, lane.now)) {
+        let too_late =
+            |queued: &mut (Monotonic, _, _), now| now - queued.0 > timing::QUEUE_DEADLINE;
+        while let Some((_, ticket, _)) =
+            self.queue.pop_front_if(|queued| too_late(queued, lane.now))
+        {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         }
         self.window.adapt(lane.now);
         self.window.stalled = 0;
         let (mut failed, mut resent) = (vec![], 0);
         for call in self.calls.iter_mut() {
-            self.window.stalled += usize::from(self.window.counts_as_stalled(lane.now - call.arrived));
+            self.window.stalled +=
+                usize::from(self.window.counts_as_stalled(lane.now - call.arrived));
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
-            } else if let Stage::Asking(asking) = &call.stage && resent < RESENDS_PER_SWEEP {
-                resent += (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
+            } else if let Stage::Asking(asking) = &call.stage
+                && resent < RESENDS_PER_SWEEP
+            {
+                resent +=
+                    (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
             }
         }
         for &(id, ref failure) in &failed {
@@ -325,7 +343,9 @@ fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
     let Stage::Asking(asking) = &mut call.stage else { return false };
     let part = &mut asking.parts[at];
     let patience = if part.nearby { timing::SILENCE } else { timing::RESEND };
-    let due = !part.answered && lane.now >= part.not_before && lane.should_resend(part.group, part.sent, patience);
+    let due = !part.answered
+        && lane.now >= part.not_before
+        && lane.should_resend(part.group, part.sent, patience);
     if due {
         part.nearby = false;
         send(lane, call, at);

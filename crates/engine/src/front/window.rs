@@ -28,7 +28,8 @@ pub struct Window {
 
 impl Window {
     pub fn new(topology: &Topology) -> Self {
-        let target = if topology.sharding.regions > 1 { TARGET_ACROSS_REGIONS } else { TARGET_ONE_REGION };
+        let target =
+            if topology.sharding.regions > 1 { TARGET_ACROSS_REGIONS } else { TARGET_ONE_REGION };
         Self { target, size: WINDOW_MIN, finished: 0, period_ends: Monotonic::ZERO, stalled: 0 }
     }
 

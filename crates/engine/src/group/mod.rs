@@ -12,6 +12,7 @@ use crate::leader::{Leader, Tenure};
 use crate::ledger::Ledger;
 use crate::ports::{Book, GroupStatus, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
+use crate::tables::shrink_after_burst;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use checkpoints::Checkpoints;
 pub use set::Groups;
@@ -62,6 +63,27 @@ impl<B: Book> Group<B> {
             }
         } else {
             turn_away(lane, from, group, &message);
+        }
+    }
+
+    /// See [`Book::prefetch_wallet`].
+    #[inline]
+    pub fn prefetch(&self, message: &LedgerMessage, step: u8) {
+        let book = &self.ledger.book;
+        match message {
+            LedgerMessage::Prepare(prepare) => {
+                prepare.legs.iter().for_each(|leg| book.prefetch_wallet(leg.wallet, step));
+            }
+            LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
+                wallets.iter().for_each(|&wallet| book.prefetch_wallet(wallet, step));
+            }
+            LedgerMessage::Ask { query: Query::Transfer(transfer), .. } => {
+                book.prefetch_wallet(transfer.identity.owner, step);
+                if step == 0 {
+                    book.prefetch_decision(transfer.identity);
+                }
+            }
+            _ => {}
         }
     }
 
@@ -173,15 +195,16 @@ impl<B: Book> Group<B> {
         }
     }
 
-    pub fn sweep(&mut self, lane: &mut Lane) {
+    pub fn sweep(&mut self, lane: &mut Lane, thorough: bool) {
         if let Some(mut leader) = self.leader(lane) {
-            leader.sweep();
+            leader.sweep(thorough);
         }
     }
 
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
         self.follow_checkpoint();
+        shrink_after_burst(&mut self.ledger.state.prepared);
         if !self.replica.tick(lane) {
             return false;
         }

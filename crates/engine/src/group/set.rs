@@ -81,6 +81,11 @@ impl<D: Disk> Groups<D> {
         self.hosted.iter().filter_map(|&id| self.groups[id as usize].as_deref())
     }
 
+    #[inline]
+    pub fn get(&self, id: GroupId) -> Option<&Group<D::Book>> {
+        self.groups[id as usize].as_deref()
+    }
+
     /// The group, which will be advanced before the turn ends.
     #[inline]
     pub fn stir(&mut self, id: GroupId) -> Option<&mut Group<D::Book>> {

@@ -43,6 +43,10 @@ impl Gate {
         own.earliest.min(self.second_earliest)
     }
 
+    pub fn waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn next(&self) -> Option<Timestamp> {
         self.waiting.peek().map(|Reverse((until, _))| *until)
     }

@@ -43,8 +43,8 @@ pub struct Lane {
     pub links: Links,
     pub routes: Routes,
     pub gate: Gate,
-    /// Messages from this lane to itself, which skip the encoding.
-    pub loopback: VecDeque<Message>,
+    /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
+    pub inbox: VecDeque<(Endpoint, Message)>,
     pub batch: LogBatch,
     pub effects: Vec<Effect>,
     pub counters: Counters,
@@ -64,7 +64,7 @@ impl Lane {
             links: Links::new(rng.random::<u64>() | 1),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
-            loopback: VecDeque::new(),
+            inbox: VecDeque::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
             counters: Counters::default(),
@@ -128,7 +128,7 @@ impl Lane {
     #[inline]
     fn post(&mut self, to: Endpoint, message: Message, awaited_from: Option<Monotonic>) {
         if to == self.config.me {
-            self.loopback.push_back(message);
+            self.inbox.push_back((to, message));
         } else {
             self.links.send(to, &message, awaited_from);
         }

@@ -99,6 +99,10 @@ impl Holds {
         Self { admission, holds: FxHashMap::default(), woken: vec![] }
     }
 
+    pub fn shrink(&mut self) {
+        crate::tables::shrink_after_burst(&mut self.holds);
+    }
+
     pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age, now: Timestamp) -> Ruling {
         let mut ruling = Ruling::Admit;
         for &Posting { slot, change } in postings {

@@ -21,6 +21,7 @@ use rustc_hash::FxHashMap;
 use crate::lane::{Caller, Lane};
 use crate::ledger::{Ledger, Posting, Record};
 use crate::ports::{Book, Safeguard, Serial};
+use crate::tables::shrink_after_burst;
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::{Attempt, Underway};
 use holds::{Age, Holds, Ruling, Seniority, Waiter};
@@ -194,7 +195,7 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.guests.insert(attempt, Guest::inherited(prepared));
             }
         }
-        self.sweep();
+        self.sweep(true);
     }
 
     pub fn receive(&mut self, from: Endpoint, message: LedgerMessage) {
@@ -259,12 +260,19 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Sends again what seems lost, gives up on what is too old, and logs what was left to ride.
-    pub fn sweep(&mut self) {
-        self.tenure.watermark = self.ledger.watermark();
-        self.sweep_attempts();
-        self.sweep_guests();
-        self.tenure.reads_stirred = true;
+    /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
+    /// again what seems lost and give up on what is too old.
+    pub fn sweep(&mut self, thorough: bool) {
+        if thorough {
+            self.tenure.watermark = self.ledger.watermark();
+            self.sweep_attempts();
+            self.sweep_guests();
+            self.tenure.reads_stirred = true;
+            shrink_after_burst(&mut self.tenure.transfers);
+            shrink_after_burst(&mut self.tenure.attempts);
+            shrink_after_burst(&mut self.tenure.guests);
+            self.tenure.holds.shrink();
+        }
         self.tenure.batch_awaited |= !self.tenure.batch.is_empty();
     }
 

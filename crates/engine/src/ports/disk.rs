@@ -61,6 +61,11 @@ pub trait Book {
     fn account(&self, slot: Slot) -> Account;
     /// Hints that `slot` is about to be used.
     fn prefetch(&self, _slot: Slot) {}
+    /// Hints that [`Book::find`] is about to be called. It takes two cache misses, one after the
+    /// other, so a batch is hinted whole with `step` 0 and then again with 1.
+    fn prefetch_wallet(&self, _wallet: WalletId, _step: u8) {}
+    /// Hints that [`Book::decision`] is about to be called.
+    fn prefetch_decision(&self, _identity: Identity) {}
     /// Gives the next slots to these wallets, which are distinct and new.
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]);
 

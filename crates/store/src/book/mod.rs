@@ -154,6 +154,18 @@ impl meridian_engine::Book for Book {
         }
     }
 
+    #[inline]
+    fn prefetch_wallet(&self, wallet: WalletId, step: u8) {
+        self.wallets.prefetch(wallet, step);
+    }
+
+    fn prefetch_decision(&self, identity: Identity) {
+        let (hash, past) = (self.hasher.hash(identity), self.past.borrow());
+        self.active.decisions.prefetch(hash);
+        past.frozen.as_ref().inspect(|frozen| frozen.decisions.prefetch(hash));
+        past.edition.archive.prefetch_decision(hash, identity);
+    }
+
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]) {
         for wallets in wallets.chunks(OPEN_WALLETS_MAX) {
             let opening = Opening { first: self.wallets.len(), at, terms, wallets: wallets.into() };
@@ -204,10 +216,6 @@ impl meridian_engine::Book for Book {
         let hash = self.hasher.hash(identity);
         let past = self.past.borrow();
         let frozen = past.frozen.as_ref().map(|frozen| &frozen.decisions);
-        // A miss asks everywhere, so let the cache misses overlap.
-        self.active.decisions.prefetch(hash);
-        frozen.inspect(|frozen| frozen.prefetch(hash));
-        past.edition.archive.prefetch_decision(hash, identity);
         (self.active.decisions.find(hash, identity))
             .or_else(|| frozen?.find(hash, identity))
             .or_else(|| self.trust(past.edition.archive.decision(hash, identity)))

@@ -84,6 +84,16 @@ impl Wallets {
     }
 
     #[inline]
+    pub fn prefetch(&self, id: WalletId, step: u8) {
+        let hash = self.hasher.hash_one(id);
+        if step == 0 {
+            self.index.prefetch(hash);
+        } else if let Some(likely) = self.index.find(hash, |_| true) {
+            crate::system::prefetch(&self.rows[likely]);
+        }
+    }
+
+    #[inline]
     pub fn account(&self, slot: Slot) -> Account {
         let wallet = &self.rows[slot];
         let SharedTerms { opened_at, opening_balance, overdraft_limit, currency, .. } =
