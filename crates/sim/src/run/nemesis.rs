@@ -20,7 +20,7 @@ type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
 
 const TWO_STRIKES: (&str, Plan) =
     ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum);
-const KINDS: [(&str, Plan); 20] = [
+const KINDS: [(&str, Plan); 21] = [
     ("fault: crash", Nemesis::crash),
     ("fault: whole-cluster restart", Nemesis::blackout),
     ("fault: old disk", Nemesis::old_disk),
@@ -32,6 +32,7 @@ const KINDS: [(&str, Plan); 20] = [
     ("fault: freeze", Nemesis::freeze),
     ("fault: clock stall", Nemesis::stall),
     ("fault: clock jump", Nemesis::jump),
+    ("fault: clock wrong and unaware", Nemesis::delusion),
     ("fault: clock drift", Nemesis::drift),
     ("fault: slow path to the masters", Nemesis::slow_time),
     ("fault: lying masters", Nemesis::liars),
@@ -217,10 +218,23 @@ impl Nemesis {
         Vec::from_iter(Self::wrong_clock(world, victim).map(|node| Fault::Stall { node, length }))
     }
 
-    fn jump(&mut self, world: &World, victim: NodeId, _: Span) -> Vec<Fault> {
+    fn clock_error(&mut self) -> Span {
         let most = self.dice.pick(&[millis(30), secs(5), secs(3 * 365 * 86_400)]);
         let size = self.dice.scaled(micros(100), most);
-        let by = self.dice.either_way(size);
+        self.dice.either_way(size)
+    }
+
+    fn delusion(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
+        let by = self.clock_error();
+        Vec::from_iter(Self::wrong_clock(world, victim).map(|node| Fault::Delusion {
+            node,
+            by,
+            length,
+        }))
+    }
+
+    fn jump(&mut self, world: &World, victim: NodeId, _: Span) -> Vec<Fault> {
+        let by = self.clock_error();
         Vec::from_iter(Self::wrong_clock(world, victim).map(|node| Fault::Jump { node, by }))
     }
 

@@ -26,6 +26,8 @@ pub struct Machine {
     pub broken_until: Timestamp,
     /// When one of its clocks was last read while excused.
     pub last_excused: Timestamp,
+    /// What is added to its clocks' intervals, and until when.
+    pub delusion: (Span, Timestamp),
 }
 
 impl Machine {
@@ -36,7 +38,13 @@ impl Machine {
         oscillator.set_drift(raw(now), healthy_drift_ppb);
         oscillator.jump(dice.up_to(secs(1_000_000)));
         let never = Timestamp::ZERO;
-        Self { oscillator, healthy_drift_ppb, broken_until: never, last_excused: never }
+        Self {
+            oscillator,
+            healthy_drift_ppb,
+            broken_until: never,
+            last_excused: never,
+            delusion: (Span::ZERO, never),
+        }
     }
 }
 
@@ -155,7 +163,10 @@ impl World {
 
     pub(super) fn read_clock(&mut self, node: NodeId) -> Reading {
         let (counter, now) = (self.counter(node), self.now);
-        let interval = self.process(node).clock.client.read(counter);
+        let (delusion, until) = self.machines[self.machine_of(node)].delusion;
+        let by = if now < until { delusion } else { Span::ZERO };
+        let shift = |it: Interval| Interval { earliest: it.earliest + by, latest: it.latest + by };
+        let interval = self.process(node).clock.client.read(counter).map(shift);
         let excused = self.clock_is_excused(node);
         if excused {
             let machine = self.machine_of(node);

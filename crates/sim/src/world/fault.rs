@@ -59,6 +59,13 @@ pub enum Fault {
         ppb: i64,
         length: Span,
     },
+    /// The machine's clocks are wrong by this much and nothing tells them. A jump alone cannot do
+    /// that: a long one widens the interval past the limit, and the masters soon expose any.
+    Delusion {
+        node: NodeId,
+        by: Span,
+        length: Span,
+    },
     /// The node's requests for the time are late, or with a negative `lag` the answers are.
     SlowTime {
         node: NodeId,
@@ -128,6 +135,11 @@ impl World {
             Fault::Drift { node, ppb, length } => {
                 self.break_oscillator(node, length).set_drift(raw(now), ppb);
                 self.schedule(now + length, node, Event::DriftEnds);
+            }
+            Fault::Delusion { node, by, length } => {
+                self.break_oscillator(node, length);
+                let machine = self.machine_of(node);
+                self.machines[machine].delusion = (by, now + length);
             }
             Fault::SlowTime { node, lag, length } => {
                 self.nodes[usize::from(node)].time_lag = (lag, now + length);
