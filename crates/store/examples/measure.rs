@@ -38,6 +38,9 @@ struct Args {
     rate: u32,
     #[arg(long, default_value_t = 60)]
     seconds: u64,
+    /// Postings arrive up to this long after their timestamps.
+    #[arg(long, default_value_t = 2)]
+    late_ms: i64,
     /// Leaves out the log's entries, so that the CPU time is the books' alone.
     #[arg(long)]
     no_log: bool,
@@ -68,7 +71,13 @@ impl Group {
     }
 
     /// Returns the number of postings. A quarter of them go to one wallet, and the rest are skewed.
-    fn transfer(&mut self, count: usize, now: Timestamp, random: &mut SmallRng) -> u64 {
+    fn transfer(
+        &mut self,
+        count: usize,
+        now: Timestamp,
+        late_ms: i64,
+        random: &mut SmallRng,
+    ) -> u64 {
         let wallets = u128::from(self.book.wallets());
         let mut pick = || {
             let uniform =
@@ -86,7 +95,7 @@ impl Group {
         for slots in &slots {
             let slots = &slots[..if random.random_ratio(3, 10) { 3 } else { 2 }];
             let identity = Identity { owner: slots[0].into(), id: random.random() };
-            let timestamp = now - Span::from_nanos(random.random_range(0..2_000_000));
+            let timestamp = now - Span::from_nanos(random.random_range(0..late_ms * 1_000_000));
             assert!(self.book.decision(identity).is_none());
             let legs =
                 slots.iter().map(|&slot| Leg { wallet: u64::from(slot) * 24, change: 1_234 });
@@ -133,7 +142,7 @@ fn load(args: &Args, store: &Store, groups: &mut [Group], began: Instant) -> Tal
         }
         let (start, now) = (Instant::now(), Timestamp::ZERO + Span::from(began.elapsed()));
         let at = random.random_range(0..groups.len());
-        tally.postings += groups[at].transfer(count, now, &mut random);
+        tally.postings += groups[at].transfer(count, now, args.late_ms, &mut random);
         if groups.iter().map(|group| group.unsaved).sum::<usize>() > UNSAVED_TRANSFERS_MAX {
             let fullest = groups.iter_mut().max_by_key(|group| group.unsaved).unwrap();
             // This is how a store that cannot keep up slows its lane down.

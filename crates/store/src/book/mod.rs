@@ -22,7 +22,7 @@ use meridian_time::Timestamp;
 
 use crate::codec::Opening;
 use crate::failure::Outcome;
-use crate::memory::{IdentityHasher, Memtable, Visitor, Wallets};
+use crate::memory::{Amounts, IdentityHasher, Memtable, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub(crate) use archive::{Archive, Archives};
 pub(crate) use firsts::Firsts;
@@ -58,6 +58,17 @@ impl Visitor for SumAbove {
             return false;
         }
         Position::end_of(newest) > self.position
+    }
+
+    #[inline]
+    fn opens_block(&mut self, amounts: &Amounts) -> bool {
+        let Position { timestamp, .. } = self.position;
+        // In the middle of a timestamp the identities matter.
+        if self.position != Position::end_of(timestamp) {
+            return true;
+        }
+        self.sum = self.sum.wrapping_add(amounts.sum_above(timestamp));
+        false
     }
 
     #[inline]

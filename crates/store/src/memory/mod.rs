@@ -10,7 +10,7 @@ mod wallets;
 
 use crate::codec::Opening;
 pub use decisions::{Decisions, IdentityHasher};
-pub use postings::{Postings, Visitor};
+pub use postings::{Amounts, Postings, Visitor};
 pub use wallets::Wallets;
 
 /// The writes between two checkpoints, in the order they came.

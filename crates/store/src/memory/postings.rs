@@ -65,12 +65,30 @@ impl Summary {
     }
 }
 
+/// A second copy of a block's amounts, side by side. Under overload postings come seconds late and
+/// thousands of blocks straddle a read, which is too many chains to follow.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Amounts {
+    timestamps: [i64; BLOCK],
+    changes: [i64; BLOCK],
+}
+
+impl Amounts {
+    #[inline]
+    pub fn sum_above(&self, at: Timestamp) -> i64 {
+        let above =
+            |(timestamp, change): (&i64, &i64)| change & -i64::from(*timestamp > at.as_nanos());
+        self.timestamps.iter().zip(&self.changes).map(above).fold(0, i64::wrapping_add)
+    }
+}
+
 /// The summaries of one wallet.
 struct Hot {
     /// The first posting of the first block. The chain goes on below it.
     first: Link,
-    /// The last posting of each block.
-    blocks: Vec<Link>,
+    /// The last posting of each block, and the number of its [`Amounts`].
+    blocks: Vec<(Link, u32)>,
     /// Level 0 has a summary for each block, and each further level one for [`BLOCK`] of those below.
     levels: Vec<Vec<Summary>>,
 }
@@ -78,6 +96,10 @@ struct Hot {
 pub trait Visitor {
     /// Whether to be shown the postings that lie between these timestamps and sum to `sum`.
     fn opens(&mut self, oldest: Timestamp, newest: Timestamp, sum: i64) -> bool;
+    /// The same for a block that was opened, knowing its amounts.
+    fn opens_block(&mut self, _amounts: &Amounts) -> bool {
+        true
+    }
     fn posting(&mut self, position: Position, change: i64);
 }
 
@@ -85,6 +107,7 @@ pub trait Visitor {
 pub struct Postings {
     rows: Arena<Posting>,
     hot: FxHashMap<Slot, Hot>,
+    amounts: Arena<Amounts>,
 }
 
 impl Postings {
@@ -115,16 +138,18 @@ impl Postings {
     /// Called at every [`BLOCK`]th posting of a wallet.
     pub fn summarise(&mut self, slot: Slot, last: Link) {
         let (mut link, mut below, mut summary) = (last, self.rows.len(), Summary::EMPTY);
-        for _ in 0..BLOCK {
+        let mut amounts = Amounts::zeroed();
+        for at in 0..BLOCK {
             // The rest of the block is in an older memtable.
             let Some(posting) = self.follow(slot, link, below) else { return };
             let Posting { timestamp, change, previous, .. } = *posting;
             summary = summary.join(Summary { oldest: timestamp, newest: timestamp, sum: change });
+            (amounts.timestamps[at], amounts.changes[at]) = (timestamp, change);
             (below, link) = (link, previous);
         }
         let first = || Hot { first: below, blocks: Vec::new(), levels: Vec::new() };
         let hot = self.hot.entry(slot).or_insert_with(first);
-        hot.blocks.push(last);
+        hot.blocks.push((last, self.amounts.push(amounts)));
         for level in &mut hot.levels {
             level.push(summary);
             if level.len() % BLOCK != 0 {
@@ -152,7 +177,9 @@ impl Postings {
             if posting.ceiling < floor.as_nanos() {
                 return None;
             }
-            if let Some(hot) = hot.filter(|hot| hot.blocks.last() == Some(&link)) {
+            if let Some(hot) =
+                hot.filter(|hot| hot.blocks.last().is_some_and(|last| last.0 == link))
+            {
                 // From the top down, the summaries that no higher one covers run from old to new.
                 let mut covered = 0;
                 for (level, summaries) in hot.levels.iter().enumerate().rev() {
@@ -177,7 +204,10 @@ impl Postings {
             (at * BLOCK..(at + 1) * BLOCK).for_each(|at| self.descend(hot, level - 1, at, visitor));
             return;
         }
-        let mut link = hot.blocks[at];
+        let (mut link, amounts) = hot.blocks[at];
+        if !visitor.opens_block(&self.amounts[amounts]) {
+            return;
+        }
         for _ in 0..BLOCK {
             let posting = &self.rows[link];
             visitor.posting(posting.position(), posting.change);

@@ -58,10 +58,27 @@ fn check_rounds(folder: &Path, kind: Kind) -> Result<u64, meridian_store::OpenEr
     Ok(rounds)
 }
 
-fn limit_file_size(bytes: u64) {
-    let limit = libc::rlimit { rlim_cur: bytes, rlim_max: bytes };
+/// More books than descriptors, each with a run.
+fn crowd(folder: &Path) {
+    set_limit(libc::RLIMIT_NOFILE as _, 100);
+    let (mut node, _) = Node::open(folder, Kind::Runs);
+    let groups = GROUP + 1..GROUP + 151;
+    for group in groups.clone() {
+        let mut book = node.store.disk().reset(group);
+        Model::new(7).write(Some(&mut book), WRITES_PER_ROUND);
+        node.write(vec![(group, LogWrite::State(STATE))]);
+        save(&mut book, 1);
+    }
+    drop(node);
+    let (_node, stored) = Node::try_open(folder, Kind::Runs).unwrap();
+    assert_eq!(stored[1..].len(), groups.len());
+    stored[1..].iter().for_each(|stored| model_of(1).check_all(&stored.book));
+}
+
+fn set_limit(resource: u32, most: u64) {
+    let limit = libc::rlimit { rlim_cur: most, rlim_max: most };
     // SAFETY: `limit` outlives the call.
-    assert_eq!(unsafe { libc::setrlimit(libc::RLIMIT_FSIZE, &limit) }, 0);
+    assert_eq!(unsafe { libc::setrlimit(resource as _, &limit) }, 0);
 }
 
 #[test]
@@ -75,7 +92,7 @@ fn child() {
     let fill_up = |round| {
         report(round);
         if round == 3 {
-            limit_file_size(100_000);
+            set_limit(libc::RLIMIT_FSIZE as _, 100_000);
         }
     };
     match task.as_str() {
@@ -89,6 +106,7 @@ fn child() {
                 std::process::exit(EXIT_DISK_FAILED);
             }
         },
+        "crowd" => crowd(&folder),
         "idle" => {
             let _open = Node::open(&folder, kind);
             std::thread::sleep(Duration::from_secs(100));
@@ -141,6 +159,11 @@ fn a_full_disk_stops_the_node_and_loses_nothing() {
             assert!(check_rounds(folder.path(), kind).unwrap() >= reported);
         }
     }
+}
+
+#[test]
+fn books_may_outnumber_file_descriptors() {
+    assert_eq!(run("crowd", create(Kind::Runs).path(), Kind::Runs).1, None);
 }
 
 const ROUNDS: u64 = 6;
