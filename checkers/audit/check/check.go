@@ -1,0 +1,158 @@
+// Package check judges a record.
+//
+// The closing journal is taken as a claim about the one order of commits. The claim is checked
+// against what clients sent and were told, and every other answer is checked against its replay. So
+// no search is needed, and nothing that the cluster says is believed alone.
+package check
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"meridian/checkers/audit/record"
+)
+
+// A Rule is one checkable sentence of a promise.
+type Rule string
+
+const (
+	Durable       Rule = "P1 a confirmed transfer is in the journal, at its timestamp"
+	ReadsInclude  Rule = "P1 a strong read is at or above all confirmed before it"
+	Ordered       Rule = "P2 a transfer is above all confirmed before it"
+	NotEarly      Rule = "P2 no timestamp is before its request, in true time"
+	NotLate       Rule = "P2 no timestamp is after its reply, in true time"
+	Whole         Rule = "P3 balances are the replay's"
+	WholeLong     Rule = "P3 statements and journals are the replay's"
+	RightSnapshot Rule = "P3 the snapshot is the one asked for"
+	Honest        Rule = "P4 a node over 10 ms gives no timestamp"
+	Once          Rule = "P5 an identity has one outcome"
+	Asked         Rule = "P5 what has an outcome was sent, and not only refused"
+	Limit         Rule = "P5 no wallet passes its limit"
+	Justified     Rule = "P5 a decline is justified"
+	Conserved     Rule = "P5 money is conserved"
+	Conflicts     Rule = "a conflict is with an outcome for other content"
+	Lookups       Rule = "a lookup finds what was already told"
+	NowTrue       Rule = "Now holds true time"
+	NowPast       Rule = "Now's earliest is above all confirmed before it"
+	Opening       Rule = "a wallet is opened once, and exists from then on"
+	TurnedAway    Rule = "just the wrong requests are invalid or denied"
+	Recovers      Rule = "the cluster recovers, and its streams keep their form"
+)
+
+var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, RightSnapshot, Honest,
+	Once, Asked, Limit, Justified, Conserved, Conflicts, Lookups, NowTrue, NowPast, Opening, TurnedAway, Recovers}
+
+type tally struct {
+	checked, broken int
+	examples        []string
+}
+
+type Report struct {
+	tallies map[Rule]*tally
+	answers map[string]int
+	faults  []*record.Event
+}
+
+type checker struct {
+	Report
+	wallets   map[uint64]*wallet
+	journal   []record.Commit
+	stories   map[record.Identity]*story
+	confirmed highWater
+	uncertain []*record.Event
+}
+
+func Check(events []*record.Event) Report {
+	c := &checker{Report: Report{tallies: map[Rule]*tally{}, answers: map[string]int{}},
+		wallets: map[uint64]*wallet{}, stories: map[record.Identity]*story{}}
+	for _, rule := range rules {
+		c.tallies[rule] = new(tally)
+	}
+	var requests []*record.Event
+	var closing *record.Event
+	for _, e := range events {
+		switch e.Op {
+		case record.OpFault:
+			c.faults = append(c.faults, e)
+		case record.OpUncertain:
+			c.uncertain = append(c.uncertain, e)
+		case record.OpBroken:
+			c.require(Recovers, false, e, nil)
+		default:
+			requests = append(requests, e)
+			c.answers[strings.TrimSpace(fmt.Sprint(e.Op, " ", e.Result, " ", e.Detail))]++
+			if e.Closing && e.Result == record.OK {
+				closing = e
+			}
+		}
+	}
+	if !c.require(Recovers, closing != nil, nil, "there is no closing journal") {
+		return c.Report
+	}
+	c.confirmed = newHighWater(requests)
+	c.openings(requests)
+	c.replay(closing)
+	c.transfers(requests)
+	for _, e := range requests {
+		c.request(e)
+	}
+	c.existence()
+	return c.Report
+}
+
+// require counts one application of a rule. The evidence is whatever helps to see a violation.
+func (r Report) require(rule Rule, holds bool, e *record.Event, evidence any) bool {
+	t := r.tallies[rule]
+	t.checked++
+	if holds {
+		return true
+	}
+	if t.broken++; len(t.examples) < 4 {
+		t.examples = append(t.examples, brief(e)+"\n      against "+brief(evidence)+r.during(e))
+	}
+	return false
+}
+
+func brief(value any) string {
+	text, _ := json.Marshal(value)
+	return string(text[:min(len(text), 700)])
+}
+
+func (r Report) during(e *record.Event) (text string) {
+	for _, fault := range r.faults {
+		if e != nil && fault.Start <= e.End {
+			text = fmt.Sprintf("\n      %.3f s after the start of %s", float64(e.End-fault.Start)/1e9, fault.Detail)
+		}
+	}
+	return text
+}
+
+func (r Report) Broke(rule Rule) bool { return r.tallies[rule].broken > 0 }
+
+func (r Report) Violations() (count int) {
+	for _, t := range r.tallies {
+		count += t.broken
+	}
+	return count
+}
+
+func (r Report) Print(out io.Writer) {
+	tries := 0
+	for _, answer := range slices.Sorted(maps.Keys(r.answers)) {
+		fmt.Fprintf(out, "%10d  %s\n", r.answers[answer], answer)
+		tries += r.answers[answer]
+	}
+	fmt.Fprintf(out, "\n%10s %8s\n", "CHECKED", "BROKEN")
+	for _, rule := range rules {
+		t := r.tallies[rule]
+		fmt.Fprintf(out, "%10d %8d  %s\n", t.checked, t.broken, rule)
+		for _, example := range t.examples {
+			fmt.Fprintf(out, "    %s\n", example)
+		}
+	}
+	fmt.Fprintf(out, "\n%d violations in %d tries, through %d episodes\n", r.Violations(), tries, len(r.faults))
+}

@@ -1,0 +1,105 @@
+package check
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"meridian/checkers/audit/record"
+)
+
+// A plant is one small falsehood. It is written into the first event from the middle of the record
+// that it fits, and must break its rule. It may not change what the event points to.
+type plant struct {
+	rule  Rule
+	what  string
+	fits  func(*record.Event) bool
+	spoil func(*record.Event)
+}
+
+func is(op record.Op, result record.Result) func(*record.Event) bool {
+	return func(e *record.Event) bool { return e.Op == op && e.Result == result && e.Expect == "" }
+}
+
+func bump(values []int64) []int64 { return append([]int64{values[0] + 1}, values[1:]...) }
+
+func plants(events []*record.Event) []plant {
+	const second = 1_000_000_000
+	tries := map[record.Identity]int{}
+	var uncertain record.Event
+	for _, e := range events {
+		if e.Op == record.OpTransfer {
+			tries[e.Transfer.Identity]++
+		} else if e.Op == record.OpUncertain {
+			uncertain = *e
+		}
+	}
+	confirmed, now, read := is(record.OpTransfer, record.Confirmed), is(record.OpNow, record.OK), is(record.OpRead, record.OK)
+	lone := func(e *record.Event) bool { return confirmed(e) && tries[e.Transfer.Identity] == 1 }
+	strong := func(e *record.Event) bool { return read(e) && e.At == record.Strong && len(e.Wallets) > 0 }
+	closing := func(e *record.Event) bool { return e.Closing && e.Result == record.OK }
+	late := func(e *record.Event) { e.Start, e.End = e.Start+10*second, e.End+10*second }
+	return []plant{
+		{Durable, "the journal loses a commit", closing, func(e *record.Event) { e.Commits = e.Commits[1:] }},
+		{ReadsInclude, "a strong read is served from the past", strong, late},
+		{Ordered, "a transfer is stamped below an earlier one", lone, late},
+		{NotEarly, "a stamp is 1 ns before its request", lone, func(e *record.Event) { e.Start = e.TS + 1 }},
+		{NotLate, "a reply skips the last 1 ns of commit-wait", lone, func(e *record.Event) { e.End = e.TS }},
+		{Whole, "a balance is off by one", strong, func(e *record.Event) { e.Balances = bump(e.Balances) }},
+		{WholeLong, "a statement skips a line", func(e *record.Event) bool { return len(e.Lines) > 1 },
+			func(e *record.Event) { e.Lines, e.Count = e.Lines[1:], e.Count-1 }},
+		{WholeLong, "a journal cut short says that it ended", func(e *record.Event) bool { return len(e.Commits) > 1 && e.Result == record.OK },
+			func(e *record.Event) { e.Commits, e.Count = e.Commits[:1], 1 }},
+		{RightSnapshot, "a stale read is 1 ns too old", func(e *record.Event) bool { return read(e) && e.At == record.Stale },
+			func(e *record.Event) { e.Nanos = e.Start - e.TS - 1 }},
+		{Honest, "an uncertain node tells the time", now,
+			func(e *record.Event) { e.Node, e.Start, e.End = uncertain.Node, uncertain.Start, uncertain.End }},
+		{Once, "a commit is applied twice", closing, func(e *record.Event) {
+			e.Commits = append(slices.Clone(e.Commits), record.Commit{TS: e.TS, Transfer: e.Commits[0].Transfer})
+		}},
+		{Once, "a decline is replayed at another time", is(record.OpTransfer, record.Declined), func(e *record.Event) { e.TS++ }},
+		{Asked, "a refused transfer takes effect", lone, func(e *record.Event) { e.Result = record.Refused }},
+		{Limit, "an issuer passes its limit", func(e *record.Event) bool { return e.Terms.Limit > 0 && e.Result == record.OK },
+			func(e *record.Event) { e.Terms.Limit /= 2 }},
+		{Justified, "a transfer with funds is declined", lone, func(e *record.Event) {
+			other := *e.Transfer
+			other.Low++
+			e.Transfer, e.Result, e.TS = &other, record.Declined, e.TS-1
+			e.Wallet = other.Legs[slices.IndexFunc(other.Legs, func(leg record.Leg) bool { return leg.Change < 0 })].Wallet
+		}},
+		{Conserved, "an audit finds other money", func(e *record.Event) bool { return len(e.Totals) > 0 }, func(e *record.Event) {
+			e.Totals = slices.Clone(e.Totals)
+			e.Totals[0].Balance, e.Totals[0].Opening = "1", "1"
+		}},
+		{Conflicts, "a transfer conflicts with itself", lone, func(e *record.Event) { e.Result = record.Conflict }},
+		{Lookups, "a lookup forgets an outcome", is(record.OpLookup, record.Confirmed), func(e *record.Event) { late(e); e.Result = record.Nothing }},
+		{NowTrue, "an interval misses by 1 ns", now, func(e *record.Event) { e.Earliest, e.Latest = e.End+1, e.End+2 }},
+		{NowPast, "an earliest is below a confirmation", now, func(e *record.Event) { e.Earliest -= 10 * second }},
+		{Opening, "an open wallet is not found", strong,
+			func(e *record.Event) { e.Result, e.Detail, e.Wallet = record.Invalid, "UNKNOWN_WALLET", e.Wallets[0] }},
+		{TurnedAway, "a request without the role is served", func(e *record.Event) bool { return e.Result == record.Denied },
+			func(e *record.Event) { e.Result, e.Detail = record.OK, "" }},
+		{Recovers, "the closing journal never ends", closing, func(e *record.Event) { e.Result = record.CutShort }},
+	}
+}
+
+// Plant shows that every rule can fail, and says whether each falsehood was caught. The record must
+// have a too-uncertain episode, and must not already break the rules.
+func Plant(events []*record.Event, out io.Writer) bool {
+	clean, allCaught := Check(events), true
+	events = slices.Concat(events[len(events)/2:], events[:len(events)/2])
+	for _, p := range plants(events) {
+		verdict := "MISSED"
+		if i := slices.IndexFunc(events, p.fits); i >= 0 && !clean.Broke(p.rule) {
+			honest, spoilt := events[i], *events[i]
+			p.spoil(&spoilt)
+			if events[i] = &spoilt; Check(events).Broke(p.rule) {
+				verdict = "caught"
+			}
+			events[i] = honest
+		}
+		allCaught = allCaught && verdict == "caught"
+		fmt.Fprintf(out, "%s  %-44s %s\n", verdict, p.what, p.rule)
+	}
+	return allCaught
+}

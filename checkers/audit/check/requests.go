@@ -1,0 +1,154 @@
+package check
+
+import (
+	"slices"
+	"sort"
+	"strconv"
+
+	"meridian/checkers/audit/record"
+)
+
+// request checks what can be told of one answer, given the replay.
+func (c *checker) request(e *record.Event) {
+	if e.Result == record.Refused || e.Result == record.Unknown {
+		return
+	}
+	if e.Expect != "" || e.Result.HadNoEffect() {
+		c.turnedAway(e)
+		return
+	}
+	if e.TS != 0 {
+		c.require(NotLate, e.TS < e.End, e, e.TS-e.End)
+	}
+	switch e.Op {
+	case record.OpNow:
+		c.require(NowTrue, e.Earliest <= e.End && e.Start <= e.Latest && e.Earliest <= e.Latest, e, nil)
+		c.require(NowPast, c.confirmed.before(e.Start) < e.Earliest, e, c.confirmed.before(e.Start))
+		c.require(Honest, !c.whileUncertain(e), e, nil)
+	case record.OpRead:
+		c.snapshot(e)
+		c.balances(e)
+	case record.OpStatement:
+		c.snapshot(e)
+		w := c.wallet(e.Wallets[0])
+		from := w.upTo(e.After)
+		want := w.lines[from:max(from, w.upTo(record.EndOf(e.TS)))]
+		rows(c, e, e.Lines, want, func(a, b record.Line) bool { return a == b })
+	case record.OpJournal:
+		c.snapshot(e)
+		from := c.commitsUpTo(e.After)
+		want := c.journal[from:max(from, c.commitsUpTo(record.EndOf(e.TS)))]
+		rows(c, e, e.Commits, want, func(a, b record.Commit) bool { return a.TS == b.TS && a.Same(b.Transfer) })
+	case record.OpAudit:
+		c.snapshot(e)
+		c.balances(e)
+		if e.Result == record.OK {
+			c.audit(e)
+		}
+	}
+}
+
+func (c *checker) turnedAway(e *record.Event) {
+	switch {
+	case e.Expect != "":
+		c.require(TurnedAway, e.Detail == e.Expect, e, nil)
+	case e.Detail == "UNKNOWN_WALLET":
+		// The answer has no timestamp, so take the lowest that it can have had.
+		switch e.At {
+		case record.Strong:
+			c.wallet(e.Wallet).missed(e.Start, e)
+		case record.AtTimestamp:
+			c.wallet(e.Wallet).missed(e.Nanos, e)
+		case record.Stale:
+			c.wallet(e.Wallet).missed(e.Start-e.Nanos, e)
+		}
+	default:
+		c.require(TurnedAway, e.Op == record.OpOpen && e.Detail == "OTHER_TERMS", e, nil)
+	}
+}
+
+func (c *checker) whileUncertain(e *record.Event) bool {
+	return slices.ContainsFunc(c.uncertain, func(u *record.Event) bool {
+		return u.Node == e.Node && u.Start <= e.Start && e.End <= u.End
+	})
+}
+
+func (c *checker) snapshot(e *record.Event) {
+	if e.Result == record.CutShort && e.TS == 0 {
+		return
+	}
+	switch e.At {
+	case record.Strong:
+		c.require(NotEarly, e.Start <= e.TS, e, e.Start-e.TS)
+		c.require(ReadsInclude, c.confirmed.before(e.Start) <= e.TS, e, c.confirmed.before(e.Start))
+		c.require(Honest, !c.whileUncertain(e), e, nil)
+	case record.AtTimestamp:
+		c.require(RightSnapshot, e.TS == e.Nanos, e, nil)
+	case record.Stale:
+		c.require(RightSnapshot, e.Start-e.Nanos <= e.TS, e, e.Start-e.Nanos-e.TS)
+	}
+}
+
+func (c *checker) balances(e *record.Event) {
+	if !c.require(Whole, len(e.Balances) == len(e.Wallets), e, "a balance for each wallet") {
+		return
+	}
+	for i, id := range e.Wallets {
+		w := c.wallet(id)
+		w.seen(e.TS, e)
+		if want := w.balance(record.EndOf(e.TS)); want != e.Balances[i] {
+			c.require(Whole, false, e, map[string]any{"wallet": id, "replay": want, "answer": e.Balances[i], "ts": e.TS})
+			return
+		}
+	}
+}
+
+func (c *checker) commitsUpTo(p record.Position) int {
+	return sort.Search(len(c.journal), func(i int) bool { return c.journal[i].Position().Compare(p) > 0 })
+}
+
+// rows wants all of a period from an answer that has ended, and its beginning from one cut short.
+func rows[T any](c *checker, e *record.Event, got, want []T, same func(a, b T) bool) {
+	if e.Result == record.CutShort {
+		want = want[:min(len(want), len(got))]
+	} else {
+		c.require(WholeLong, e.Count == uint64(len(got)), e, "`end` miscounts the rows")
+	}
+	c.require(WholeLong, slices.EqualFunc(got, want, same), e, []any{"rows", len(got), "for", len(want), "at", e.TS})
+}
+
+func (c *checker) audit(e *record.Event) {
+	listed := map[uint64]bool{}
+	for _, id := range e.Wallets {
+		listed[id] = true
+	}
+	if e.Listing {
+		c.require(Whole, len(listed) == len(e.Wallets) && e.Count == uint64(len(listed)), e, "each wallet is listed once")
+	}
+	// For each currency, the wallets that the snapshot must hold and those that it may.
+	type sum struct{ wallets, money int64 }
+	least, most := map[string]sum{}, map[string]sum{}
+	for id, w := range c.wallets {
+		must, may := w.seenAt <= e.TS, w.firstAsked <= e.TS
+		if e.Listing {
+			if must, may = listed[id], listed[id]; !listed[id] {
+				w.missed(e.TS, e)
+			}
+		}
+		currency := w.terms.Currency
+		if must {
+			least[currency] = sum{least[currency].wallets + 1, least[currency].money + w.terms.Opening}
+		}
+		if may {
+			most[currency] = sum{most[currency].wallets + 1, most[currency].money + w.terms.Opening}
+		}
+	}
+	for _, total := range e.Totals {
+		low, high := least[total.Currency], most[total.Currency]
+		delete(least, total.Currency)
+		money, err := strconv.ParseInt(total.Balance, 10, 64)
+		c.require(Conserved, err == nil && total.Balance == total.Opening && low.money <= money && money <= high.money, e, total)
+		c.require(Whole, low.wallets <= int64(total.Wallets) && int64(total.Wallets) <= high.wallets, e, total)
+	}
+	c.require(Conserved, len(least) == 0, e, "a currency has no total")
+}

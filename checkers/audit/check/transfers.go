@@ -1,0 +1,96 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"meridian/checkers/audit/record"
+)
+
+// A story is all that the record holds on one identity.
+type story struct {
+	tries, lookups []*record.Event
+	commit         *record.Event // From the closing journal.
+}
+
+func (c *checker) story(identity record.Identity) *story {
+	if c.stories[identity] == nil {
+		c.stories[identity] = new(story)
+	}
+	return c.stories[identity]
+}
+
+func content(e *record.Event) *record.Transfer { return cmp.Or(e.Found, e.Transfer) }
+
+func (c *checker) transfers(requests []*record.Event) {
+	for _, e := range requests {
+		switch e.Op {
+		case record.OpTransfer:
+			s := c.story(e.Transfer.Identity)
+			s.tries = append(s.tries, e)
+		case record.OpLookup:
+			s := c.story(e.Transfer.Identity)
+			s.lookups = append(s.lookups, e)
+		}
+	}
+	for _, s := range c.stories {
+		c.identity(s)
+	}
+}
+
+func (c *checker) identity(s *story) {
+	answers := slices.Concat(s.tries, s.lookups)
+	var told *record.Event // The first answer to give the outcome.
+	for _, e := range answers {
+		if e.Result.IsOutcome() && (told == nil || e.End < told.End) {
+			told = e
+		}
+	}
+	outcome := cmp.Or(s.commit, told)
+	for _, e := range answers {
+		switch e.Result {
+		case record.Confirmed, record.Declined:
+			if e.Result == record.Confirmed {
+				c.require(Durable, s.commit != nil && s.commit.TS == e.TS, e, s.commit)
+			}
+			same := e.Result == outcome.Result && e.TS == outcome.TS && e.Wallet == outcome.Wallet
+			c.require(Once, same && content(e).Same(content(outcome)), e, outcome)
+		case record.Conflict:
+			if c.require(Conflicts, outcome != nil && !e.Transfer.Same(content(outcome)), e, outcome) {
+				c.require(NotLate, outcome.TS < e.End, e, outcome)
+			}
+		case record.Nothing, record.Pending:
+			c.require(Lookups, told == nil || e.Start <= told.End, e, told)
+		}
+	}
+	if outcome != nil {
+		c.outcome(s, outcome)
+	}
+}
+
+func (c *checker) outcome(s *story, outcome *record.Event) {
+	// Only tries that may have had an effect can account for the outcome.
+	t := content(outcome)
+	var causes []*record.Event
+	for _, e := range s.tries {
+		if e.Transfer.Same(t) && !e.Result.HadNoEffect() {
+			causes = append(causes, e)
+		}
+	}
+	if !c.require(Asked, len(causes) > 0, outcome, s.tries) {
+		return
+	}
+	first := slices.MinFunc(causes, func(a, b *record.Event) int { return cmp.Compare(a.Start, b.Start) })
+	c.require(NotEarly, first.Start <= outcome.TS, outcome, s.tries)
+	c.require(Ordered, c.confirmed.before(first.Start) < outcome.TS, outcome, s.tries)
+	if len(causes) == 1 && first.Result.IsOutcome() {
+		c.require(Honest, !c.whileUncertain(first), first, nil)
+	}
+	if outcome.Result == record.Declined {
+		w := c.wallet(outcome.Wallet)
+		balance := w.balance(record.Position{TS: outcome.TS, Identity: t.Identity})
+		c.require(Justified, slices.ContainsFunc(t.Legs, func(leg record.Leg) bool {
+			return leg.Wallet == outcome.Wallet && balance+leg.Change < -w.terms.Limit
+		}), outcome, balance)
+	}
+}

@@ -1,0 +1,261 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"meridian/checkers/audit/pb"
+	"meridian/checkers/audit/record"
+)
+
+const (
+	ledger = "/meridian.v1.Ledger/"
+	admin  = "/meridian.v1.Admin/"
+	// Longer than any pause that is injected, so that what a node says on waking is heard.
+	patience        = 12 * time.Second
+	closingPatience = 5 * time.Minute
+)
+
+// Try sends the request that e describes, with the weakest role that should suffice.
+func (n *Node) Try(e record.Event) *record.Event {
+	switch e.Op {
+	case record.OpOpen:
+		return n.TryAs(Operator, e)
+	case record.OpTransfer:
+		return n.TryAs(Payer, e)
+	}
+	return n.TryAs(Auditor, e)
+}
+
+// TryAs records the request with its answer, and returns the same.
+func (n *Node) TryAs(role Role, request record.Event) *record.Event {
+	e, timeout := &request, patience
+	if e.Closing {
+		timeout = closingPatience
+	}
+	ctx, cancel := context.WithTimeout(n.as(role), timeout)
+	defer cancel()
+	call := call{Node: n, ctx: ctx, e: e}
+	e.Node, e.Result, e.Start = n.Name, record.OK, n.cluster.TrueTime()
+	call.send()
+	e.End = n.cluster.TrueTime()
+	n.cluster.out.Add(e)
+	return e
+}
+
+// CutLinks replaces the node's simulated partition.
+func (n *Node) CutLinks(to, from []uint32) error {
+	ctx, cancel := context.WithTimeout(n.as(Operator), patience)
+	defer cancel()
+	request := &pb.CutLinksRequest{DropTo: to, DropFrom: from}
+	return n.conn.Invoke(ctx, admin+"CutLinks", request, &pb.CutLinksReply{}, grpc.WaitForReady(true))
+}
+
+type call struct {
+	*Node
+	ctx context.Context
+	e   *record.Event
+}
+
+func (c call) send() {
+	e := c.e
+	at := &pb.ReadAt{Kind: pb.ReadAt_Kind(e.At), Nanos: e.Nanos}
+	switch e.Op {
+	case record.OpNow:
+		if r := new(pb.Interval); c.unary(ledger+"Now", &pb.NowRequest{}, r) {
+			e.Earliest, e.Latest = r.Earliest, r.Latest
+		}
+	case record.OpOpen:
+		request := &pb.OpenWalletsRequest{Currency: e.Terms.Currency, OpeningBalance: e.Terms.Opening,
+			OverdraftLimit: e.Terms.Limit, Wallets: e.Wallets}
+		if r := new(pb.OpenWalletsReply); c.unary(ledger+"OpenWallets", request, r) {
+			e.TS, e.Count = r.Timestamp, r.Created
+		}
+	case record.OpTransfer:
+		if r := new(pb.TransferReply); c.unary(ledger+"Transfer", toWire(e.Transfer), r) {
+			if e.Result = record.Conflict; r.GetConflict() == nil {
+				setOutcome(e, r.GetOutcome())
+			}
+		}
+	case record.OpLookup:
+		c.lookup()
+	case record.OpRead:
+		if r := new(pb.BalancesReply); c.unary(ledger+"Balances", &pb.BalancesRequest{Wallets: e.Wallets, At: at}, r) {
+			e.TS, e.Balances = r.Timestamp, r.Balances
+		}
+	case record.OpAdmin:
+		// It names no group, so it would change nothing if it were let through.
+		c.unary(admin+"Release", &pb.ReleaseRequest{}, &pb.ReleaseReply{})
+	case record.OpStatement:
+		request := &pb.StatementRequest{Wallet: e.Wallets[0], Period: period(e.After, at)}
+		long(c, "Statement", request, func(part *pb.StatementPart) {
+			for _, line := range part.Lines {
+				p := line.Position
+				position := record.Position{TS: p.GetTimestamp(), Identity: identity(p.GetOwner(), p.GetId())}
+				e.Lines = append(e.Lines, record.Line{Position: position, Change: line.Change, BalanceAfter: line.BalanceAfter})
+			}
+		})
+	case record.OpJournal:
+		long(c, "Journal", &pb.JournalRequest{Period: period(e.After, at)}, func(part *pb.JournalPart) {
+			for _, commit := range part.Commits {
+				e.Commits = append(e.Commits, record.Commit{TS: commit.Timestamp, Transfer: fromWire(commit.Transfer)})
+			}
+		})
+	case record.OpAudit:
+		long(c, "Audit", &pb.AuditRequest{At: at, EveryBalance: e.Listing}, func(part *pb.AuditPart) {
+			for _, run := range part.Balances {
+				e.Wallets, e.Balances = append(e.Wallets, run.Wallets...), append(e.Balances, run.Balances...)
+			}
+			for _, t := range part.Totals {
+				e.Totals = append(e.Totals, record.Total{Currency: t.Currency, Balance: t.Balance, Opening: t.OpeningBalance, Wallets: t.Wallets})
+			}
+		})
+	}
+}
+
+func (c call) lookup() {
+	e, r := c.e, new(pb.LookupReply)
+	if !c.unary(ledger+"Lookup", &pb.LookupRequest{Owner: e.Transfer.Owner, Id: id(e.Transfer.Identity)}, r) {
+		return
+	}
+	switch r.State {
+	case pb.LookupReply_STATE_NOTHING:
+		e.Result = record.Nothing
+	case pb.LookupReply_STATE_PENDING:
+		e.Result = record.Pending
+	default:
+		e.Found = fromWire(r.Transfer)
+		setOutcome(e, r.Outcome)
+	}
+}
+
+func (c call) unary(method string, request, reply proto.Message) bool {
+	var trailer metadata.MD
+	err := c.conn.Invoke(c.ctx, method, request, reply, grpc.Trailer(&trailer))
+	if err != nil {
+		setError(c.e, err, trailer)
+	}
+	return err == nil
+}
+
+type part[T any] interface {
+	*T
+	GetTimestamp() int64
+	GetEnd() *pb.End
+}
+
+// long keeps the rows of an answer that is cut short, because they must be right too.
+func long[T any, P part[T]](c call, method string, request proto.Message, take func(P)) {
+	e := c.e
+	stream, err := c.conn.NewStream(c.ctx, &grpc.StreamDesc{ServerStreams: true}, ledger+method)
+	if err != nil {
+		setError(e, err, nil)
+		return
+	}
+	// A failure to send shows in the first receive.
+	_, _ = stream.SendMsg(request), stream.CloseSend()
+	e.Result = record.CutShort
+	for parts := 0; ; parts++ {
+		next := P(new(T))
+		if err := stream.RecvMsg(next); err != nil {
+			if parts == 0 && err != io.EOF {
+				setError(e, err, stream.Trailer())
+			}
+			return
+		}
+		if e.Result == record.OK || (e.TS != 0 && e.TS != next.GetTimestamp()) {
+			c.cluster.Broken(c.Name, "%s at %d went on with a part at %d, having ended: %t",
+				method, e.TS, next.GetTimestamp(), e.Result == record.OK)
+		}
+		e.TS = next.GetTimestamp()
+		take(next)
+		if end := next.GetEnd(); end != nil {
+			e.Result, e.Count = record.OK, end.Rows
+		}
+	}
+}
+
+// setError believes only a node's own word, or a denial.
+func setError(e *record.Event, err error, trailer metadata.MD) {
+	code, failure := status.Code(err), new(pb.Failure)
+	if words := trailer.Get("meridian-failure-bin"); len(words) > 0 && proto.Unmarshal([]byte(words[0]), failure) == nil {
+		setFailure(e, failure)
+	} else if code == codes.Unauthenticated || code == codes.PermissionDenied {
+		e.Result, e.Detail = record.Denied, "denied"
+	} else {
+		e.Result, e.Detail = record.Unknown, code.String()
+	}
+}
+
+func setFailure(e *record.Event, failure *pb.Failure) {
+	if invalid := failure.GetInvalid(); invalid != nil {
+		e.Result, e.Detail, e.Wallet = record.Invalid, strings.TrimPrefix(invalid.Kind.String(), "KIND_"), invalid.Wallet
+	} else if refused := failure.GetRefused(); refused != nil {
+		e.Result, e.Detail = record.Refused, strings.TrimPrefix(refused.Reason.String(), "REASON_")
+	} else {
+		e.Result, e.Detail = record.Unknown, "said so"
+	}
+}
+
+func setOutcome(e *record.Event, outcome *pb.Outcome) {
+	e.Result, e.TS = record.Confirmed, outcome.GetTimestamp()
+	if outcome != nil && outcome.DeclinedWallet != nil {
+		e.Result, e.Wallet = record.Declined, *outcome.DeclinedWallet
+	}
+}
+
+func id(i record.Identity) *pb.TransferId { return &pb.TransferId{High: i.High, Low: i.Low} }
+
+func identity(owner uint64, id *pb.TransferId) record.Identity {
+	return record.Identity{Owner: owner, High: id.GetHigh(), Low: id.GetLow()}
+}
+
+func period(after record.Position, until *pb.ReadAt) *pb.Period {
+	p := &pb.Period{Until: until}
+	if after == record.EndOf(after.TS) {
+		p.After = &pb.Period_AfterTimestamp{AfterTimestamp: after.TS}
+	} else if after != (record.Position{}) {
+		p.After = &pb.Period_AfterPosition{AfterPosition: &pb.Position{Timestamp: after.TS, Owner: after.Owner, Id: id(after.Identity)}}
+	}
+	return p
+}
+
+// toWire spells a transfer anew each time: legs in any order, and a default owner named or not.
+func toWire(t *record.Transfer) *pb.Transfer {
+	wire := &pb.Transfer{Id: id(t.Identity), Currency: t.Currency, Reference: t.Reference}
+	for _, i := range rand.Perm(len(t.Legs)) {
+		wire.Legs = append(wire.Legs, &pb.Leg{Wallet: t.Legs[i].Wallet, Change: t.Legs[i].Change})
+	}
+	if t.Owner != DefaultOwner(t.Legs) || rand.N(2) == 0 {
+		wire.Owner = proto.Uint64(t.Owner)
+	}
+	return wire
+}
+
+// DefaultOwner is the first debited wallet of sorted legs.
+func DefaultOwner(legs []record.Leg) (owner uint64) {
+	for _, leg := range legs {
+		if leg.Change < 0 {
+			owner = cmp.Or(owner, leg.Wallet)
+		}
+	}
+	return owner
+}
+
+func fromWire(wire *pb.Transfer) *record.Transfer {
+	t := &record.Transfer{Identity: identity(wire.GetOwner(), wire.GetId()), Currency: wire.GetCurrency(), Reference: wire.GetReference()}
+	for _, leg := range wire.GetLegs() {
+		t.Legs = append(t.Legs, record.Leg{Wallet: leg.Wallet, Change: leg.Change})
+	}
+	return t
+}

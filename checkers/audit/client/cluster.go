@@ -1,0 +1,175 @@
+// Package client makes single tries on chosen nodes, and records each. It never retries, routes or
+// avoids a node: a sick node's answers are the ones that the audit is after.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/BurntSushi/toml"
+	"golang.org/x/sys/unix"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+
+	"meridian/checkers/audit/record"
+)
+
+type Role string
+
+const (
+	Nobody   Role = "nobody"
+	Auditor  Role = "auditor"
+	Payer    Role = "payer"
+	Operator Role = "operator"
+)
+
+// Process is a node's or a master's entry in the cluster file.
+type Process struct {
+	Name   string
+	Region int
+	API    string
+}
+
+type File struct {
+	Secrets   string
+	Reference struct {
+		StateFile string `toml:"state_file"`
+	}
+	Masters, Nodes []Process
+}
+
+type Cluster struct {
+	Path   string
+	out    *record.Writer
+	origin int64
+	tls    *tls.Config
+	tokens map[Role]string
+
+	mutex sync.Mutex
+	nodes []*Node
+}
+
+type Node struct {
+	Process
+	Index   uint32
+	cluster *Cluster
+	conn    *grpc.ClientConn
+}
+
+// Connect must run on the reference's host, where true time is the raw counter plus an offset.
+func Connect(path string, out *record.Writer) (*Cluster, error) {
+	c := &Cluster{Path: path, out: out, tokens: map[Role]string{Nobody: "not-a-token"}}
+	file, err := c.File()
+	read := func(name ...string) []byte {
+		bytes, failure := os.ReadFile(filepath.Join(filepath.Dir(path), filepath.Join(name...)))
+		err = cmp.Or(err, failure)
+		return bytes
+	}
+	for _, role := range []Role{Auditor, Payer, Operator} {
+		c.tokens[role] = strings.TrimSpace(string(read(file.Secrets, string(role)+".token")))
+	}
+	c.tls = &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "api.meridian"}
+	c.tls.RootCAs.AppendCertsFromPEM(read(file.Secrets, "ca.pem"))
+
+	var state struct {
+		Boot   string
+		Origin int64
+	}
+	if failure := json.Unmarshal(read(file.Reference.StateFile), &state); cmp.Or(err, failure) != nil {
+		return nil, cmp.Or(err, failure)
+	}
+	if boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id"); strings.TrimSpace(string(boot)) != state.Boot {
+		return nil, errors.New("the reference does not run on this host, so true time is not known here")
+	}
+	c.origin = state.Origin
+	return c, c.Refresh()
+}
+
+func (c *Cluster) File() (file File, err error) {
+	_, err = toml.DecodeFile(c.Path, &file)
+	return file, err
+}
+
+// Refresh connects to the nodes that the file has gained. Retired ones go on being asked.
+func (c *Cluster) Refresh() error {
+	file, err := c.File()
+	if err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i := len(c.nodes); i < len(file.Nodes); i++ {
+		// Reconnect eagerly, to be among the first that a restarted node hears.
+		eager := backoff.Config{BaseDelay: 30 * time.Millisecond, Multiplier: 1, MaxDelay: 30 * time.Millisecond}
+		conn, err := grpc.NewClient("passthrough:///"+file.Nodes[i].API,
+			grpc.WithTransportCredentials(credentials.NewTLS(c.tls)), grpc.WithNoProxy(), grpc.WithDisableRetry(),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: eager, MinConnectTimeout: 5 * time.Second}))
+		if err != nil {
+			return err
+		}
+		conn.Connect()
+		c.nodes = append(c.nodes, &Node{file.Nodes[i], uint32(i), c, conn})
+	}
+	return nil
+}
+
+func (c *Cluster) Nodes() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.nodes
+}
+
+// Any prefers a node that holds a connection open, as a stopped or frozen one does.
+func (c *Cluster) Any() *Node {
+	nodes := c.Nodes()
+	for range 4 * len(nodes) {
+		if node := nodes[rand.N(len(nodes))]; node.Connected() {
+			return node
+		}
+	}
+	return nodes[rand.N(len(nodes))]
+}
+
+func (c *Cluster) TrueTime() int64 {
+	var raw unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &raw); err != nil {
+		panic(err)
+	}
+	return raw.Nano() + c.origin
+}
+
+// Note records something that began at `start` and ends now.
+func (c *Cluster) Note(op record.Op, node string, start int64, detail string) {
+	c.out.Add(&record.Event{Op: op, Node: node, Start: start, End: c.TrueTime(), Detail: detail})
+}
+
+// Broken records a violation that needs no checker to see.
+func (c *Cluster) Broken(node, format string, args ...any) {
+	c.Note(record.OpBroken, node, c.TrueTime(), fmt.Sprintf(format, args...))
+}
+
+func (n *Node) Connected() bool {
+	state := n.conn.GetState()
+	if state == connectivity.Idle {
+		n.conn.Connect()
+	}
+	return state == connectivity.Ready
+}
+
+func (n *Node) as(role Role) context.Context {
+	return metadata.AppendToOutgoingContext(context.Background(), "authorization", "Bearer "+n.cluster.tokens[role])
+}

@@ -1,0 +1,273 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"meridian/checkers/audit/client"
+	"meridian/checkers/audit/record"
+)
+
+// An episode starts from a whole cluster and undoes what it did. To stay in the fault model, only
+// node a's clock is ever wrong, only one disk forgets, and at most two of a region's masters lie.
+type episode struct {
+	name string
+	play func(*scene)
+}
+
+type scene struct {
+	*fleet
+	random  *rand.Rand
+	a, b, c *member
+}
+
+var withinModel = []episode{
+	{"kill", func(s *scene) { s.kill(s.a); s.pause(0, 3); s.start(s.a) }},
+	{"kill-twice", func(s *scene) {
+		s.kill(s.a)
+		s.pause(1, 2)
+		s.start(s.a)
+		s.pause(0.1, 1)
+		s.kill(s.a, s.b)
+		s.start(s.b, s.a)
+	}},
+	{"kill-all", func(s *scene) { s.kill(s.nodes...); s.kill(s.masters...); s.start(s.nodes...); s.start(s.masters...) }},
+	{"kill-mid-answer", (*scene).killMidAnswer},
+	{"stop", func(s *scene) { s.signal(s.a, syscall.SIGSTOP); s.pause(1, 4); s.signal(s.a, syscall.SIGCONT) }},
+	{"freeze", func(s *scene) { s.clock(4, "freeze", "3s") }},
+	{"freeze-cut-off", func(s *scene) { s.isolate(s.a); s.clock(4, "freeze", "3s"); s.reconnect(s.a) }},
+	{"stall", func(s *scene) { s.clock(2.5, "stall", "2s") }},
+	{"stall-cut-off", func(s *scene) { s.isolate(s.a); s.clock(3.5, "stall", "3s"); s.reconnect(s.a) }},
+	{"jumps", (*scene).jumps},
+	{"jumps-witness-dead", func(s *scene) { s.kill(s.b); s.jumps(); s.start(s.b) }},
+	{"jumps-masters-silent", (*scene).jumpsUnnoticed},
+	{"drift", func(s *scene) { s.clock(3, "drift", s.oneOf("5000ppm", "-5000ppm", "100000ppm", "-100000ppm")) }},
+	{"partition", func(s *scene) { s.isolate(s.a); s.pause(1, 4); s.reconnect(s.a) }},
+	{"partitions-one-way", (*scene).tangle},
+	{"old-disk", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.b); s.forget(s.b); s.start(s.b) }},
+	{"empty-disk", func(s *scene) { s.kill(s.b); s.forget(s.b); s.start(s.b) }},
+	{"old-disk-majority", func(s *scene) { s.backUp(s.b); s.forgetfulMajority() }},
+	{"empty-disk-majority", (*scene).forgetfulMajority},
+	{"old-disk-kill-all", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.nodes...); s.forget(s.b); s.start(s.nodes...) }},
+	{"too-uncertain", (*scene).tooUncertain},
+	{"surge-kill", func(s *scene) {
+		s.surge.Store(true)
+		s.pause(1, 1)
+		s.kill(s.a)
+		s.pause(1, 1)
+		s.surge.Store(false)
+		s.start(s.a)
+	}},
+	{"add-and-drain", (*scene).addAndDrain},
+	{"replace-dead", func(s *scene) { s.kill(s.a); s.meridian("replace", s.a.Name, "--timeout-s", "120") }},
+}
+
+// These must fail the audit. They show that real damage gets through the recorder to the verdict.
+var beyondModel = []episode{
+	{"all-masters-lie", func(s *scene) { s.toAll(s.masters, "lie", "-50ms"); s.pause(3, 3); s.toAll(s.masters, "heal") }},
+	{"all-disks-old", func(s *scene) {
+		for _, node := range s.nodes {
+			s.backUp(node)
+		}
+		s.pause(2, 2)
+		s.kill(s.nodes...)
+		for _, node := range s.nodes {
+			s.forget(node)
+		}
+		s.start(s.nodes...)
+	}},
+}
+
+type Plan struct {
+	Binary   string
+	Episodes string // "all", or names with commas between.
+	Rounds   int
+	Seed     uint64
+}
+
+// Play runs each episode once a round, in an order drawn from the seed.
+func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.Bool) (err error) {
+	episodes := slices.Clone(withinModel)
+	if p.Episodes != "all" {
+		known := slices.Concat(withinModel, beyondModel)
+		episodes = nil
+		for name := range strings.SplitSeq(p.Episodes, ",") {
+			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
+			if i < 0 {
+				return fmt.Errorf("there is no episode %q", name)
+			}
+			episodes = append(episodes, known[i])
+		}
+	}
+	defer func() {
+		if thrown := recover(); thrown != nil {
+			failed, ours := thrown.(failure)
+			if !ours {
+				panic(thrown)
+			}
+			err = failed
+		}
+	}()
+	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, surge: surge}, random: rand.New(rand.NewPCG(p.Seed, 0))}
+	s.awaitWhole()
+	for range p.Rounds {
+		for _, i := range s.random.Perm(len(episodes)) {
+			must(ctx.Err())
+			s.play(episodes[i])
+		}
+	}
+	return nil
+}
+
+func (s *scene) play(e episode) {
+	// The pause also lets the last episode's lies and jumps leave every clock's window.
+	s.pause(1.5, 2)
+	order := s.random.Perm(len(s.nodes))
+	s.a, s.b, s.c = s.nodes[order[0]], s.nodes[order[1]], s.nodes[order[2]]
+	start, began := s.cluster.TrueTime(), time.Now()
+	story := fmt.Sprintf("%s a=%s b=%s masters=%s", e.name, s.a.Name, s.b.Name, s.troubleMasters(e))
+	log.Print(story)
+	e.play(s)
+	s.toAll(s.masters, "heal")
+	played := time.Since(began)
+	s.awaitWhole()
+	if healing := time.Since(began) - played; healing > 10*time.Second {
+		log.Printf("  it took %v to be whole again", healing.Round(time.Second))
+	}
+	s.cluster.Note(record.OpFault, "", start, story)
+}
+
+// troubleMasters sets the backdrop for an episode.
+func (s *scene) troubleMasters(e episode) string {
+	switch kind := s.random.IntN(4); {
+	case e.name == "too-uncertain" || e.name == "all-masters-lie" || kind == 0:
+		return "well"
+	case kind == 1:
+		// Wide intervals make commit-wait long, and hide small jumps from the clock that made them.
+		s.toAll(s.masters, "widen", "14ms")
+		s.pause(1, 1)
+		return "wide"
+	}
+	lie := s.oneOf("lie 5ms", "lie -5ms", "lie 1s", "lie -1s", "lie-narrow 50us", "lie-narrow -50us",
+		"lie-slide 300ppm", "lie-slide -300ppm", "lie-split 5ms", "lose-reference 30ms")
+	liars := map[int]int{}
+	for _, i := range s.random.Perm(len(s.masters)) {
+		if master := s.masters[i]; liars[master.Region] < 2 {
+			liars[master.Region]++
+			s.fault(master, strings.Fields(lie)...)
+		}
+	}
+	return strings.ReplaceAll(lie, " ", ":")
+}
+
+func (s *scene) pause(least, most float64) {
+	time.Sleep(time.Duration((least + s.random.Float64()*(most-least)) * float64(time.Second)))
+}
+
+func (s *scene) oneOf(choices ...string) string { return choices[s.random.IntN(len(choices))] }
+
+func (s *scene) toAll(members []*member, kind ...string) {
+	for _, m := range members {
+		s.fault(m, kind...)
+	}
+}
+
+func (s *scene) clock(seconds float64, kind ...string) {
+	s.fault(s.a, kind...)
+	s.pause(seconds, seconds)
+	s.fault(s.a, "heal")
+}
+
+func (s *scene) jumps() {
+	for range 10 {
+		s.clock(0.3, "jump", s.oneOf("", "-")+s.oneOf("300us", "2ms", "6ms", "15ms", "200ms", "3s", "3600s"))
+	}
+}
+
+// jumpsUnnoticed leaves a's clock no master to learn of its error from.
+func (s *scene) jumpsUnnoticed() {
+	for _, master := range s.masters {
+		s.signal(master, syscall.SIGSTOP)
+	}
+	s.clock(2, "jump", s.oneOf("1ms", "8ms", "3s"))
+	for _, master := range s.masters {
+		s.signal(master, syscall.SIGCONT)
+	}
+}
+
+// killMidAnswer asks a and b for a long journal, kills a meanwhile, and has c resume what is cut short.
+func (s *scene) killMidAnswer() {
+	var asking sync.WaitGroup
+	for _, node := range []*member{s.a, s.b} {
+		asking.Go(func() {
+			e := s.node(node).Try(record.Event{Op: record.OpJournal, After: record.EndOf(s.cluster.TrueTime() - int64(20*time.Second))})
+			if e.Result == record.CutShort && len(e.Commits) > 0 {
+				last := e.Commits[len(e.Commits)-1].Position()
+				s.node(s.c).Try(record.Event{Op: record.OpJournal, After: last, At: record.AtTimestamp, Nanos: e.TS})
+			}
+		})
+	}
+	s.pause(0.03, 0.08)
+	s.kill(s.a)
+	asking.Wait()
+	s.start(s.a)
+}
+
+// tangle cuts links at random, each way on its own, and changes them before things can settle.
+func (s *scene) tangle() {
+	for range 4 {
+		for _, node := range s.nodes {
+			deaf := slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return m == node || s.random.IntN(3) > 0 })
+			s.cut(node, deaf, nil)
+		}
+		s.pause(0.3, 1.5)
+	}
+	s.reconnect(s.nodes...)
+}
+
+// forgetfulMajority aims at rule 4. Commits land on a and b alone. Then a is cut off, and b, having
+// forgotten them, meets c, which never had them. Those two must not serve.
+func (s *scene) forgetfulMajority() {
+	s.isolate(s.c)
+	s.pause(2, 3)
+	s.kill(s.b)
+	s.isolate(s.a)
+	s.forget(s.b)
+	s.reconnect(s.c)
+	s.start(s.b)
+	s.pause(7, 7)
+	s.reconnect(s.a)
+}
+
+// tooUncertain puts the error bound of a's region just over 10 ms.
+func (s *scene) tooUncertain() {
+	s.toAll(slices.DeleteFunc(slices.Clone(s.masters), func(m *member) bool { return m.Region != s.a.Region }), "widen", "20100us")
+	s.pause(1.5, 1.5) // The documents allow it a second.
+	start := s.cluster.TrueTime()
+	s.pause(2, 2)
+	for _, node := range s.nodes {
+		if node.Region == s.a.Region {
+			s.cluster.Note(record.OpUncertain, node.Name, start, "")
+		}
+	}
+}
+
+// addAndDrain has a node crash while replicas move. The drained node is asked for a while longer.
+func (s *scene) addAndDrain() {
+	s.meridian("add-node", "--region", fmt.Sprint(s.a.Region), "--no-wait")
+	s.meridian("drain", s.a.Name, "--no-wait")
+	s.pause(0.5, 2)
+	s.kill(s.b)
+	s.start(s.b)
+	s.meridian("status", "--wait", "settled")
+	s.pause(2, 2)
+	s.kill(s.a)
+}

@@ -1,0 +1,159 @@
+// Package faults breaks a cluster made by `meridian up`, with signals and documented commands.
+package faults
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"meridian/checkers/audit/client"
+)
+
+type member struct {
+	Name    string
+	Region  int
+	Pid     int
+	DataDir string `json:"data_dir"`
+	Retired bool
+}
+
+// A fleet's methods panic with a failure, which ends the faults and is recorded.
+type fleet struct {
+	binary  string
+	cluster *client.Cluster
+	surge   *atomic.Bool
+	nodes   []*member // Without the retired.
+	masters []*member
+}
+
+type failure struct{ error }
+
+func must(err error) {
+	if err != nil {
+		panic(failure{err})
+	}
+}
+
+func (f *fleet) meridian(args ...string) []byte {
+	command := exec.Command(f.binary, append([]string{args[0], "--cluster", f.cluster.Path}, args[1:]...)...)
+	var complaint strings.Builder
+	command.Stderr = &complaint
+	out, err := command.Output()
+	if err != nil {
+		said := strings.TrimSpace(complaint.String())
+		must(fmt.Errorf("meridian %s: %w: %s", strings.Join(args, " "), err, said[max(0, len(said)-400):]))
+	}
+	return out
+}
+
+// awaitWhole fails if a node has died by itself, since only an episode starts the ones it killed.
+func (f *fleet) awaitWhole() {
+	var status struct{ Nodes, Masters []*member }
+	must(json.Unmarshal(f.meridian("status", "--wait", "whole", "--timeout-s", "90", "--json"), &status))
+	f.nodes = slices.DeleteFunc(status.Nodes, func(m *member) bool { return m.Retired })
+	f.masters = status.Masters
+	file, err := f.cluster.File()
+	must(err)
+	for i, master := range file.Masters {
+		f.masters[i].Region = master.Region
+	}
+	must(f.cluster.Refresh())
+}
+
+func (f *fleet) fault(m *member, kind ...string) {
+	f.meridian(append([]string{"fault", m.Name}, kind...)...)
+}
+
+func (f *fleet) signal(m *member, signal syscall.Signal) {
+	if m.Pid <= 0 {
+		must(fmt.Errorf("%s has no process", m.Name))
+	}
+	if err := syscall.Kill(m.Pid, signal); err != nil {
+		must(fmt.Errorf("%s had died by itself: %w", m.Name, err))
+	}
+}
+
+func (f *fleet) kill(members ...*member) {
+	for _, m := range members {
+		f.signal(m, syscall.SIGKILL)
+	}
+	for _, m := range members {
+		// Its files are closed once only the first thread's entry is left, or none.
+		for {
+			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.Pid))
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.Pid))
+			if len(threads) == 0 || (len(threads) == 1 && strings.Contains(string(stat), ") Z ")) {
+				break
+			}
+			time.Sleep(5 * time.Millisecond)
+		}
+	}
+}
+
+func (f *fleet) start(members ...*member) {
+	for _, m := range members {
+		kind := "node"
+		if m.DataDir == "" {
+			kind = "master"
+		}
+		logPath := filepath.Join(filepath.Dir(f.cluster.Path), "logs", m.Name+".log")
+		log, err := os.OpenFile(logPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
+		must(err)
+		command := exec.Command(f.binary, kind, "--cluster", f.cluster.Path, "--name", m.Name)
+		command.Stdout, command.Stderr = log, log
+		must(command.Start())
+		must(log.Close())
+		m.Pid = command.Process.Pid
+		go command.Wait()
+	}
+}
+
+// backUp copies a stopped node's folder, which is what a snapshot of its disk would hold.
+func (f *fleet) backUp(m *member) {
+	f.signal(m, syscall.SIGSTOP)
+	defer f.signal(m, syscall.SIGCONT)
+	time.Sleep(100 * time.Millisecond)
+	must(exec.Command("cp", "-a", m.DataDir, m.DataDir+".old").Run())
+}
+
+// forget gives a dead node its backup, or an empty disk if it has none.
+func (f *fleet) forget(m *member) {
+	must(os.RemoveAll(m.DataDir))
+	if err := os.Rename(m.DataDir+".old", m.DataDir); !os.IsNotExist(err) {
+		must(err)
+	}
+}
+
+func (f *fleet) node(m *member) *client.Node {
+	nodes := f.cluster.Nodes()
+	return nodes[slices.IndexFunc(nodes, func(n *client.Node) bool { return n.Name == m.Name })]
+}
+
+// cut has m drop what it sends to some nodes and what it hears from some. With none, it heals.
+func (f *fleet) cut(m *member, to, from []*member) {
+	indexes := func(members []*member) (all []uint32) {
+		for _, m := range members {
+			all = append(all, f.node(m).Index)
+		}
+		return all
+	}
+	must(f.node(m).CutLinks(indexes(to), indexes(from)))
+}
+
+func (f *fleet) isolate(m *member) {
+	others := slices.DeleteFunc(slices.Clone(f.nodes), func(other *member) bool { return other == m })
+	f.cut(m, others, others)
+}
+
+func (f *fleet) reconnect(members ...*member) {
+	for _, m := range members {
+		f.cut(m, nil, nil)
+	}
+}

@@ -1,0 +1,253 @@
+// Package load sends every kind of request to every node, and then settles what is in doubt.
+//
+// The load is open: a node that has stopped answering goes on getting requests, so that on waking
+// it finds some that were sent after others had moved on without it.
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"meridian/checkers/audit/client"
+	"meridian/checkers/audit/record"
+)
+
+const (
+	callsMax     = 20000 // Unary calls and long answers under way.
+	hotPerSecond = 400
+	surgeFactor  = 10
+)
+
+// An intent is one content for one identity, with what its tries have shown so far.
+type intent struct {
+	*record.Transfer
+	doubted, declined, refused, final atomic.Bool
+}
+
+type Load struct {
+	cluster *client.Cluster
+	rate    float64
+	founded int64
+	// Surge multiplies the rate on the streams while it is set.
+	Surge atomic.Bool
+
+	lastStamp  atomic.Int64
+	latecomers atomic.Uint64
+	calls      chan struct{}
+	underWay   sync.WaitGroup
+
+	mutex     sync.Mutex
+	intents   []*intent
+	opens     []record.Event
+	exchanges map[*client.Node]*client.Exchange
+}
+
+// New opens the wallets. The rate is of new transfers a second; half as many reads go with them.
+func New(cluster *client.Cluster, rate float64) (*Load, error) {
+	l := &Load{cluster: cluster, rate: rate, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
+	for _, open := range founding() {
+		opened, err := l.insist(open, nil)
+		if err != nil {
+			return nil, err
+		}
+		l.founded = max(l.founded, opened.TS)
+	}
+	l.lastStamp.Store(l.founded + 1)
+	l.transfer(false)
+	return l, nil
+}
+
+func (l *Load) hotShare() float64 {
+	if l.Surge.Load() {
+		return 0
+	}
+	return min(0.3, hotPerSecond/l.rate)
+}
+
+// Run returns when ctx is done and every request has ended.
+func (l *Load) Run(ctx context.Context) {
+	var senders sync.WaitGroup
+	every := func(perSecond float64, surges bool, send func()) {
+		senders.Go(func() {
+			for owed, last := 0.0, time.Now(); ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+				seconds := min(time.Since(last).Seconds(), 0.1)
+				if last = time.Now(); surges && l.Surge.Load() {
+					seconds *= surgeFactor
+				}
+				for owed += perSecond * seconds; owed >= 1; owed-- {
+					send()
+				}
+			}
+		})
+	}
+	every(l.rate, true, func() { l.transfer(true) })
+	every(l.rate/2, false, func() { l.send(l.newRead(), true, nil) })
+	every(l.rate/50, false, func() { l.try(l.anIntent(chance(0.5)), true, 0) })
+	every(200, false, func() { l.transfer(false) })
+	every(200, false, func() { l.send(l.newRead(), false, nil) })
+	every(200, false, func() { l.send(record.Event{Op: record.OpNow}, false, nil) })
+	every(200, false, func() {
+		l.send(record.Event{Op: record.OpLookup, Transfer: l.anIntent(chance(0.7)).Transfer}, false, nil)
+	})
+	every(20, false, func() { l.send(l.newPeriod(record.OpStatement, 200*time.Millisecond), false, l.resume) })
+	every(4, false, func() { l.send(l.newPeriod(record.OpJournal, 40*time.Millisecond), false, l.resume) })
+	every(4, false, l.audit)
+	every(10, false, l.openLatecomer)
+	every(10, false, l.misbehave)
+	every(2, false, func() { _ = l.cluster.Refresh() }) // A failure is mended by the next.
+	senders.Wait()
+	l.underWay.Wait()
+}
+
+// send makes one try on any node, unless too many are under way. It calls done if it made it.
+func (l *Load) send(e record.Event, streamed bool, done func(*record.Event)) {
+	node := l.cluster.Any()
+	if !node.Connected() {
+		return
+	}
+	l.underWay.Add(1)
+	finish := func(answer *record.Event) {
+		if answer != nil && done != nil {
+			done(answer)
+		}
+		l.underWay.Done()
+	}
+	if streamed {
+		if !l.exchange(node).Try(e, finish) {
+			finish(nil)
+		}
+		return
+	}
+	select {
+	case l.calls <- struct{}{}:
+		go func() {
+			answer := node.Try(e)
+			<-l.calls
+			finish(answer)
+		}()
+	default:
+		finish(nil)
+	}
+}
+
+func (l *Load) exchange(node *client.Node) *client.Exchange {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.exchanges[node] == nil {
+		l.exchanges[node] = node.OpenExchange()
+	}
+	return l.exchanges[node]
+}
+
+func (l *Load) intend(t *record.Transfer) *intent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.intents = append(l.intents, &intent{Transfer: t})
+	return l.intents[len(l.intents)-1]
+}
+
+func (l *Load) anIntent(recent bool) *intent {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	reach := len(l.intents)
+	if recent {
+		reach = min(reach, 4<<rand.N(12))
+	}
+	return l.intents[len(l.intents)-1-rand.N(reach)]
+}
+
+// transfer sends a new one, at times racing a copy or a rival through another node.
+func (l *Load) transfer(streamed bool) {
+	first := l.intend(l.newTransfer())
+	l.try(first, streamed, 2)
+	if chance(0.05) {
+		l.try(first, true, 0)
+	}
+	if chance(0.02) {
+		l.try(l.intend(rival(first.Transfer)), true, 1)
+	}
+	if chance(0.01) {
+		l.try(l.intend(rival(l.anIntent(chance(0.5)).Transfer)), true, 0)
+	}
+}
+
+// try gives up on many failures, so that a refusal which had an effect is not covered by a retry.
+func (l *Load) try(i *intent, streamed bool, retries int) {
+	l.send(record.Event{Op: record.OpTransfer, Transfer: i.Transfer}, streamed, func(e *record.Event) {
+		switch e.Result {
+		case record.Confirmed, record.Declined, record.Conflict:
+			i.final.Store(true)
+			i.declined.Store(e.Result == record.Declined)
+			if e.Result == record.Confirmed {
+				l.lastStamp.Store(max(e.TS, l.founded+1))
+			}
+			return
+		case record.Unknown:
+			i.doubted.Store(true)
+		default:
+			i.refused.Store(true)
+		}
+		if retries > 0 && chance(0.4) {
+			l.try(i, streamed, retries-1)
+		}
+	})
+}
+
+// resume asks any node for the rest of a long answer, as if it had been cut at some row.
+func (l *Load) resume(e *record.Event) {
+	rest := record.Event{Op: e.Op, Wallets: e.Wallets, At: record.AtTimestamp, Nanos: e.TS}
+	switch {
+	case len(e.Lines) > 0:
+		rest.After = e.Lines[rand.N(len(e.Lines))].Position
+	case len(e.Commits) > 0:
+		rest.After = e.Commits[rand.N(len(e.Commits))].Position()
+	default:
+		return
+	}
+	l.send(rest, false, nil)
+}
+
+func (l *Load) audit() {
+	e := l.snapshot(record.OpAudit)
+	e.Listing = chance(0.5)
+	l.send(e, false, nil)
+}
+
+// openLatecomer races two openings of one wallet, on the same terms or not.
+func (l *Load) openLatecomer() {
+	wallet := lateFirst + l.latecomers.Add(1) - 1
+	for range 2 {
+		terms := record.Terms{Currency: "USD", Opening: 100 + rand.N[int64](2)}
+		open := record.Event{Op: record.OpOpen, Wallets: []uint64{wallet}, Terms: terms}
+		l.mutex.Lock()
+		l.opens = append(l.opens, open)
+		l.mutex.Unlock()
+		l.send(open, false, nil)
+	}
+}
+
+// misbehave sends something that must be turned away and leave no trace.
+func (l *Load) misbehave() {
+	t := among(distinct(2, crowd))
+	if chance(0.6) {
+		l.send(spoil(t), chance(0.5), func(*record.Event) { l.try(l.intend(t), true, 0) })
+		return
+	}
+	trespasses := []struct {
+		role    client.Role
+		request record.Event
+	}{
+		{client.Auditor, record.Event{Op: record.OpTransfer, Transfer: t}},
+		{client.Nobody, record.Event{Op: record.OpTransfer, Transfer: t}},
+		{client.Payer, record.Event{Op: record.OpOpen, Wallets: []uint64{neverOpened}, Terms: record.Terms{Currency: "EUR"}}},
+		{client.Payer, record.Event{Op: record.OpAdmin}},
+		{client.Nobody, record.Event{Op: record.OpRead, Wallets: []uint64{merchant}}},
+		{client.Nobody, record.Event{Op: record.OpAudit}},
+	}
+	trespass := trespasses[rand.N(len(trespasses))]
+	trespass.request.Expect = "denied"
+	l.underWay.Go(func() { l.cluster.Any().TryAs(trespass.role, trespass.request) })
+}

@@ -1,0 +1,106 @@
+// Audit records what a cluster tells its clients under load and faults, and checks the record
+// against the promises. It shares nothing with the product but the .proto files. See README.md.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"meridian/checkers/audit/check"
+	"meridian/checkers/audit/client"
+	"meridian/checkers/audit/faults"
+	"meridian/checkers/audit/load"
+	"meridian/checkers/audit/record"
+)
+
+func main() {
+	log.SetFlags(log.Ltime)
+	var plan faults.Plan
+	cluster := flag.String("cluster", "", "the file of a cluster that has keys and no wallets")
+	rate := flag.Float64("rate", 5000, "new transfers a second")
+	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
+	flag.StringVar(&plan.Episodes, "episodes", "", "`all`, or a list. With none, record until interrupted, and leave the faults to others")
+	flag.IntVar(&plan.Rounds, "rounds", 1, "how often to play each episode")
+	flag.Uint64Var(&plan.Seed, "seed", 1, "picks the episodes' order, victims and amounts")
+	flag.Usage = func() {
+		fmt.Fprintln(os.Stderr, "usage: audit [flags] record|check|plant FILE")
+		flag.PrintDefaults()
+	}
+	flag.Parse()
+
+	var err error
+	switch verb, path := flag.Arg(0), flag.Arg(1); {
+	case flag.NArg() == 2 && verb == "record":
+		err = makeRecord(path, *cluster, *rate, plan)
+	case flag.NArg() == 2 && (verb == "check" || verb == "plant"):
+		err = judge(path, verb == "plant")
+	default:
+		flag.Usage()
+		os.Exit(2)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}
+
+// makeRecord leaves the cluster's failures in the record, for the checker to report.
+func makeRecord(path, clusterFile string, rate float64, plan faults.Plan) error {
+	out, err := record.Create(path)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.Connect(clusterFile, out)
+	if err != nil {
+		return err
+	}
+	traffic, err := load.New(cluster, rate)
+	if err != nil {
+		return err
+	}
+	interrupted, release := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	loading, stop := context.WithCancel(context.Background())
+	go func() {
+		defer stop()
+		defer release()
+		if plan.Episodes == "" {
+			<-interrupted.Done()
+		} else if err := plan.Play(interrupted, cluster, &traffic.Surge); err != nil {
+			log.Print(err)
+			cluster.Broken("", "the episodes did not finish: %v", err)
+		}
+		time.Sleep(2 * time.Second)
+	}()
+	log.Print("load started")
+	traffic.Run(loading)
+	log.Print("settling")
+	if err := traffic.Settle(); err != nil {
+		cluster.Broken("", "%v", err)
+	}
+	return out.Close()
+}
+
+func judge(path string, plant bool) error {
+	events, err := record.Read(path)
+	if err != nil {
+		return err
+	}
+	if plant {
+		if !check.Plant(events, os.Stdout) {
+			return errors.New("a planted violation was missed")
+		}
+		return nil
+	}
+	report := check.Check(events)
+	report.Print(os.Stdout)
+	if report.Violations() > 0 {
+		return errors.New("the audit failed")
+	}
+	return nil
+}
