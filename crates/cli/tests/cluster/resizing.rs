@@ -42,6 +42,24 @@ fn a_dead_node_is_replaced_under_load_and_its_successor_counts() {
 }
 
 #[test]
+fn a_region_lost_for_good_is_drained_and_later_rebuilt() {
+    let mut layout = LocalLayout { nodes: 6, lanes: 1, ..small() };
+    layout.shape.regions = 3;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let traffic = cluster.load(8);
+    for name in ["node0", "node3"] {
+        cluster.fleet.kill(name).unwrap();
+    }
+    cluster.run("drain node0 node3 --timeout-s 120").succeeds();
+    cluster.run("add-node --region 0 --timeout-s 120").succeeds();
+    cluster.fleet.reload().unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("it leads again", || surveyor.survey().leader(0).is_some_and(|it| it.0 == 6));
+    assert_sound(traffic);
+}
+
+#[test]
 fn a_pinned_group_is_led_where_it_is_pinned() {
     let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
     let wanted = cluster.fleet.cluster().topology().placement[0].wanted.clone();
