@@ -101,6 +101,11 @@ impl<D: Disk> Engine<D> {
                 self.front.topology_changed(lane);
             }
             Input::Topology(_) => {}
+            Input::WriteOff { group, lost } => {
+                if let Some(group) = self.groups.stir(group) {
+                    group.replica.write_off(lane, &lost);
+                }
+            }
             Input::Release { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.replica.release(lane);

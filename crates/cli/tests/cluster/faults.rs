@@ -143,6 +143,34 @@ fn with_one_node_gone_and_another_restarted_only_the_operator_brings_shards_back
 }
 
 #[test]
+fn with_most_replicas_gone_the_survivor_serves_only_once_they_are_written_off() {
+    let mut cluster = whole_cluster();
+    pay_all(&cluster, 1);
+    cluster.fleet.kill("node1").unwrap();
+    // Now every commit needs node0, so it holds them all.
+    pay_all(&cluster, 2);
+    cluster.fleet.kill("node2").unwrap();
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    eventually("every group misses both", || {
+        let survey = surveyor.survey();
+        (0..groups)
+            .all(|group| survey.replica(0, group).is_some_and(|it| it.waiting_for.len() == 2))
+    });
+    cluster.run("release --accept-data-loss").fails(1, "no such group");
+    cluster.run("release --write-off node2 --accept-data-loss").fails(1, "no such group");
+    cluster.run("release --write-off node1,node2").fails(1, "had not reached node0 are lost");
+    cluster.run("release --write-off node1,node2 --accept-data-loss").succeeds();
+
+    // They come back as new, which also gives node0 its witnesses again.
+    for (_, node) in ["node1", "node2"].map(|name| cluster.fleet.cluster().node(name).unwrap()) {
+        std::fs::remove_dir_all(cluster.fleet.cluster().locate(&node.data_dir)).unwrap();
+    }
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    assert_paid(&cluster, 2);
+}
+
+#[test]
 fn a_node_without_time_refuses_and_hands_over_its_shards() {
     let mut layout = LocalLayout { nodes: 3, ..small() };
     layout.shape.regions = 3;

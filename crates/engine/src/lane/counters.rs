@@ -24,6 +24,6 @@ counters! {
     inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
     leases reads_blocked reads_from_followers reads_moved_back congested
     elections tenures handovers handovers_abandoned quorum_lost peer_restarts
-    rejoined votes_withheld readmissions releases replicas_created replicas_destroyed
+    rejoined votes_withheld readmissions releases write_offs replicas_created replicas_destroyed
     promotions removals checkpoints compactions fetches installs
 }

@@ -84,6 +84,12 @@ pub enum Input<B> {
     Release {
         group: GroupId,
     },
+    /// The operator's word that these nodes' replicas are gone for good, to be given to every
+    /// survivor of a group that has no majority without them. Commits that only they held are lost.
+    WriteOff {
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
 }
 
 #[derive(Debug)]

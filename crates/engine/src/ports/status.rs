@@ -27,7 +27,8 @@ pub struct GroupStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The silent peers that keep a held or catching-up replica from rejoining.
+    /// The silent peers that keep a held or catching-up replica from rejoining. In any other role:
+    /// the silent voters, once their absence has kept the group leaderless for some seconds.
     pub waiting_for: Vec<NodeId>,
     pub wallets: u32,
     pub open_prepares: usize,

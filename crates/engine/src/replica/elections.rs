@@ -59,19 +59,15 @@ impl Replica {
         }
     }
 
-    /// A learner whose log holds its promotion may be a voter already, and the only one left with
-    /// some committed entry. It is elected by the voters that it knows of, without its own vote.
     fn may_stand(&self) -> bool {
-        self.raft.raft.promotable()
-            || self.members.learners.contains(&self.id)
-                && self.report().is_some_and(|own| own.is_nominee_after(self.applied.index))
+        self.members.voters.contains(&self.id) || self.report().is_some_and(|own| own.may_stand())
     }
 
     fn beat(&mut self, lane: &mut Lane) {
-        let voters = &self.members.voters;
-        let heard =
-            voters.iter().filter(|&&voter| self.heard_within(lane, voter, timing::QUORUM)).count();
-        if heard <= voters.len() / 2 && lane.now - self.led_since > timing::QUORUM {
+        let heard = self.electorate().filter(|&it| self.heard_within(lane, it, timing::QUORUM));
+        if heard.count() <= self.electorate().count() / 2
+            && lane.now - self.led_since > timing::QUORUM
+        {
             lane.counters.quorum_lost += 1;
             lane.note(self.group, self.term(), "stepping down: no majority answers");
             self.raft.raft.become_follower(self.term(), INVALID_ID);
@@ -155,6 +151,7 @@ impl Replica {
         match kind {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
+                self.undo_write_off();
                 self.leader_heard_at = Some(lane.now);
                 self.await_leader(lane);
             }

@@ -33,18 +33,22 @@ pub fn change_in(entry: &Entry) -> ConfChange {
 
 impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
-        let state =
-            self.raft.apply_conf_change(&change_in(entry)).expect("a committed change is valid");
-        let sorted = |ids: &[u64]| {
-            let mut ids: Vec<_> = ids.iter().copied().map(ReplicaId).collect();
-            ids.sort_unstable();
-            ids
-        };
-        self.members = Members {
-            changed_at: entry.index,
-            voters: sorted(&state.voters),
-            learners: sorted(&state.learners),
-        };
+        let change = change_in(entry);
+        let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
+        if replica == self.id && kind == ConfChangeType::RemoveNode {
+            self.undo_write_off();
+        }
+        self.salvage.written_off.retain(|&lost| lost != replica);
+        self.tell_raft(kind, replica);
+        let Members { changed_at, voters, learners } = &mut self.members;
+        *changed_at = entry.index;
+        voters.retain(|&voter| voter != replica);
+        learners.retain(|&learner| learner != replica);
+        match kind {
+            ConfChangeType::AddNode => voters.push(replica),
+            ConfChangeType::AddLearnerNode => learners.push(replica),
+            ConfChangeType::RemoveNode => {}
+        }
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
         if self.leads() && self.members.has_removed(self.id) {
             self.raft.ping();
@@ -97,6 +101,9 @@ impl Replica {
         if self.raft.raft.has_pending_conf() {
             return None;
         }
+        if let Some(&lost) = self.salvage.written_off.first() {
+            return Some((ConfChangeType::RemoveNode, lost));
+        }
         let wanted = &lane.config.topology.placement[self.group as usize].wanted;
         let is_wanted = |replica: &&ReplicaId| wanted.contains(&replica.node());
         // The change must commit among the voters as they are, and leave a majority that is alive.
@@ -141,7 +148,14 @@ impl Replica {
                 lane.counters.promotions += 1;
                 "promoting a learner that has caught up"
             }
-            ConfChangeType::RemoveNode if self.roster.lost.contains(&replica) => {
+            ConfChangeType::RemoveNode
+                if self
+                    .roster
+                    .lost
+                    .iter()
+                    .chain(&self.salvage.written_off)
+                    .any(|&it| it == replica) =>
+            {
                 lane.counters.readmissions += 1;
                 "removing a replica that lost its disk or cannot rejoin"
             }

@@ -8,6 +8,7 @@ mod elections;
 mod log;
 mod members;
 mod rejoin;
+mod salvage;
 
 use std::collections::VecDeque;
 
@@ -23,6 +24,7 @@ use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
 pub use log::{EntryReader, Log, cost};
 use members::Roster;
 use rejoin::Rejoin;
+use salvage::Salvage;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -56,6 +58,7 @@ pub struct Replica {
     unpersisted: VecDeque<Unpersisted>,
     rejoin: Option<Rejoin>,
     roster: Roster,
+    salvage: Salvage,
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
@@ -123,6 +126,7 @@ impl Replica {
             unpersisted: VecDeque::new(),
             rejoin: restarted.then(Rejoin::default),
             roster: Roster::default(),
+            salvage: Salvage::default(),
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
@@ -143,6 +147,7 @@ impl Replica {
         self.raft = restore(self.group, reader, self.state(), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.unpersisted.clear();
+        self.salvage.written_off.clear();
         self.rewrite(lane);
         self.await_leader(lane);
     }

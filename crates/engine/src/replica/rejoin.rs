@@ -50,8 +50,14 @@ impl Rejoin {
 }
 
 impl Report {
+    /// A learner whose log holds its promotion may be a voter already, and the only one left with
+    /// some committed entry. It is elected by the voters that it knows of, without its own vote.
+    pub(super) fn may_stand(&self) -> bool {
+        self.members.voters.contains(&self.from) || self.is_nominee_after(self.members.changed_at)
+    }
+
     /// Whether its sender's own log holds its promotion to voter, later than that index.
-    pub(super) fn is_nominee_after(&self, index: u64) -> bool {
+    fn is_nominee_after(&self, index: u64) -> bool {
         self.promotions.iter().any(|&(at, replica)| at > index && replica == self.from)
     }
 }
@@ -97,14 +103,19 @@ impl Replica {
         let promoted =
             all().flat_map(|report| &report.promotions).filter(|p| p.0 > members.changed_at);
         let voters = members.voters.iter().copied().chain(promoted.map(|promotion| promotion.1));
-        let unheard = voters.filter(|&voter| all().all(|report| report.from != voter)).collect();
+        let mut unheard: Vec<_> =
+            voters.filter(|&voter| all().all(|report| report.from != voter)).collect();
+        unheard.sort_unstable();
+        unheard.dedup();
         (!members.voters.is_empty()).then_some(unheard)
     }
 
     /// The peers whose silence holds us: they have not reported, or they reported a log that we
-    /// have yet to reach and have said nothing since.
+    /// have yet to reach and have said nothing since. Once rejoined, it is a majority that is missing.
     pub fn waiting_for(&self, lane: &Lane) -> Vec<NodeId> {
-        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let Some(rejoin) = &self.rejoin else {
+            return self.missing_majority(lane).into_iter().map(ReplicaId::node).collect();
+        };
         if self.is_held() {
             return self.unheard().into_iter().flatten().map(ReplicaId::node).collect();
         }
@@ -138,6 +149,7 @@ impl Replica {
     }
 
     pub fn reported(&mut self, lane: &mut Lane, report: Report) {
+        self.salvage.hear(&report, lane.now);
         if let Some(rejoin) = &mut self.rejoin {
             rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
             rejoin.heard.insert(report.from.node(), lane.now);

@@ -27,16 +27,22 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
-        let pb::ReleaseRequest { groups, all_held } = call.into_inner();
+        let pb::ReleaseRequest { groups, all_held, write_off } = call.into_inner();
         let survey = self.0.survey().await;
-        let held = survey.groups().filter(|group| group.role == ReplicaRole::Held);
-        let released: Vec<_> = held
-            .map(|held| held.group)
-            .filter(|group| all_held || groups.contains(group))
-            .collect();
-        for &group in &released {
-            tracing::warn!(group, "the operator released a held replica");
-            self.0.lanes.tell(self.0.lanes.of_group(group), Input::Release { group });
+        let mut released = Vec::new();
+        for replica in survey.groups().filter(|it| all_held || groups.contains(&it.group)) {
+            let (group, lost) = (replica.group, replica.waiting_for.clone());
+            let named = lost.iter().all(|&node| write_off.contains(&node.into()));
+            let input = match replica.role {
+                ReplicaRole::Held => Input::Release { group },
+                _ if lost.is_empty() => continue,
+                ReplicaRole::CatchingUp => Input::Release { group },
+                _ if named => Input::WriteOff { group, lost },
+                _ => continue,
+            };
+            tracing::warn!(group, ?write_off, "the operator released a waiting replica");
+            self.0.lanes.tell(self.0.lanes.of_group(group), input);
+            released.push(group);
         }
         Ok(Response::new(pb::ReleaseReply { released }))
     }

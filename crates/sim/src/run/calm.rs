@@ -1,4 +1,4 @@
-//! What a cluster must reach by itself once faults stop, and the one thing an operator may do for it.
+//! What a cluster must reach by itself once faults stop, and what an operator may do for it.
 
 use std::collections::BTreeMap;
 
@@ -48,16 +48,19 @@ impl World {
 
 /// The price of rule 4: a replica that restarted waits for a peer that has lost its data, and the
 /// group has no majority without it. Only such a replica is released. It has then heard from every
-/// voter whose disk is good, and those are a majority, so nothing can be lost.
-pub fn release_held_replicas(world: &mut World, nemesis: &Nemesis) {
+/// voter whose disk is good, and those are a majority, so nothing can be lost. Likewise for a group
+/// that lost a disk while it was short of voters, and is left with half of them.
+pub fn play_the_operator(world: &mut World, nemesis: &Nemesis) {
     for node in world.node_ids() {
-        for GroupStatus { group, waiting_for, .. } in world.replicas_on(node) {
+        for GroupStatus { group, role, waiting_for, .. } in world.replicas_on(node) {
             if !waiting_for.is_empty()
                 && waiting_for.iter().all(|&peer| nemesis.is_damaged(peer, group))
                 && world.leader_of(group).is_none()
             {
-                world.count("released by the operator");
-                world.inject(Fault::Release { node, group });
+                world.inject(match role {
+                    Role::Held | Role::CatchingUp => Fault::Release { node, group },
+                    _ => Fault::WriteOff { node, group, lost: waiting_for },
+                });
             }
         }
     }

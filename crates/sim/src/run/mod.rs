@@ -118,7 +118,7 @@ impl Run {
             let waited = self.world.now() - quiet_from;
             self.nemesis.review_damage(&self.world);
             if waited > OPERATOR_PATIENCE {
-                calm::release_held_replicas(&mut self.world, &self.nemesis);
+                calm::play_the_operator(&mut self.world, &self.nemesis);
             }
             let unsettled = || self.world.unsettled().filter(|_| settle);
             match self.clients.unfinished().or_else(unsettled) {

@@ -1,4 +1,4 @@
-//! Chooses a seed's faults, within the fault model and no further.
+//! Chooses a seed's faults, within the fault model.
 //!
 //! Each seed enables only a few kinds, so that those strike often and their rare combinations come
 //! up. Crashes, pauses and partitions are unlimited. The limits are on what the promises assume:
@@ -101,8 +101,10 @@ impl Nemesis {
                 let caught_up = replica(*node).is_some_and(|it| {
                     matches!(it.role, Role::Follower | Role::Leader) && it.term == leader.term
                 });
-                let counted =
-                    world.node_ids().filter_map(replica).any(|it| it.voters.contains(node));
+                let counted = world
+                    .node_ids()
+                    .filter_map(replica)
+                    .any(|it| it.voters.contains(node) || it.learners.contains(node));
                 !caught_up && (counted || leader.voters.len() < world.shape.replicas as usize)
             });
         }
@@ -110,8 +112,17 @@ impl Nemesis {
     }
 
     fn damage(&mut self, world: &World, node: NodeId, loss: Loss, length: Span) -> Vec<Fault> {
-        let others = self.damaged.iter().filter(|(other, _)| *other != node).count();
-        if others >= world.shape.replicas as usize / 2 || !world.is_up(node) {
+        let others: Vec<_> = self.damaged.iter().filter(|(other, _)| *other != node).collect();
+        // One more may go if the others are voted out already. That can leave a group with only
+        // half of its voters, which needs the operator, but half of them still hold every commit.
+        let voted_out = |node: NodeId, group: GroupId| {
+            let replicas = world.leader_of(group).map(|leader| world.replicas_on(leader));
+            replicas.iter().flatten().any(|it| it.group == group && !it.voters.contains(&node))
+        };
+        let all_out =
+            others.iter().all(|(other, groups)| groups.iter().all(|&it| voted_out(*other, it)));
+        let allowed = world.shape.replicas as usize / 2 + usize::from(all_out);
+        if others.len() >= allowed || !world.is_up(node) {
             return Vec::new();
         }
         self.damaged.retain(|(other, _)| *other != node);

@@ -106,6 +106,12 @@ pub enum Fault {
         group: GroupId,
         node: NodeId,
     },
+    /// The operator's word for a group whose majority is gone.
+    WriteOff {
+        node: NodeId,
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
     /// The operator's word for a replica that rule 4 holds.
     Release {
         node: NodeId,
@@ -178,6 +184,9 @@ impl World {
                 let node = self.file.nodes[usize::from(node)].name.clone();
                 self.file.pins.push(Pin { epoch: self.file.epoch + 1, group, node });
                 self.publish_file();
+            }
+            Fault::WriteOff { node, group, lost } => {
+                self.deliver(self.topology.endpoint(node, group), Input::WriteOff { group, lost });
             }
             Fault::Release { node, group } => {
                 self.deliver(self.topology.endpoint(node, group), Input::Release { group });
