@@ -99,7 +99,12 @@ impl Chaos<'_> {
         let recovery = ended.elapsed();
         for trouble in &round {
             match trouble {
-                Trouble::Drain(name) => self.fleet.dismiss(name)?,
+                Trouble::Drain(name) => {
+                    self.fleet.dismiss(name)?;
+                    // Each holds most of the ledger, so in a long run they would fill the disk.
+                    disk::erase(&self.fleet.data_dir(name)?)?;
+                    disk::erase(&self.copy_of(name))?;
+                }
                 Trouble::BadClock(..) => {
                     let poll_ms = self.fleet.cluster().settings.clock_poll_ms;
                     sleep(Duration::from_millis((POLLS_TO_FORGET * poll_ms).into()));
