@@ -21,11 +21,14 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Under load, let work gather this long between a lane's turns. More saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
     lane_pace_us: u32,
-    /// The same for the threads that read and write sockets.
-    #[arg(long, env = "MERIDIAN_SOCKET_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    socket_pace_us: u32,
+    /// The same for the thread that talks to other nodes.
+    #[arg(long, env = "MERIDIAN_PEER_PACE_US", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    peer_pace_us: u32,
+    /// The same for the threads that talk to clients.
+    #[arg(long, env = "MERIDIAN_API_PACE_US", default_value_t = 300, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    api_pace_us: u32,
     /// Threads for clients' connections [default: one for every four lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
     api_threads: Option<usize>,
@@ -45,7 +48,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         insecure: args.insecure,
         lane_pace: Duration::from_micros(args.lane_pace_us.into()),
-        socket_pace: Duration::from_micros(args.socket_pace_us.into()),
+        peer_pace: Duration::from_micros(args.peer_pace_us.into()),
+        api_pace: Duration::from_micros(args.api_pace_us.into()),
         api_threads: args.api_threads,
     };
     match meridian_node::run(cluster, &args.name, options)? {}

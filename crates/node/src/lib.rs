@@ -37,8 +37,11 @@ pub struct Options {
     pub insecure: bool,
     /// The least time between two turns of a busy lane. Longer saves CPU and adds latency.
     pub lane_pace: Duration,
-    /// The same for the threads that own sockets.
-    pub socket_pace: Duration,
+    /// The same for the thread that talks to other nodes. A request waits for it a dozen times,
+    /// so it should be the shortest.
+    pub peer_pace: Duration,
+    /// The same for the threads that talk to clients.
+    pub api_pace: Duration,
     /// Threads for clients' connections. By default, one for every four lanes.
     pub api_threads: Option<usize>,
 }

@@ -75,7 +75,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let topology = Arc::new(cluster.topology());
     let lanes = Arc::new(Lanes::new(id, topology.clone()));
     let transport = Transport::start(
-        spawn_runtime("peers".into(), options.socket_pace)?,
+        spawn_runtime("peers".into(), options.peer_pace)?,
         peer,
         Credentials::new(&cluster.id, id, peer_tls),
         reload::peers(&cluster, id),
@@ -87,8 +87,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     start_lanes(&node, &topology, stored, options.lane_pace)?;
 
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);
-    let api_threads =
-        (0..api_threads).map(|n| spawn_runtime(format!("api-{n}"), options.socket_pace));
+    let api_threads = (0..api_threads).map(|n| spawn_runtime(format!("api-{n}"), options.api_pace));
     let side = spawn_runtime("http".into(), Duration::ZERO)?;
     service::start(&node, api, api_tls.clone(), &side, api_threads.collect::<Result<_, _>>()?)?;
     let _context = side.enter();
