@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"meridian/checkers/audit/client"
 	"meridian/checkers/audit/record"
 )
@@ -14,10 +16,13 @@ const settlePatience = 2 * time.Minute
 // Settle is for when the faults are over. It gets an outcome for every transfer in doubt, asks again
 // about those that the journal will not show, and records the journal that all is checked against.
 func (l *Load) Settle() error {
+	var opening errgroup.Group
+	opening.SetLimit(200)
 	for _, open := range l.opens {
-		if _, err := l.insist(open, nil); err != nil {
-			return err
-		}
+		opening.Go(func() error { _, err := l.insist(open, nil); return err })
+	}
+	if err := opening.Wait(); err != nil {
+		return err
 	}
 	var again []*intent
 	for n, i := range l.intents {
