@@ -3,10 +3,14 @@
 use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// Every seed that ever failed; `journal/bugs-found-by-simulation.md` tells their stories.
-const ONCE_FAILED: &[u64] =
-    &[2, 274, 313, 891, 1177, 1411, 1555, 1616, 2093, 2375, 2410, 2664, 4496, 6116, 14190, 14303];
+const ONCE_FAILED: &[u64] = &[
+    0, 2, 4, 55, 71, 118, 195, 274, 313, 891, 1177, 1411, 1555, 1616, 2093, 2375, 2410, 2664, 4496,
+    6116, 14190, 14303, 14688, 15409, 20014, 25242, 26400, 33930, 94478, 98990,
+];
+/// Seeds that failed when one of those fixes was later taken out again.
+const FAILED_WITHOUT_A_FIX: &[u64] = &[75, 517, 589, 3517, 4557];
 
-/// The same wall time on any machine: 4,000 seeds on 32 cores, and 500 on two.
+/// It scales with the machine: 4,000 seeds on 32 cores, and 500 on two.
 #[test]
 fn seeds_keep_every_promise() {
     let mut campaign = Campaign::new(0..0, Options::default());
@@ -17,7 +21,7 @@ fn seeds_keep_every_promise() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for &seed in ONCE_FAILED {
+    for &seed in ONCE_FAILED.iter().chain(FAILED_WITHOUT_A_FIX) {
         let summary =
             Campaign { threads: 1, ..Campaign::new(seed..seed + 1, Options::default()) }.run();
         assert_eq!(summary.violations, 0, "{summary}");
