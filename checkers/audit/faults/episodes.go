@@ -48,7 +48,8 @@ var withinModel = []episode{
 	{"stall-cut-off", func(s *scene) { s.isolate(s.a); s.clock(3.5, "stall", "3s"); s.reconnect(s.a) }},
 	{"jumps", (*scene).jumps},
 	{"jumps-witness-dead", func(s *scene) { s.kill(s.b); s.jumps(); s.start(s.b) }},
-	{"jumps-masters-silent", (*scene).jumpsUnnoticed},
+	{"fast-masters-silent", func(s *scene) { s.unnoticed("jump", s.oneOf("1ms", "8ms", "3s")) }},
+	{"slow-masters-silent", func(s *scene) { s.unnoticed("drift", s.oneOf("-5000ppm", "-100000ppm")) }},
 	{"drift", func(s *scene) { s.clock(3, "drift", s.oneOf("5000ppm", "-5000ppm", "100000ppm", "-100000ppm")) }},
 	{"partition", func(s *scene) { s.isolate(s.a); s.pause(1, 4); s.reconnect(s.a) }},
 	{"partitions-one-way", (*scene).tangle},
@@ -192,12 +193,12 @@ func (s *scene) jumps() {
 	}
 }
 
-// jumpsUnnoticed leaves a's clock no master to learn of its error from.
-func (s *scene) jumpsUnnoticed() {
+// unnoticed leaves a's clock no master to learn of its error from.
+func (s *scene) unnoticed(kind ...string) {
 	for _, master := range s.masters {
 		s.signal(master, syscall.SIGSTOP)
 	}
-	s.clock(2, "jump", s.oneOf("1ms", "8ms", "3s"))
+	s.clock(2, kind...)
 	for _, master := range s.masters {
 		s.signal(master, syscall.SIGCONT)
 	}
