@@ -39,7 +39,13 @@ var withinModel = []episode{
 		s.kill(s.a, s.b)
 		s.start(s.b, s.a)
 	}},
-	{"kill-all", func(s *scene) { s.kill(s.nodes...); s.kill(s.masters...); s.start(s.nodes...); s.start(s.masters...) }},
+	{"kill-all", func(s *scene) {
+		s.kill(s.nodes...)
+		s.kill(s.masters...)
+		s.start(s.nodes...)
+		s.start(s.masters...)
+		s.awaitMasters()
+	}},
 	{"kill-mid-answer", (*scene).killMidAnswer},
 	{"stop", func(s *scene) { s.signal(s.a, syscall.SIGSTOP); s.pause(1, 4); s.signal(s.a, syscall.SIGCONT) }},
 	{"freeze", func(s *scene) { s.clock(4, "freeze", "3s") }},

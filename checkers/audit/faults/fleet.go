@@ -115,6 +115,16 @@ func (f *fleet) start(members ...*member) {
 	}
 }
 
+// awaitMasters returns when masters that have just been started take orders.
+func (f *fleet) awaitMasters() {
+	deadline := time.Now().Add(10 * time.Second)
+	for _, m := range f.masters {
+		for exec.Command(f.binary, "fault", "--cluster", f.cluster.Path, m.Name, "heal").Run() != nil && time.Now().Before(deadline) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
 // backUp copies a stopped node's folder, which is what a snapshot of its disk would hold.
 func (f *fleet) backUp(m *member) {
 	f.signal(m, syscall.SIGSTOP)
