@@ -22,7 +22,6 @@ mod leader;
 mod ledger;
 pub mod ports;
 mod replica;
-mod tables;
 mod timing;
 mod wire;
 

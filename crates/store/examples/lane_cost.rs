@@ -55,8 +55,12 @@ impl Cluster {
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });
         let start = |node: u16| {
-            let (folder, label) = (folder.join(node.to_string()), Label { cluster: "c".into(), node, kind: Kind::Runs });
-            Store::create(&folder, &label, Engine::<Disk>::founding_writes(&topology, node)).unwrap();
+            let (folder, label) = (
+                folder.join(node.to_string()),
+                Label { cluster: "c".into(), node, kind: Kind::Runs },
+            );
+            Store::create(&folder, &label, Engine::<Disk>::founding_writes(&topology, node))
+                .unwrap();
             let (store, stored) = Store::open(&folder, &label, Options::default()).unwrap();
             let config = Config {
                 me: Endpoint { node, lane: 0 },
@@ -71,7 +75,10 @@ impl Cluster {
         };
         let (engines, stores) = (0..NODES).map(start).unzip();
         let inputs = (0..NODES).map(|_| vec![]).collect();
-        (Self { sharding, engines, inputs, effects: vec![], elapsed: Span::ZERO, unanswered: 0 }, stores)
+        (
+            Self { sharding, engines, inputs, effects: vec![], elapsed: Span::ZERO, unanswered: 0 },
+            stores,
+        )
     }
 
     fn send(&mut self, wallet: WalletId, request: Request) {
@@ -92,9 +99,12 @@ impl Cluster {
                 match effect {
                     Effect::Send { to, frame, .. } => {
                         let from = Endpoint { node, lane: 0 };
-                        self.inputs[usize::from(to.node)].push(Input::Frame { from, frame: frame.into() });
+                        self.inputs[usize::from(to.node)]
+                            .push(Input::Frame { from, frame: frame.into() });
                     }
-                    Effect::Persist(batch) => self.inputs[me].push(Input::Persisted { batch: batch.number }),
+                    Effect::Persist(batch) => {
+                        self.inputs[me].push(Input::Persisted { batch: batch.number })
+                    }
                     Effect::Reply { reply: Reply::Failed(failure), .. } => panic!("{failure}"),
                     Effect::Reply { .. } => self.unanswered -= 1,
                     _ => {}
@@ -110,7 +120,8 @@ impl Cluster {
     }
 
     fn open(&mut self, wallets: u64) {
-        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 40, overdraft_limit: 0 };
+        let terms =
+            Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 40, overdraft_limit: 0 };
         let mut lists = vec![vec![]; self.sharding.groups as usize];
         for wallet in 1..=wallets {
             lists[self.sharding.group_of(wallet) as usize].push(wallet);
@@ -148,7 +159,10 @@ fn main() {
         let (payer, payee, legs) = payment(&mut random, args.wallets);
         let transfer = Transfer::new(random.random(), None, legs, None, "".into()).unwrap();
         cluster.send(payer, Request::Transfer(transfer));
-        cluster.send(payer, Request::Balances { wallets: [payer, payee].into_iter().collect(), at: ReadAt::Strong });
+        cluster.send(
+            payer,
+            Request::Balances { wallets: [payer, payee].into_iter().collect(), at: ReadAt::Strong },
+        );
         if sent % args.per_turn == 0 {
             cluster.turn();
         }

@@ -12,7 +12,6 @@ use crate::leader::{Leader, Tenure};
 use crate::ledger::Ledger;
 use crate::ports::{Book, GroupStatus, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
-use crate::tables::shrink_after_burst;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use checkpoints::Checkpoints;
 pub use set::Groups;
@@ -204,7 +203,6 @@ impl<B: Book> Group<B> {
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
         self.follow_checkpoint();
-        shrink_after_burst(&mut self.ledger.state.prepared);
         if !self.replica.tick(lane) {
             return false;
         }

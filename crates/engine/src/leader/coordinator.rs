@@ -16,7 +16,7 @@ use meridian_time::{Monotonic, Timestamp};
 use super::holds::{Age, Ruling, Waiter};
 use super::{Leader, Then, Unfit};
 use crate::lane::{Caller, Lane, Passenger, Sent};
-use crate::ledger::{Posting, Record};
+use crate::ledger::{Posting, PrepareNumber, Record};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
@@ -55,6 +55,7 @@ impl Underway {
 }
 
 pub struct Attempt {
+    prepare: PrepareNumber,
     identity: Identity,
     /// Our own Prepare's stamp, and the highest so far.
     stamp: Timestamp,
@@ -115,7 +116,7 @@ impl<B: Book> Leader<'_, B> {
             Ok(postings) => {
                 let (caller, joiners) = (Some(caller), vec![]);
                 let since = self.tenure.seniority.since(identity, stamp);
-                self.admit(Underway {
+                self.admit(Box::new(Underway {
                     caller,
                     stamp,
                     since,
@@ -123,7 +124,7 @@ impl<B: Book> Leader<'_, B> {
                     currency,
                     postings,
                     joiners,
-                });
+                }));
             }
             Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
@@ -143,7 +144,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn admit(&mut self, underway: Underway) {
+    fn admit(&mut self, underway: Box<Underway>) {
         let identity = underway.transfer.identity;
         let age = Age::new(underway.since, identity);
         let stamp = self.tenure.stamp_above_floor(underway.stamp);
@@ -200,9 +201,10 @@ impl<B: Book> Leader<'_, B> {
     fn begin(&mut self, underway: &Underway, stamp: Timestamp, participants: Few<Participant>) {
         let serial = self.next_serial();
         let (postings, transfer) = (underway.postings.clone(), underway.transfer.clone());
-        let mut attempt = Attempt::new(transfer.identity, stamp, participants, self.lane.now);
-        self.tenure
-            .log_then(&Record::Begin { serial, stamp, postings, transfer }, Then::Begun(serial));
+        let (identity, begin) =
+            (transfer.identity, Record::Begin { serial, stamp, postings, transfer });
+        let prepare = self.tenure.log_prepare(&begin, Then::Begun(serial));
+        let mut attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
         let (id, watermark) = (self.ledger.own(serial), self.tenure.watermark);
         for participant in attempt.participants.iter_mut() {
             participant.sent = send_prepare(self.lane, underway, id, watermark, participant.group);
@@ -210,14 +212,17 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.attempts.insert(serial, attempt);
     }
 
-    pub(super) fn inherit_attempt(&mut self, serial: Serial) {
+    pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
         self.lane.counters.attempts_inherited += 1;
-        let prepared = &self.ledger.state.prepared[&self.ledger.own(serial)];
+        let prepared = self.ledger.prepared(prepare);
+        let serial = prepared.attempt.serial;
         let transfer = *prepared.transfer.clone().expect("the owner keeps an undecided transfer");
         let (identity, stamp, postings) =
             (prepared.identity, prepared.stamp, prepared.postings.clone());
-        let attempt = Attempt::new(identity, stamp, self.participants(&transfer), self.lane.now);
-        self.tenure.attempts.insert(serial, Attempt { inherited: true, ..attempt });
+        let mut attempt =
+            Attempt::new(prepare, identity, stamp, self.participants(&transfer), self.lane.now);
+        attempt.inherited = true;
+        self.tenure.attempts.insert(serial, attempt);
         let underway = Underway {
             caller: None,
             stamp,
@@ -227,7 +232,7 @@ impl<B: Book> Leader<'_, B> {
             postings,
             joiners: vec![],
         };
-        let other = self.tenure.transfers.insert(identity, underway);
+        let other = self.tenure.transfers.insert(identity, Box::new(underway));
         assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
         self.begun(serial);
     }
@@ -293,9 +298,7 @@ impl<B: Book> Leader<'_, B> {
         let attempt = self.tenure.attempts.remove(&serial).expect("it has just committed");
         let (id, timestamp) = (self.ledger.own(serial), attempt.timestamp);
         self.lane.counters.inherited_commits += u64::from(attempt.inherited);
-        self.ledger.commit_early(id, timestamp);
-        // Logged before the claims go, so that it is ahead of whatever is admitted because of it.
-        self.tenure.log(&Record::Commit { attempt: id, timestamp });
+        self.post(attempt.prepare, timestamp);
         let underway = self.release(id, &attempt, Some(timestamp));
         self.reply(
             underway,
@@ -307,15 +310,19 @@ impl<B: Book> Leader<'_, B> {
     fn abort(&mut self, serial: Serial, ending: Ending) {
         let attempt = self.tenure.attempts.get_mut(&serial).expect("it is open");
         attempt.ending = Some(ending);
-        let record = match ending {
+        let underway = &self.tenure.transfers[&attempt.identity];
+        let verdict = match ending {
             Ending::Declined(outcome) => {
-                let transfer = self.tenure.transfers[&attempt.identity].transfer.clone();
-                Record::Decline(Decision { transfer, outcome, attempt: serial })
+                let transfer = underway.transfer.clone();
+                Some(Record::Decline(Decision { transfer, outcome, attempt: serial }))
             }
-            Ending::Invalid(why) => self.tenure.transfers[&attempt.identity].rejection(serial, why),
-            _ => Record::Abort { attempt: self.ledger.own(serial) },
+            Ending::Invalid(why) => Some(underway.rejection(serial, why)),
+            Ending::Retry | Ending::Committed => None,
         };
-        self.tenure.log_then(&record, Then::Aborted(serial));
+        // Both go in one entry, so they commit together.
+        let abort = Record::Abort { prepare: attempt.prepare };
+        self.tenure.log_then(&abort, Then::Aborted(serial));
+        verdict.inspect(|record| self.tenure.log(record));
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {
@@ -350,7 +357,7 @@ impl<B: Book> Leader<'_, B> {
         id: AttemptId,
         attempt: &Attempt,
         committed: Option<Timestamp>,
-    ) -> Underway {
+    ) -> Box<Underway> {
         let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
         self.tenure.holds.release(&underway.postings, attempt.stamp);
         self.tenure.reads_stirred = true;
@@ -363,7 +370,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
-    fn reply(&mut self, underway: Underway, after: Timestamp, answer: Answer) {
+    fn reply(&mut self, underway: Box<Underway>, after: Timestamp, answer: Answer) {
         if matches!(answer, Answer::Again) {
             self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
         }
@@ -435,12 +442,14 @@ impl<B: Book> Leader<'_, B> {
 
 impl Attempt {
     fn new(
+        prepare: PrepareNumber,
         identity: Identity,
         stamp: Timestamp,
         participants: Few<Participant>,
         now: Monotonic,
-    ) -> Self {
-        Self {
+    ) -> Box<Self> {
+        Box::new(Self {
+            prepare,
             identity,
             stamp,
             timestamp: stamp,
@@ -450,7 +459,7 @@ impl Attempt {
             votes_missing: participants.len(),
             participants,
             ending: None,
-        }
+        })
     }
 
     fn is_committed(&self) -> bool {

@@ -100,7 +100,7 @@ impl Holds {
     }
 
     pub fn shrink(&mut self) {
-        crate::tables::shrink_after_burst(&mut self.holds);
+        super::tables::shrink_after_burst(&mut self.holds);
     }
 
     pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age, now: Timestamp) -> Ruling {

@@ -11,6 +11,7 @@ mod holds;
 mod opening;
 mod participant;
 mod reads;
+mod tables;
 
 use std::collections::VecDeque;
 
@@ -19,15 +20,15 @@ use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::lane::{Caller, Lane};
-use crate::ledger::{Ledger, Posting, Record};
+use crate::ledger::{Ledger, Posting, PrepareNumber, Prepared, Record};
 use crate::ports::{Book, Safeguard, Serial};
-use crate::tables::shrink_after_burst;
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::{Attempt, Underway};
 use holds::{Age, Holds, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
 use reads::BlockedRead;
+use tables::shrink_after_burst;
 
 /// A batch this large is proposed without waiting for the end of the turn.
 const ENTRY_BYTES_SOFT: usize = 256 << 10;
@@ -55,14 +56,15 @@ pub struct Tenure {
     lease_end: Timestamp,
     lease_asked: Timestamp,
     next_sequence: u64,
+    next_prepare: PrepareNumber,
     watermark: Serial,
     /// Whether the group has less than its share of what the lane has yet to save. If so, turning
     /// its guests away would not relieve the lane.
     pub is_saved_enough: bool,
     holds: Holds,
     seniority: Seniority,
-    transfers: FxHashMap<Identity, Underway>,
-    attempts: FxHashMap<Serial, Attempt>,
+    transfers: FxHashMap<Identity, Box<Underway>>,
+    attempts: FxHashMap<Serial, Box<Attempt>>,
     guests: FxHashMap<AttemptId, Guest>,
     openings: Openings,
     reads: Vec<BlockedRead>,
@@ -98,6 +100,7 @@ impl Tenure {
             } else {
                 0
             },
+            next_prepare: state.prepared.next_number(),
             watermark: ledger.watermark(),
             is_saved_enough: true,
             holds: Holds::new(lane.config.admission),
@@ -158,6 +161,14 @@ impl Tenure {
         self.then.push_back((self.batches_proposed + 1, then));
     }
 
+    /// Logs a Begin or a Prepare, and returns the number that the ledger will give it.
+    #[inline]
+    fn log_prepare(&mut self, record: &Record, then: Then) -> PrepareNumber {
+        self.log_then(record, then);
+        self.next_prepare += 1;
+        self.next_prepare - 1
+    }
+
     #[inline]
     fn stamp_above_floor(&self, witnessed: Timestamp) -> Timestamp {
         witnessed.max(self.floor + Span::NANOSECOND)
@@ -178,21 +189,20 @@ impl<B: Book> Leader<'_, B> {
 
     /// Takes up the Prepares that earlier tenures left open.
     fn inherit(&mut self) {
-        let prepared = &self.ledger.state.prepared;
-        let mut open: Vec<_> = prepared.iter().map(|(&id, open)| (open.stamp, id)).collect();
-        open.sort_unstable();
-        for (stamp, attempt) in open {
-            let prepared = &self.ledger.state.prepared[&attempt];
-            if let Some(timestamp) = prepared.committed {
+        let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
+        for prepare in open {
+            let Prepared { attempt, stamp, ref postings, committed, .. } =
+                *self.ledger.prepared(prepare);
+            if let Some(timestamp) = committed {
                 self.lane.counters.commits_relogged += 1;
-                self.tenure.log(&Record::Commit { attempt, timestamp });
+                self.tenure.log(&Record::Commit { prepare, timestamp });
                 continue;
             }
-            self.tenure.holds.claim(&prepared.postings, stamp, Age::default());
+            self.tenure.holds.claim(postings, stamp, Age::default());
             if attempt.owner == self.group() {
-                self.inherit_attempt(attempt.serial);
+                self.inherit_attempt(prepare);
             } else {
-                self.tenure.guests.insert(attempt, Guest::inherited(prepared));
+                self.tenure.guests.insert(attempt, Guest::inherited(prepare));
             }
         }
         self.sweep(true);
@@ -263,8 +273,8 @@ impl<B: Book> Leader<'_, B> {
     /// Logs what was left to ride. If `thorough`, it also looks over all that is under way, to send
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
+        self.tenure.watermark = self.ledger.watermark();
         if thorough {
-            self.tenure.watermark = self.ledger.watermark();
             self.sweep_attempts();
             self.sweep_guests();
             self.tenure.reads_stirred = true;
@@ -281,7 +291,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn resign(mut self) -> Vec<u8> {
         self.tenure.log(&Record::CutLease { end: self.tenure.floor });
         let mut fronts: Vec<Endpoint> = self.tenure.reads.iter().map(BlockedRead::front).collect();
-        fronts.extend(self.tenure.transfers.values().flat_map(Underway::fronts));
+        fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
         fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
         fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| match then {
             Then::Answer(caller, ..) => Some(caller.front),
@@ -299,6 +309,12 @@ impl<B: Book> Leader<'_, B> {
     /// For one whose question must wait, and who would take our silence for our death.
     fn reassure(&mut self, waiting: Endpoint) {
         self.lane.send(waiting, wire::Message::Leading { group: self.group() });
+    }
+
+    /// Acts on a commit at once. Its record goes ahead of whatever is admitted because of it.
+    fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        self.ledger.post(prepare, timestamp);
+        self.tenure.log(&Record::Commit { prepare, timestamp });
     }
 
     fn tell_not_leading(&mut self, to: Endpoint) {

@@ -3,13 +3,13 @@
 //! A participant never decides. Once it has proposed a Prepare it keeps the claim until the
 //! owner's group tells it the result, and it asks if that takes long.
 
-use meridian_model::{Endpoint, Few, Identity, Invalid};
+use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::Timestamp;
 
 use super::holds::{Age, Ruling, Waiter};
 use super::{Leader, Then, Unfit};
 use crate::lane::Sent;
-use crate::ledger::{Memory, Posting, Prepared, Record};
+use crate::ledger::{Memory, Posting, PrepareNumber, Record};
 use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
@@ -21,34 +21,22 @@ pub struct Guest {
 }
 
 enum Stage {
-    Parked {
-        prepare: Box<Prepare>,
-        postings: Few<Posting>,
-    },
+    Parked(Box<(Prepare, Few<Posting>)>),
     Fencing,
     /// `doomed` if the owner has aborted it meanwhile.
     Proposed {
-        claim: Claim,
+        prepare: PrepareNumber,
         doomed: bool,
     },
     Prepared {
-        claim: Claim,
+        prepare: PrepareNumber,
         asked: Option<Sent>,
     },
 }
 
-#[derive(Clone)]
-struct Claim {
-    stamp: Timestamp,
-    identity: Identity,
-    postings: Few<Posting>,
-}
-
 impl Guest {
-    pub fn inherited(prepared: &Prepared) -> Self {
-        let Prepared { stamp, identity, ref postings, .. } = *prepared;
-        let claim = Claim { stamp, identity, postings: postings.clone() };
-        Self { coordinator: None, stage: Stage::Prepared { claim, asked: None } }
+    pub fn inherited(prepare: PrepareNumber) -> Self {
+        Self { coordinator: None, stage: Stage::Prepared { prepare, asked: None } }
     }
 
     pub fn coordinator(&self) -> Option<Endpoint> {
@@ -108,17 +96,16 @@ impl<B: Book> Leader<'_, B> {
         match self.rule(&postings, age) {
             Ruling::Admit => {
                 self.tenure.holds.claim(&postings, stamp, age);
-                let claim = Claim { stamp, identity, postings: postings.clone() };
                 let record = Record::Prepare { attempt, watermark, identity, stamp, postings };
-                self.tenure.log_then(&record, Then::Prepared(attempt));
-                let stage = Stage::Proposed { claim, doomed: false };
+                let prepare = self.tenure.log_prepare(&record, Then::Prepared(attempt));
+                let stage = Stage::Proposed { prepare, doomed: false };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
             Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
                 self.lane.counters.legs_parked += 1;
                 self.reassure(from);
                 self.tenure.holds.park(&postings, age, Waiter::Guest(attempt));
-                let stage = Stage::Parked { prepare: Box::new(prepare), postings };
+                let stage = Stage::Parked(Box::new((prepare, postings)));
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Busy),
@@ -134,11 +121,11 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn retry_guest(&mut self, attempt: AttemptId, age: Age) {
-        if let Stage::Parked { postings, .. } = &self.tenure.guests[&attempt].stage
-            && self.rule(postings, age) != Ruling::Wait
+        if let Stage::Parked(parked) = &self.tenure.guests[&attempt].stage
+            && self.rule(&parked.1, age) != Ruling::Wait
             && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
         {
-            self.admit_guest(from, *prepare, postings);
+            self.admit_guest(from, prepare, postings);
         }
     }
 
@@ -148,16 +135,14 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Does nothing to a guest that is not parked.
-    fn unpark_guest(
-        &mut self,
-        attempt: AttemptId,
-    ) -> Option<(Endpoint, Box<Prepare>, Few<Posting>)> {
-        self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked { .. }))?;
-        let Some(Guest { coordinator: Some(from), stage: Stage::Parked { prepare, postings } }) =
+    fn unpark_guest(&mut self, attempt: AttemptId) -> Option<(Endpoint, Prepare, Few<Posting>)> {
+        self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
+        let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked) }) =
             self.tenure.guests.remove(&attempt)
         else {
             unreachable!("a parked guest has a coordinator");
         };
+        let (prepare, postings) = *parked;
         let age = Age::new(prepare.since, prepare.identity);
         self.tenure.holds.unpark(&postings, age, Waiter::Guest(attempt));
         Some((from, prepare, postings))
@@ -166,12 +151,11 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn prepared(&mut self, attempt: AttemptId) {
         let guest =
             self.tenure.guests.get_mut(&attempt).expect("a guest stays until it is resolved");
-        let Stage::Proposed { claim, doomed } = std::mem::replace(&mut guest.stage, Stage::Fencing)
-        else {
+        let Stage::Proposed { prepare, doomed } = guest.stage else {
             unreachable!("a guest is proposed once");
         };
-        let (stamp, coordinator) = (claim.stamp, guest.coordinator.take());
-        guest.stage = Stage::Prepared { claim, asked: Some(self.lane.sent_now(attempt.owner)) };
+        let (stamp, coordinator) = (self.ledger.prepared(prepare).stamp, guest.coordinator.take());
+        guest.stage = Stage::Prepared { prepare, asked: Some(self.lane.sent_now(attempt.owner)) };
         if doomed {
             self.resolve(attempt, None);
         } else if let Some(to) = coordinator {
@@ -204,22 +188,20 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
         let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
         match &mut guest.stage {
-            Stage::Prepared { claim, .. } => {
-                self.tenure.holds.release(&claim.postings, claim.stamp);
+            &mut Stage::Prepared { prepare, .. } => {
                 self.tenure.guests.remove(&attempt);
-                self.tenure.reads_stirred = true;
                 match committed {
-                    Some(timestamp) => {
-                        self.ledger.commit_early(attempt, timestamp);
-                        self.tenure.log(&Record::Commit { attempt, timestamp });
-                    }
-                    None => self.tenure.log(&Record::Abort { attempt }),
+                    Some(timestamp) => self.post(prepare, timestamp),
+                    None => self.tenure.log(&Record::Abort { prepare }),
                 }
+                let prepared = self.ledger.prepared(prepare);
+                self.tenure.holds.release(&prepared.postings, prepared.stamp);
+                self.tenure.reads_stirred = true;
             }
             // A commit of what we have not seen committed means that we no longer lead.
             _ if committed.is_some() => {}
             Stage::Proposed { doomed, .. } => *doomed = true,
-            Stage::Parked { .. } => drop(self.unpark_guest(attempt)),
+            Stage::Parked(_) => drop(self.unpark_guest(attempt)),
             Stage::Fencing => {}
         }
     }
@@ -227,11 +209,11 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn sweep_guests(&mut self) {
         let participant = self.group();
         for (attempt, guest) in &mut self.tenure.guests {
-            if let Stage::Prepared { claim, asked } = &mut guest.stage
+            if let Stage::Prepared { prepare, asked } = &mut guest.stage
                 && self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY)
             {
                 self.lane.counters.inquiries += 1;
-                let (serial, identity) = (attempt.serial, claim.identity);
+                let (serial, identity) = (attempt.serial, self.ledger.prepared(*prepare).identity);
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };
                 *asked = self.lane.ask_leader(attempt.owner, inquiry);
             }

@@ -2,21 +2,28 @@
 //! and answers once it holds a lease that reaches t and no Prepare at or below t is open on the
 //! wallets read. The lease is a range of timestamps in the log: no clock is asked whether it holds.
 
-use meridian_model::{Endpoint, Few, Found, Invalid, WalletId};
+use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::{Leader, Then};
 use crate::lane::Caller;
 use crate::ledger::Record;
-use crate::ports::{Book, Safeguard};
+use crate::ports::{Book, Safeguard, Slot};
 use crate::timing;
 use crate::wire::{Answer, Query};
 
 pub struct BlockedRead {
     caller: Caller,
     at: Timestamp,
-    query: Query,
+    query: Box<Query>,
     since: Monotonic,
+    /// The wallet that it last had to wait for. Looking at that alone is much cheaper than a retry.
+    behind: Option<Slot>,
+}
+
+#[derive(Default)]
+struct Blocked {
+    behind: Option<Slot>,
 }
 
 impl BlockedRead {
@@ -33,13 +40,21 @@ impl<B: Book> Leader<'_, B> {
         } else if at + timing::LEASE_RENEWAL > self.tenure.lease_asked {
             self.renew_lease(at);
         }
-        if let Some((after, answer)) = self.try_read(at, &query) {
-            self.answer(caller, after, answer);
-        } else if self.tenure.reads.len() >= self.lane.config.limits.requests {
-            self.answer(caller, at, Answer::Again);
-        } else {
-            self.lane.counters.reads_blocked += 1;
-            self.tenure.reads.push(BlockedRead { caller, at, query, since: self.lane.now });
+        match self.try_read(at, &query) {
+            Ok((after, answer)) => self.answer(caller, after, answer),
+            Err(_) if self.tenure.reads.len() >= self.lane.config.limits.requests => {
+                self.answer(caller, at, Answer::Again);
+            }
+            Err(Blocked { behind }) => {
+                self.lane.counters.reads_blocked += 1;
+                self.tenure.reads.push(BlockedRead {
+                    caller,
+                    at,
+                    query: Box::new(query),
+                    since: self.lane.now,
+                    behind,
+                });
+            }
         }
     }
 
@@ -63,55 +78,64 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn retry_reads(&mut self) {
         let mut reads = std::mem::take(&mut self.tenure.reads);
-        reads.retain(|read| {
-            let tired = self.lane.now - read.since > timing::READ_PATIENCE;
-            let answer = self.try_read(read.at, &read.query);
-            let Some((after, answer)) = answer.or(tired.then_some((read.at, Answer::Again))) else {
-                return true;
+        reads.retain_mut(|read| {
+            let tried = match read.behind.and_then(|slot| self.tenure.holds.oldest_claim(slot)) {
+                Some(stamp) if stamp <= read.at => Err(Blocked { behind: read.behind }),
+                _ => self.try_read(read.at, &read.query),
             };
-            self.answer(read.caller, after, answer);
+            match tried {
+                Ok((after, answer)) => self.answer(read.caller, after, answer),
+                Err(_) if self.lane.now - read.since > timing::READ_PATIENCE => {
+                    self.answer(read.caller, read.at, Answer::Again);
+                }
+                Err(Blocked { behind }) => {
+                    read.behind = behind;
+                    return true;
+                }
+            }
             false
         });
         self.tenure.reads = reads;
     }
 
-    fn try_read(&mut self, at: Timestamp, query: &Query) -> Option<(Timestamp, Answer)> {
+    /// The answer, and the timestamp that it depends on.
+    fn try_read(&self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Blocked> {
         let leased = at <= self.tenure.lease_end || !self.lane.keeps(Safeguard::Lease);
         match query {
             // A scan reads every wallet, so it waits until the log itself has settled.
-            Query::Scan { scan, limit } => {
-                (at <= self.ledger.settled()).then(|| (at, self.ledger.scan(*scan, at, *limit)))
+            Query::Scan { scan, limit } if at <= self.ledger.settled() => {
+                Ok((at, self.ledger.scan(*scan, at, *limit)))
             }
             Query::Balances { wallets, wait } if leased => {
-                Some((at, self.balances(wallets, at, *wait)?))
+                Ok((at, self.balances(wallets, at, *wait)?))
             }
-            Query::Lookup(identity) if leased => {
-                self.ledger.final_outcome(*identity).or_else(|| {
-                    let found = match self.tenure.transfers.get(identity) {
-                        None => Found::Nothing,
-                        // An earlier leader may have confirmed it, so "pending" could be stale.
-                        Some(underway) if underway.is_inherited() => return None,
-                        Some(_) => Found::Pending,
-                    };
-                    Some((at, Answer::Found(found)))
-                })
-            }
-            _ => None,
+            Query::Lookup(identity) if leased => match self.tenure.transfers.get(identity) {
+                None => Ok(self
+                    .ledger
+                    .final_outcome(*identity)
+                    .unwrap_or((at, Answer::Found(Found::Nothing)))),
+                // An earlier leader may have confirmed it, so "pending" could be stale.
+                Some(underway) if underway.is_inherited() => Err(Blocked::default()),
+                Some(_) => Ok((at, Answer::Found(Found::Pending))),
+            },
+            _ => Err(Blocked::default()),
         }
     }
 
-    fn balances(&self, wallets: &[WalletId], at: Timestamp, wait: bool) -> Option<Answer> {
-        let mut slots = Few::default();
+    fn balances(&self, wallets: &[WalletId], at: Timestamp, wait: bool) -> Result<Answer, Blocked> {
+        let mut balances = Few::default();
         for &wallet in wallets {
-            let Ok((slot, _)) = self.ledger.find_at(wallet, at) else {
-                let unknown = Answer::Invalid(Invalid::UnknownWallet { wallet });
-                return (!self.tenure.openings.any_by(at)).then_some(unknown);
+            let slot = match self.ledger.find_at(wallet, at) {
+                Ok((slot, _)) => slot,
+                Err(_) if self.tenure.openings.any_by(at) => return Err(Blocked::default()),
+                Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
             match self.tenure.holds.oldest_claim(slot) {
-                Some(stamp) if stamp <= at => return (!wait).then_some(Answer::Blocked(stamp)),
-                _ => slots.push(slot),
+                Some(stamp) if stamp <= at && wait => return Err(Blocked { behind: Some(slot) }),
+                Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
+                _ => balances.push(self.ledger.book.balance_at(slot, at)),
             }
         }
-        Some(Answer::Balances(slots.iter().map(|&s| self.ledger.book.balance_at(s, at)).collect()))
+        Ok(Answer::Balances(balances))
     }
 }

@@ -10,22 +10,24 @@
 mod reads;
 mod record;
 mod rejections;
+mod ring;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{Few, GroupId, Identity, Outcome, Position, Transfer, Verdict};
 use meridian_time::{Span, Timestamp};
-use rustc_hash::FxHashMap;
 
 use crate::ports::{Book, Decision, Serial};
 use crate::wire::{self, AttemptId};
-pub use record::{Posting, Record};
+pub use record::{Posting, PrepareNumber, Record};
 use rejections::Rejections;
+use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Prepared {
+    pub attempt: AttemptId,
     pub stamp: Timestamp,
     pub identity: Identity,
     pub postings: Few<Posting>,
@@ -43,7 +45,8 @@ pub struct State {
     pub lease_end: Timestamp,
     /// Above every attempt that this group has logged.
     pub next_serial: Serial,
-    pub prepared: FxHashMap<AttemptId, Prepared>,
+    /// By [`PrepareNumber`], which is also the order of their stamps.
+    pub prepared: Ring<Prepared>,
     pub visitors: Visitors,
     pub rejections: Rejections,
 }
@@ -53,13 +56,11 @@ pub struct Ledger<B> {
     pub book: B,
     pub state: State,
     pub records_applied: u64,
-    /// [`Ledger::settled`], if it has been asked for since the last entry.
-    settled: Option<Timestamp>,
 }
 
 impl<B: Book> Ledger<B> {
     pub fn new(group: GroupId, book: B, state: State) -> Self {
-        Self { group, book, state, records_applied: 0, settled: None }
+        Self { group, book, state, records_applied: 0 }
     }
 
     pub fn own(&self, serial: Serial) -> AttemptId {
@@ -67,7 +68,6 @@ impl<B: Book> Ledger<B> {
     }
 
     pub fn apply(&mut self, entry: &[u8]) {
-        self.settled = None;
         for record in wire::decode_each::<Record>(entry) {
             let record = record.expect("a committed entry passed its checksum, so it decodes");
             let closes = record.closes();
@@ -75,35 +75,52 @@ impl<B: Book> Ledger<B> {
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
+        self.state.prepared.tidy();
     }
 
+    #[inline]
     fn apply_record(&mut self, record: Record) {
         match record {
             Record::Begin { serial, stamp, postings, transfer } => {
+                assert!(serial >= self.state.next_serial, "P5: {serial:?} was begun twice");
                 self.pass(serial);
-                let (identity, transfer) = (transfer.identity, Some(Box::new(transfer)));
-                let prepared = Prepared { stamp, identity, postings, transfer, committed: None };
-                self.prepare(self.own(serial), prepared);
+                let (attempt, identity) = (self.own(serial), transfer.identity);
+                let transfer = Some(Box::new(transfer));
+                self.prepare(Prepared {
+                    attempt,
+                    stamp,
+                    identity,
+                    postings,
+                    transfer,
+                    committed: None,
+                });
             }
             Record::Prepare { attempt, watermark, identity, stamp, postings } => {
                 self.state.visitors.remember(attempt, Some(stamp), watermark);
-                let prepared =
-                    Prepared { stamp, identity, postings, transfer: None, committed: None };
-                self.prepare(attempt, prepared);
+                self.prepare(Prepared {
+                    attempt,
+                    stamp,
+                    identity,
+                    postings,
+                    transfer: None,
+                    committed: None,
+                });
             }
-            Record::Commit { attempt, timestamp } => {
-                let mut prepared = self.state.prepared.remove(&attempt).expect("it was prepared");
-                post(&mut self.book, attempt, &mut prepared, timestamp);
+            Record::Commit { prepare, timestamp } => {
+                self.post(prepare, timestamp);
+                self.state.prepared.remove(prepare);
             }
-            Record::Abort { attempt } => self.abort(attempt),
+            Record::Abort { prepare } => {
+                let Prepared { attempt, committed, .. } = self.prepared(prepare);
+                assert!(committed.is_none(), "P5: {attempt:?} both committed and aborted");
+                self.state.prepared.remove(prepare);
+            }
             Record::Decline(decision) => {
                 self.pass(decision.attempt);
-                self.abort(self.own(decision.attempt));
                 self.book.decide(&decision);
             }
             Record::Reject { serial, stamp, call, why } => {
                 self.pass(serial);
-                self.abort(self.own(serial));
                 self.state.rejections.remember(stamp, call, why);
             }
             Record::Fence { attempt } => {
@@ -124,56 +141,48 @@ impl<B: Book> Ledger<B> {
         self.state.next_serial = self.state.next_serial.max(next);
     }
 
-    fn prepare(&mut self, attempt: AttemptId, prepared: Prepared) {
-        assert!(prepared.stamp > self.state.closed, "P3: {attempt:?} stamped in the settled past");
-        for posting in prepared.postings.iter() {
-            self.book.prefetch(posting.slot);
+    #[inline]
+    fn prepare(&mut self, prepared: Prepared) {
+        let Prepared { attempt, stamp, .. } = prepared;
+        assert!(stamp > self.state.closed, "P3: {attempt:?} stamped in the settled past");
+        prepared.postings.iter().for_each(|posting| self.book.prefetch(posting.slot));
+        self.state.prepared.push(prepared);
+    }
+
+    #[inline]
+    pub fn prepared(&self, number: PrepareNumber) -> &Prepared {
+        self.state.prepared.get(number).expect("the Prepare is committed and open")
+    }
+
+    /// Posts an attempt that is known to be committed, whether or not the log says so yet.
+    pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
+        let prepared = self.state.prepared.get_mut(number).expect("P1: a commit needs our Prepare");
+        let attempt = prepared.attempt;
+        if let Some(earlier) = prepared.committed.replace(timestamp) {
+            assert_eq!(earlier, timestamp, "P5: {attempt:?} committed at two timestamps");
+            return;
         }
-        let earlier = self.state.prepared.insert(attempt, prepared);
-        assert!(earlier.is_none(), "P5: {attempt:?} prepared twice");
-    }
-
-    fn abort(&mut self, attempt: AttemptId) {
-        let committed =
-            self.state.prepared.remove(&attempt).and_then(|prepared| prepared.committed);
-        assert!(committed.is_none(), "P5: {attempt:?} both committed and aborted");
-    }
-
-    /// Posts an attempt that is known to be committed, without waiting for the log to say so.
-    pub fn commit_early(&mut self, attempt: AttemptId, timestamp: Timestamp) {
-        let prepared =
-            self.state.prepared.get_mut(&attempt).expect("P1: a commit needs our Prepare");
-        post(&mut self.book, attempt, prepared, timestamp);
+        assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
+        let position = Position { timestamp, identity: prepared.identity };
+        for posting in prepared.postings.iter() {
+            self.book.post(posting.slot, position, posting.change);
+        }
+        if let Some(transfer) = prepared.transfer.take() {
+            let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
+            self.book.decide(&Decision { transfer: *transfer, outcome, attempt: attempt.serial });
+        }
     }
 
     /// The newest timestamp whose snapshot this replica holds whole, and which can never change.
-    pub fn settled(&mut self) -> Timestamp {
-        *self.settled.get_or_insert_with(|| {
-            let open =
-                self.state.prepared.values().map(|prepared| prepared.stamp - Span::NANOSECOND);
-            open.fold(self.state.closed, Timestamp::min)
-        })
+    pub fn settled(&self) -> Timestamp {
+        let oldest = self.state.prepared.iter().next();
+        oldest.map_or(self.state.closed, |(_, prepared)| prepared.stamp - Span::NANOSECOND)
     }
 
     /// All of this group's attempts below this one are resolved in its committed log.
     pub fn watermark(&self) -> Serial {
-        let own = self.state.prepared.keys().filter(|attempt| attempt.owner == self.group);
-        own.map(|attempt| attempt.serial).fold(self.state.next_serial, Serial::min)
-    }
-}
-
-fn post(book: &mut impl Book, attempt: AttemptId, prepared: &mut Prepared, timestamp: Timestamp) {
-    if let Some(earlier) = prepared.committed.replace(timestamp) {
-        assert_eq!(earlier, timestamp, "P5: {attempt:?} committed at two timestamps");
-        return;
-    }
-    assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
-    let position = Position { timestamp, identity: prepared.identity };
-    for posting in prepared.postings.iter() {
-        book.post(posting.slot, position, posting.change);
-    }
-    if let Some(transfer) = prepared.transfer.take() {
-        let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
-        book.decide(&Decision { transfer: *transfer, outcome, attempt: attempt.serial });
+        let mut open = self.state.prepared.iter().map(|(_, prepared)| prepared.attempt);
+        let oldest = open.find(|attempt| attempt.owner == self.group);
+        oldest.map_or(self.state.next_serial, |attempt| attempt.serial)
     }
 }

@@ -7,6 +7,9 @@ use meridian_time::Timestamp;
 use crate::ports::{Decision, Serial, Slot};
 use crate::wire::{AttemptId, CallId};
 
+/// A group numbers its Prepares, its own and its guests', in the order of its log.
+pub type PrepareNumber = u64;
+
 /// A leg whose wallet has been looked up.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Posting {
@@ -32,13 +35,13 @@ pub enum Record {
         postings: Few<Posting>,
     },
     Commit {
-        attempt: AttemptId,
+        prepare: PrepareNumber,
         timestamp: Timestamp,
     },
     Abort {
-        attempt: AttemptId,
+        prepare: PrepareNumber,
     },
-    /// A final outcome. It also aborts its attempt, if that was begun.
+    /// A final outcome. If its attempt was begun, the Abort is just before it.
     Decline(Decision),
     /// This attempt will never be prepared here.
     Fence {
@@ -60,7 +63,7 @@ pub enum Record {
     CutLease {
         end: Timestamp,
     },
-    /// The request with this stamp will never take effect. It also aborts its attempt, if begun.
+    /// The request with this stamp will never take effect. Likewise after its Abort, if it was begun.
     Reject {
         serial: Serial,
         stamp: Timestamp,

@@ -79,7 +79,14 @@ impl Replica {
             lane.counters.handovers_abandoned += 1;
             self.raft.raft.abort_leader_transfer();
         }
+        self.log().renew_allowance();
         let first_cached = self.raft.store().first_cached();
+        let is_near = |voter: &&ReplicaId| {
+            let progress = self.raft.raft.prs().get(voter.0);
+            self.is_live(lane, **voter) && progress.is_some_and(|p| p.matched + 1 >= first_cached)
+        };
+        let near = self.members.voters.iter().filter(is_near).count();
+        self.raft.mut_store().hurried = near <= self.members.voters.len() / 2;
         for peer in self.members.all().filter(|&peer| peer != self.id) {
             let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
             // Reading from disk for a peer that is far behind must not crowd out the present.

@@ -17,6 +17,13 @@ const ENTRY_OVERHEAD: u64 = 192;
 /// Applied entries are kept this far back for a slow follower. Beyond it, they are read from disk.
 const CACHE_BYTES: u64 = 4 << 20;
 
+/// A follower that is catching up is read to in pieces this small, and only so many times faster
+/// than the log grows. Reading is done on the lane, so it would otherwise starve live traffic.
+const CATCH_UP_PIECE: u64 = 32 << 10;
+const CATCH_UP_SPEED: u64 = 3;
+/// What a log that does not grow may read between two heartbeats.
+const CATCH_UP_ALLOWANCE: u64 = 512 << 10;
+
 /// Reads persisted entries: group, low, high, most bytes.
 pub type EntryReader = Arc<dyn Fn(GroupId, u64, u64, u64) -> Vec<Entry> + Send + Sync>;
 
@@ -32,6 +39,10 @@ pub struct Log {
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
+    /// The bytes that may now be read from disk for followers.
+    allowance: Cell<u64>,
+    /// No majority is near the end of the log, so there is no live traffic to spare.
+    pub hurried: bool,
     /// Whether the book has a checkpoint that a peer could copy, and whether a peer needs one.
     pub has_checkpoint: bool,
     pub checkpoint_wanted: Cell<bool>,
@@ -69,6 +80,8 @@ impl Log {
             entries,
             cache: VecDeque::new(),
             cache_bytes: 0,
+            allowance: Cell::new(0),
+            hurried: false,
             has_checkpoint: false,
             checkpoint_wanted: Cell::new(false),
         }
@@ -98,7 +111,16 @@ impl Log {
             self.cache.push_back(entry.clone());
             self.bytes += bytes;
             self.cache_bytes += bytes;
+            self.allow(CATCH_UP_SPEED * bytes);
         }
+    }
+
+    pub fn renew_allowance(&self) {
+        self.allow(CATCH_UP_ALLOWANCE);
+    }
+
+    fn allow(&self, bytes: u64) {
+        self.allowance.set((self.allowance.get() + bytes).min(CATCH_UP_ALLOWANCE));
     }
 
     /// Forgets the data of applied entries that every follower has, or that are too far back.
@@ -135,12 +157,18 @@ impl raft::Storage for Log {
         low: u64,
         high: u64,
         max: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         if low <= self.start.index {
             return Err(StorageError::Compacted.into());
         }
-        let (max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
+        let (mut max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
+        if low < first_cached && context.can_async() && !self.hurried {
+            // Raft asks again with the next append, acknowledgement or heartbeat.
+            let left = self.allowance.get().checked_sub(CATCH_UP_PIECE);
+            self.allowance.set(left.ok_or(StorageError::LogTemporarilyUnavailable)?);
+            max = CATCH_UP_PIECE;
+        }
         let (mut entries, mut bytes) = (vec![], 0);
         while let next = low + entries.len() as u64
             && next < high

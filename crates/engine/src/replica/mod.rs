@@ -28,7 +28,7 @@ use salvage::Salvage;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
-const IN_FLIGHT_CATCHING_UP: usize = 8;
+const IN_FLIGHT_CATCHING_UP: usize = 32;
 const APPEND_BYTES: u64 = 256 << 10;
 /// Bounds the time that replaying one group takes from a turn.
 const APPLY_BYTES: u64 = 1 << 20;

@@ -1,0 +1,129 @@
+//! Items that are numbered as they come and leave in nearly the same order: found by their number
+//! with no hashing, and lying side by side in memory.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// An item may hold this many vacant places open before it is moved aside.
+const SLACK: usize = 256;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Ring<T> {
+    /// The number of the first place.
+    first: u64,
+    places: VecDeque<Option<T>>,
+    occupied: u64,
+    /// Items below `first` that stayed long after those around them left.
+    stragglers: BTreeMap<u64, T>,
+}
+
+impl<T> Default for Ring<T> {
+    fn default() -> Self {
+        Self { first: 0, places: VecDeque::new(), occupied: 0, stragglers: BTreeMap::new() }
+    }
+}
+
+impl<T> Ring<T> {
+    pub fn len(&self) -> usize {
+        self.occupied as usize + self.stragglers.len()
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.first + self.places.len() as u64
+    }
+
+    #[inline]
+    pub fn push(&mut self, item: T) {
+        self.places.push_back(Some(item));
+        self.occupied += 1;
+    }
+
+    #[inline]
+    pub fn get(&self, number: u64) -> Option<&T> {
+        match number.checked_sub(self.first) {
+            Some(at) => self.places.get(at as usize)?.as_ref(),
+            None => self.stragglers.get(&number),
+        }
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, number: u64) -> Option<&mut T> {
+        match number.checked_sub(self.first) {
+            Some(at) => self.places.get_mut(at as usize)?.as_mut(),
+            None => self.stragglers.get_mut(&number),
+        }
+    }
+
+    /// The item must be there.
+    #[inline]
+    pub fn remove(&mut self, number: u64) {
+        match number.checked_sub(self.first) {
+            Some(at) => {
+                self.places[at as usize] = None;
+                self.occupied -= 1;
+            }
+            None => drop(self.stragglers.remove(&number)),
+        }
+    }
+
+    /// Gives up the vacant places at the front.
+    pub fn tidy(&mut self) {
+        while let Some(front) = self.places.front() {
+            if front.is_none() {
+                self.places.drain(..1);
+            } else if self.places.len() > 4 * self.occupied as usize + SLACK {
+                self.stragglers
+                    .extend(self.places.pop_front().flatten().map(|item| (self.first, item)));
+                self.occupied -= 1;
+            } else {
+                break;
+            }
+            self.first += 1;
+        }
+        // Going round a buffer that a burst left large would miss the cache at every step.
+        if self.places.capacity() > 8 * self.places.len().max(SLACK / 4) {
+            self.places.shrink_to(self.places.capacity() / 2);
+        }
+    }
+
+    /// In order of number.
+    pub fn iter(&self) -> impl Iterator<Item = (u64, &T)> {
+        let placed =
+            (self.first..).zip(&self.places).filter_map(|(n, item)| Some((n, item.as_ref()?)));
+        self.stragglers.iter().map(|(&number, item)| (number, item)).chain(placed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn it_is_a_map_whose_size_a_stuck_item_does_not_inflate() {
+        let mut random = SmallRng::seed_from_u64(1);
+        let (mut ring, mut twin, mut leaving) = (Ring::default(), BTreeMap::new(), vec![]);
+        for number in 0..50_000 {
+            assert_eq!(ring.next_number(), number);
+            ring.push(!number);
+            twin.insert(number, !number);
+            leaving.push(number);
+            while leaving.len() > 40 {
+                let at =
+                    random.random_range(usize::from(!random.random_ratio(1, 500))..leaving.len());
+                let gone = leaving.remove(at);
+                assert_eq!(ring.get_mut(gone).copied(), twin.remove(&gone));
+                ring.remove(gone);
+                assert_eq!(ring.get(gone), None);
+            }
+            ring.tidy();
+            assert!(ring.places.len() <= 4 * twin.len() + SLACK);
+            assert!(
+                ring.len() == twin.len() && ring.iter().eq(twin.iter().map(|(&n, item)| (n, item)))
+            );
+        }
+    }
+}
