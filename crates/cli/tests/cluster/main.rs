@@ -10,6 +10,7 @@ mod exchange;
 mod faults;
 mod harness;
 mod ledger;
+mod long_reads;
 mod measuring;
 mod observe;
 mod resizing;
