@@ -32,6 +32,12 @@ pub struct Args {
     /// Threads for clients' connections [default: one for every four lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
     api_threads: Option<usize>,
+    /// With more other nodes than this, reach most of them through relays, for fewer and fuller packets.
+    #[arg(long, env = "MERIDIAN_DIRECT_PEERS", default_value_t = 32)]
+    direct_peers: usize,
+    /// Packets a second to other nodes, apart from replication. Fewer saves CPU and adds latency.
+    #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(500..))]
+    peer_writes_per_s: u32,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -51,6 +57,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         peer_pace: Duration::from_micros(args.peer_pace_us.into()),
         api_pace: Duration::from_micros(args.api_pace_us.into()),
         api_threads: args.api_threads,
+        direct_peers: args.direct_peers,
+        peer_writes_per_s: args.peer_writes_per_s,
     };
     match meridian_node::run(cluster, &args.name, options)? {}
 }

@@ -41,6 +41,8 @@ const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos()
 
 /// A peer that was asked something and has sent nothing at all for this long is presumed gone.
 pub const SILENCE: Span = ms(200);
+/// After this long it may be the relays between us that are gone, so they are bypassed.
+pub const RELAYS_SUSPECT: Span = ms(1_000);
 pub const PROBE: Span = ms(100);
 pub const GREETING: Span = ms(20);
 /// A question to a live peer is presumed lost after this long.

@@ -44,11 +44,16 @@ pub struct Options {
     pub api_pace: Duration,
     /// Threads for clients' connections. By default, one for every four lanes.
     pub api_threads: Option<usize>,
+    /// A node with more peers than this reaches most of them through relays.
+    pub direct_peers: usize,
+    /// What all links together may write, apart from replication and witnessing.
+    pub peer_writes_per_s: u32,
 }
 
 /// What the services see of a running node.
 struct Node {
     id: NodeId,
+    options: Options,
     /// The newest cluster file that it follows.
     cluster: ArcSwap<ClusterFile>,
     lanes: Arc<lane::Lanes>,

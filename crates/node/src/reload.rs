@@ -11,11 +11,13 @@ use meridian_engine::Input;
 use meridian_model::NodeId;
 
 use crate::Node;
-use crate::peers::Peer;
+use crate::peers::{Peer, grid};
 
 const PERIOD: Duration = Duration::from_millis(500);
 
-pub fn peers(cluster: &ClusterFile, me: NodeId) -> Vec<Peer> {
+pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<Peer> {
+    let regions = cluster.nodes.iter().map(|node| node.retired.is_none().then_some(node.region));
+    let relays = grid::relays(&regions.collect::<Vec<_>>(), me, direct_peers_max);
     let region = cluster.nodes[usize::from(me)].region;
     let crossing = Duration::from_millis(cluster.settings.simulated_wan_round_trip_ms.into()) / 2;
     let peer = |(id, node): (NodeId, &meridian_cluster::Node)| Peer {
@@ -23,6 +25,7 @@ pub fn peers(cluster: &ClusterFile, me: NodeId) -> Vec<Peer> {
         name: node.name.clone(),
         address: node.peer.clone(),
         delay: if node.region == region { Duration::ZERO } else { crossing },
+        relays: relays[usize::from(id)],
     };
     (0..).zip(&cluster.nodes).map(peer).collect()
 }
@@ -62,7 +65,7 @@ impl Node {
             self.lanes.tell(lane, Input::Topology(topology.clone()));
         }
         // The transport last, so that no engine gets a frame from a node it has not heard of.
-        self.transport.set_peers(peers(&next, self.id));
+        self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         self.cluster.store(Arc::new(next));
         Ok(())

@@ -78,12 +78,23 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         spawn_runtime("peers".into(), options.peer_pace)?,
         peer,
         Credentials::new(&cluster.id, id, peer_tls),
-        reload::peers(&cluster, id),
+        reload::peers(&cluster, id, options.direct_peers),
+        options.peer_writes_per_s,
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
     let (cluster, last_survey) = (ArcSwap::from_pointee(cluster), Default::default());
-    let node = Arc::new(Node { id, cluster, lanes, transport, clock, store, access, last_survey });
+    let node = Arc::new(Node {
+        id,
+        options,
+        cluster,
+        lanes,
+        transport,
+        clock,
+        store,
+        access,
+        last_survey,
+    });
     start_lanes(&node, &topology, stored, options.lane_pace)?;
 
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);

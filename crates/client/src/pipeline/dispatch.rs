@@ -34,6 +34,10 @@ const TICK: Span = Span::from_millis(10);
 /// A gap between turns this much longer than asked for means that this process was not running.
 const STALL: Span = Span::from_millis(50);
 
+/// One thread writes to every node, so the more nodes it uses the longer each one's batches gather.
+const LINGER_PER_NODE: Span = Span::from_micros(125);
+const LINGER_FOR_NODES_MAX: Span = Span::from_millis(4);
+
 /// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
 const ROUTES_GAP: Span = Span::from_millis(100);
 const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
@@ -147,7 +151,10 @@ impl<T> Dispatcher<T> {
         self.to_dial.drain(..).for_each(|node| wires.open(node));
         self.ask_routes(wires);
 
-        let flushes = (0..self.links.len() as NodeId).filter_map(|node| self.flush(node, wires));
+        let busy = self.links.iter().filter(|link| link.has_work()).count();
+        let linger = (LINGER_PER_NODE * busy as i64).min(LINGER_FOR_NODES_MAX).max(self.linger);
+        let nodes = 0..self.links.len() as NodeId;
+        let flushes = nodes.filter_map(|node| self.flush(node, linger, wires));
         let next_flush = flushes.min().unwrap_or(Monotonic::MAX);
         if self.table.is_empty() {
             self.alarms.clear();
@@ -227,7 +234,7 @@ impl<T> Dispatcher<T> {
     }
 
     /// Sends what is due to `node`. Returns when to look again, if some is held back.
-    fn flush(&mut self, node: NodeId, wires: &mut impl Wires) -> Option<Monotonic> {
+    fn flush(&mut self, node: NodeId, linger: Span, wires: &mut impl Wires) -> Option<Monotonic> {
         let (now, link) = (self.now, &mut self.links[usize::from(node)]);
         if link.state != State::Open {
             return None;
@@ -235,8 +242,8 @@ impl<T> Dispatcher<T> {
         if link.take_ping(now) && wires.has_room(node) {
             wires.send(node, pb::Batch { ping: true, ..Default::default() });
         }
-        if !link.queued.is_empty() && !link.flying.is_empty() && now < link.sent_at + self.linger {
-            return Some(link.sent_at + self.linger);
+        if !link.queued.is_empty() && !link.flying.is_empty() && now < link.sent_at + linger {
+            return Some(link.sent_at + linger);
         }
         while !link.queued.is_empty() && wires.has_room(node) {
             link.sending(now);

@@ -18,6 +18,8 @@ const FRAME_BYTES_SOFT: usize = 1 << 20;
 #[derive(Default)]
 struct Link {
     frame: Vec<u8>,
+    /// Whether the frame holds a message that [`Message::is_urgent`].
+    urgent: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
@@ -34,7 +36,7 @@ pub struct Links {
     sequence: u64,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
-    closed: Vec<(Endpoint, Vec<u8>)>,
+    closed: Vec<(Endpoint, Vec<u8>, bool)>,
 }
 
 impl Links {
@@ -46,7 +48,7 @@ impl Links {
     pub fn send(&mut self, to: Endpoint, message: &Message, awaited_from: Option<Monotonic>) {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_SOFT {
-            self.closed.push((to, std::mem::take(&mut link.frame)));
+            self.closed.push((to, std::mem::take(&mut link.frame), true));
         }
         if link.frame.is_empty() {
             link.frame.reserve(2_048);
@@ -54,6 +56,7 @@ impl Links {
             self.filling.push(to);
         }
         link.unanswered_since = link.unanswered_since.or(awaited_from);
+        link.urgent |= message.is_urgent();
         wire::encode(message, &mut link.frame);
     }
 
@@ -111,20 +114,29 @@ impl Links {
     }
 
     /// Returns how many frames, and bytes, it sent.
-    pub fn flush(&mut self, earliest: Timestamp, effects: &mut Vec<Effect>) -> (u64, u64) {
+    pub fn flush(
+        &mut self,
+        now: Monotonic,
+        earliest: Timestamp,
+        effects: &mut Vec<Effect>,
+    ) -> (u64, u64) {
         for to in self.filling.drain(..) {
-            let frame = self.links.get_mut(&to).map(|link| std::mem::take(&mut link.frame));
-            self.closed.extend(frame.filter(|frame| !frame.is_empty()).map(|frame| (to, frame)));
+            let link = self.links.get_mut(&to).expect("it has a frame");
+            let lost = link.unanswered_since.is_some_and(|at| now - at > timing::RELAYS_SUSPECT);
+            if !link.frame.is_empty() {
+                let direct = std::mem::take(&mut link.urgent) || lost;
+                self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            }
         }
         let (mut frames, mut bytes) = (0, 0);
-        for (to, mut frame) in self.closed.drain(..) {
+        for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let (from_boot, to_boot) = (self.boot, self.links[&to].boot);
             let header = Header { from_boot, to_boot, sequence: self.sequence, earliest };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;
-            effects.push(Effect::Send { to, frame });
+            effects.push(Effect::Send { to, frame, direct });
         }
         (frames, bytes)
     }

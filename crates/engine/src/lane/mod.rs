@@ -92,7 +92,7 @@ impl Lane {
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
-        let (frames, bytes) = self.links.flush(earliest, effects);
+        let (frames, bytes) = self.links.flush(self.now, earliest, effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);

@@ -102,6 +102,8 @@ pub enum Effect {
     Send {
         to: Endpoint,
         frame: Vec<u8>,
+        /// It should go at once and by the shortest way. Others may wait for company, or be relayed.
+        direct: bool,
     },
     Persist(LogBatch),
     /// Copy the newest checkpoint of `group` from that node into a staging place, and open it.

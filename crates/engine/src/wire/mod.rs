@@ -200,6 +200,19 @@ pub enum Vote {
 }
 
 impl Message {
+    /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
+    /// The rest may go to any node.
+    #[inline]
+    pub fn is_urgent(&self) -> bool {
+        !matches!(
+            self,
+            Self::Leading { .. }
+                | Self::NotLeading { .. }
+                | Self::Answer { .. }
+                | Self::Ledger { .. }
+        )
+    }
+
     /// Whether every group that it names exists.
     #[inline]
     pub fn fits(&self, groups: u32) -> bool {

@@ -79,10 +79,12 @@ impl Driver {
     fn perform(&self, effect: Effect, log: &Log, callers: &mut Callers, now: Instant) {
         match effect {
             Effect::Reply { ticket, reply } => callers.reply(ticket, reply, now),
-            Effect::Send { to, frame } if to.node == self.me.node => {
+            Effect::Send { to, frame, .. } if to.node == self.me.node => {
                 self.lanes.frame(self.me, to.lane, frame.into());
             }
-            Effect::Send { to, frame } => self.transport.send(self.me.lane, to, frame.into()),
+            Effect::Send { to, frame, direct } => {
+                self.transport.send(self.me.lane, to, frame.into(), direct)
+            }
             Effect::Persist(batch) => log.persist(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.clock.resync(),

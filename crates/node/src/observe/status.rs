@@ -87,7 +87,7 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 16] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 17] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
@@ -100,6 +100,7 @@ impl Node {
             ("peer_sent_bytes", peers.bytes_sent.load(Relaxed)),
             ("peer_received_bytes", peers.bytes_received.load(Relaxed)),
             ("peer_frames_dropped", peers.frames_dropped.load(Relaxed)),
+            ("peer_frames_relayed", peers.frames_relayed.load(Relaxed)),
             ("log_syncs", store.log_syncs),
             ("log_sync_nanos", store.log_sync_nanos),
             ("log_written_bytes", store.log_bytes_written),

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::Transport;
 use super::handshake;
-use super::wire::{Decoder, Frame, Purpose, SIGN_OF_LIFE};
+use super::wire::{Decoder, Frame, Purpose, SIGN_OF_LIFE, Way};
 use crate::socket::Connection;
 
 /// Beyond this a peer is so far behind that Raft's own retry serves it better than our queue.
@@ -31,6 +31,10 @@ const BACKOFF_MAX: Duration = Duration::from_millis(250);
 /// time, so that a pause of our own is not blamed on the peer.
 const TICK: Duration = Duration::from_millis(250);
 const SILENT_TICKS_MAX: u32 = 10;
+/// A peer that is this late is given nothing to relay.
+const SILENT_TICKS_OF_RELAY: u32 = 3;
+/// Timers are too coarse to keep a shorter gap between writes.
+const GAP_MIN: Duration = Duration::from_millis(1);
 /// For this long after our own call connected, the peer's call is taken to have crossed it.
 const CROSSING: Duration = Duration::from_secs(1);
 
@@ -39,6 +43,10 @@ pub struct Link {
     /// Encoded frames from all lanes, which leave in one write.
     queued: Mutex<Vec<u8>>,
     has_queued: Notify,
+    /// One of them is not to wait for the link's turn.
+    hurried: AtomicBool,
+    /// The peer was late, or a connection failed, and nothing has been heard since.
+    failing: AtomicBool,
     calls: mpsc::Sender<Connection>,
     called_at: Mutex<Option<Instant>>,
     pub connected: AtomicBool,
@@ -59,6 +67,8 @@ impl Link {
             peer,
             queued: Mutex::default(),
             has_queued: Notify::new(),
+            hurried: AtomicBool::new(false),
+            failing: AtomicBool::new(false),
             calls,
             called_at: Mutex::default(),
             connected: AtomicBool::new(false),
@@ -75,11 +85,16 @@ impl Link {
             return false;
         }
         frame.encode(&mut queued);
+        let hurries = frame.way == Way::Direct && !self.hurried.swap(true, Relaxed);
         drop(queued);
-        if waiting == 0 {
+        if waiting == 0 || hurries {
             self.has_queued.notify_one();
         }
         true
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.failing.load(Relaxed)
     }
 
     /// The peer has called. Its connection replaces ours, which it evidently does not have.
@@ -120,6 +135,7 @@ impl Link {
                 backoff = Duration::ZERO;
             }
             if let Err(error) = ended {
+                self.failing.store(true, Relaxed);
                 if backoff.is_zero() {
                     let peer = &transport.peers()[usize::from(self.peer)].name;
                     tracing::warn!(peer, %error, "no connection to a peer");
@@ -153,7 +169,13 @@ impl Link {
         }
     }
 
-    async fn carry(&self, transport: &Transport, connection: Connection) -> io::Result<()> {
+    async fn wait_for_turn(&self, turn: Instant) {
+        while !self.hurried.load(Relaxed) && Instant::now() < turn {
+            let _ = tokio::time::timeout_at(turn, self.has_queued.notified()).await;
+        }
+    }
+
+    async fn carry(&self, transport: &Arc<Transport>, connection: Connection) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(connection);
         let liveness = Liveness::default();
         tokio::select! {
@@ -165,7 +187,7 @@ impl Link {
 
     async fn read(
         &self,
-        transport: &Transport,
+        transport: &Arc<Transport>,
         mut reader: impl AsyncRead + Unpin,
         liveness: &Liveness,
     ) -> io::Result<()> {
@@ -177,6 +199,7 @@ impl Link {
             }
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             liveness.silent_ticks.store(0, Relaxed);
+            self.failing.store(false, Relaxed);
             // Part of a long frame is answered too, but a sign of life is not.
             let mut owe = bytes > SIGN_OF_LIFE.len();
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
@@ -194,8 +217,18 @@ impl Link {
         liveness: &Liveness,
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
+        let (mut written_at, mut tick, mut gap) = (Instant::now(), None, Duration::ZERO);
         loop {
             self.wait_for_queued().await;
+            if gap >= GAP_MIN {
+                self.wait_for_turn(written_at + gap).await;
+            }
+            written_at = Instant::now();
+            let this_tick = ticks(transport, written_at);
+            if tick.replace(this_tick) != Some(this_tick) {
+                gap = transport.budget.claim(this_tick);
+            }
+            self.hurried.store(false, Relaxed);
             std::mem::swap(&mut bytes, &mut self.queued.lock());
             liveness.we_owe.store(false, Relaxed);
             if bytes != SIGN_OF_LIFE {
@@ -214,14 +247,17 @@ impl Link {
     async fn watch(&self, transport: &Transport, liveness: &Liveness) -> io::Result<()> {
         loop {
             // All links tick at the same moments, so that hundreds of them cost one wake-up.
-            let ticks = transport.started.elapsed().div_duration_f64(TICK) as u32;
-            tokio::time::sleep_until(transport.started + TICK * (ticks + 1)).await;
+            let next = ticks(transport, Instant::now()) + 1;
+            tokio::time::sleep_until(transport.started + TICK * next).await;
             if liveness.we_owe.swap(false, Relaxed) {
                 let mut queued = self.queued.lock();
                 if queued.is_empty() {
                     queued.extend_from_slice(&SIGN_OF_LIFE);
                     self.has_queued.notify_one();
                 }
+            }
+            if liveness.silent_ticks.load(Relaxed) >= SILENT_TICKS_OF_RELAY {
+                self.failing.store(true, Relaxed);
             }
             if liveness.silent_ticks.load(Relaxed) > 0
                 && liveness.silent_ticks.fetch_add(1, Relaxed) >= SILENT_TICKS_MAX
@@ -230,4 +266,8 @@ impl Link {
             }
         }
     }
+}
+
+fn ticks(transport: &Transport, at: Instant) -> u32 {
+    (at - transport.started).div_duration_f64(TICK) as u32
 }

@@ -1,11 +1,16 @@
 //! Carries frames between the lanes of different nodes.
 //!
-//! Frames to one peer may be lost but keep their order. Sending never blocks a lane: it appends to
-//! a bounded queue, and one paced thread does all the encrypting, writing and reading, so that the
-//! frames of all lanes for a peer share a packet.
+//! Sending never blocks a lane: it appends to a bounded queue, and one paced thread does all the
+//! encrypting, writing and reading, so that the frames of all lanes for a peer share a packet.
+//!
+//! Frames may be lost. Direct ones keep their order. In a large cluster the others go through relays
+//! (see [`grid`]), and may be overtaken. Two nodes that have lately exchanged a direct frame send
+//! each other everything by their own link, so a pair that relays have failed finds its way out.
 
+mod budget;
 mod copy;
 mod delay;
+pub mod grid;
 mod handshake;
 mod link;
 #[cfg(test)]
@@ -26,14 +31,19 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use budget::Budget;
 use delay::DelayLine;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 use link::Link;
-use wire::{FRAME_BYTES_MAX, Frame, Purpose};
+use wire::{FRAME_BYTES_MAX, Frame, Purpose, Way};
 
 /// Enough for every node of a large cluster to call at once.
 const HANDSHAKES_MAX: usize = 1_024;
+/// The longest way through the grid has two relays, and one more when a neighbour is failing.
+const RELAYS_MAX: u8 = 3;
+/// For this long after a direct frame between two nodes, none between them is relayed.
+const DIRECT_FOR_MS: u64 = 2_000;
 
 /// What the cluster file says of another node.
 #[derive(Clone, Debug)]
@@ -43,6 +53,7 @@ pub struct Peer {
     pub address: Address,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
+    pub relays: grid::Relays,
 }
 
 /// The node, as the transport sees it.
@@ -61,6 +72,7 @@ pub struct Counters {
     pub bytes_sent: AtomicU64,
     pub bytes_received: AtomicU64,
     pub frames_dropped: AtomicU64,
+    pub frames_relayed: AtomicU64,
 }
 
 #[derive(Default)]
@@ -68,6 +80,8 @@ struct Slot {
     link: OnceLock<Arc<Link>>,
     cut_to: AtomicBool,
     cut_from: AtomicBool,
+    /// In milliseconds since the transport started.
+    direct_until: AtomicU64,
 }
 
 pub struct Transport {
@@ -77,7 +91,8 @@ pub struct Transport {
     /// One for every possible [`NodeId`], so that sending takes no lock to find its link.
     slots: Box<[Slot]>,
     receiver: Box<dyn Receiver>,
-    wan: OnceLock<Arc<DelayLine<(NodeId, Frame)>>>,
+    wan: OnceLock<Arc<DelayLine<Frame>>>,
+    budget: Budget,
     copies: copy::Permits,
     runtime: Handle,
     started: tokio::time::Instant,
@@ -90,6 +105,7 @@ impl Transport {
         listener: std::net::TcpListener,
         credentials: Credentials,
         peers: Vec<Peer>,
+        writes_per_s: u32,
         receiver: impl Receiver,
     ) -> io::Result<Arc<Self>> {
         let _context = runtime.enter();
@@ -100,6 +116,7 @@ impl Transport {
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
+            budget: Budget::new(writes_per_s),
             copies: copy::Permits::default(),
             runtime: runtime.clone(),
             started: tokio::time::Instant::now(),
@@ -131,23 +148,71 @@ impl Transport {
         links.filter(|link| link.connected.load(Relaxed)).count()
     }
 
-    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes) {
-        let frame = Frame { from_lane, to_lane: to.lane, payload };
+    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes, direct: bool) {
+        let from = Endpoint { node: self.credentials.me, lane: from_lane };
+        let way = if direct { Way::Direct } else { Way::Any { relays_left: RELAYS_MAX } };
+        let frame = Frame { from, to, way, payload };
         let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay);
         let cut = self.slot(to.node).cut_to.load(Relaxed);
         let taken = match delay {
             None => false,
             Some(_) if cut || frame.payload.len() > FRAME_BYTES_MAX => false,
-            Some(Duration::ZERO) => self.link(to.node).queue(&frame),
-            Some(delay) => self.wan().hold((to.node, frame), delay),
+            Some(Duration::ZERO) => self.dispatch(frame),
+            Some(delay) => self.wan().hold(frame, delay),
         };
         self.count_drop(taken);
     }
 
-    fn arrived(&self, node: NodeId, frame: Frame) {
-        let from = Endpoint { node, lane: frame.from_lane };
-        let cut = self.slot(node).cut_from.load(Relaxed);
-        self.count_drop(!cut && self.receiver.frame(from, frame.to_lane, frame.payload));
+    /// Queues a frame, our own or one passing through, on the next link of its way.
+    fn dispatch(self: &Arc<Self>, mut frame: Frame) -> bool {
+        let mut next = frame.to.node;
+        match &mut frame.way {
+            Way::Direct => self.keep_direct(next),
+            Way::Any { relays_left: 0 } => {}
+            Way::Any { relays_left } => {
+                *relays_left -= 1;
+                next = self.relay_towards(next).unwrap_or(next);
+            }
+        }
+        self.link(next).queue(&frame)
+    }
+
+    fn relay_towards(&self, to: NodeId) -> Option<NodeId> {
+        let mut relays = self.peers.load()[usize::from(to)].relays.into_iter().flatten();
+        let relay =
+            relays.find(|&node| !self.slot(node).link.get().is_some_and(|l| l.is_failing()));
+        relay.filter(|_| self.slot(to).direct_until.load(Relaxed) <= self.millis())
+    }
+
+    fn keep_direct(&self, node: NodeId) {
+        self.slot(node).direct_until.store(self.millis() + DIRECT_FOR_MS, Relaxed);
+    }
+
+    fn millis(&self) -> u64 {
+        self.started.elapsed().as_millis() as u64
+    }
+
+    /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
+    fn arrived(self: &Arc<Self>, neighbour: NodeId, frame: Frame) {
+        let (Frame { from, to, way, .. }, me) = (&frame, self.credentials.me);
+        let is_known = usize::from(from.node.max(to.node)) < self.peers.load().len();
+        let is_sound = match way {
+            Way::Direct => (from.node, to.node) == (neighbour, me),
+            Way::Any { .. } => is_known && from.node != me,
+        };
+        let is_cut = |node| self.slot(node).cut_from.load(Relaxed);
+        let taken = if !is_sound || is_cut(neighbour) {
+            false
+        } else if to.node != me {
+            self.counters.frames_relayed.fetch_add(1, Relaxed);
+            self.dispatch(frame)
+        } else {
+            if *way == Way::Direct {
+                self.keep_direct(neighbour);
+            }
+            !is_cut(from.node) && self.receiver.frame(*from, to.lane, frame.payload)
+        };
+        self.count_drop(taken);
     }
 
     fn count_drop(&self, taken: bool) {
@@ -168,10 +233,10 @@ impl Transport {
         self.slot(node).link.get_or_init(|| Link::start(self, node))
     }
 
-    fn wan(self: &Arc<Self>) -> &DelayLine<(NodeId, Frame)> {
+    fn wan(self: &Arc<Self>) -> &DelayLine<Frame> {
         self.wan.get_or_init(|| {
             let this = self.clone();
-            DelayLine::start(move |(node, frame)| this.count_drop(this.link(node).queue(&frame)))
+            DelayLine::start(move |frame| this.count_drop(this.dispatch(frame)))
         })
     }
 

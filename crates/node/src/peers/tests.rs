@@ -62,13 +62,23 @@ impl End {
         let runtime = crate::pace::spawn_runtime("peers".into(), Duration::from_micros(250));
         let (sender, received) = mpsc::channel();
         let peers = peers_at([port; 3], Duration::ZERO);
-        let transport =
-            Transport::start(runtime.unwrap(), listener, credentials, peers, Collect(sender));
+        let transport = Transport::start(
+            runtime.unwrap(),
+            listener,
+            credentials,
+            peers,
+            1_000,
+            Collect(sender),
+        );
         Self { transport: transport.unwrap(), port, received }
     }
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into());
+        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into(), true);
+    }
+
+    fn send_any_way(&self, node: NodeId, payload: &'static str) {
+        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into(), false);
     }
 
     fn next(&self) -> Bytes {
@@ -99,7 +109,13 @@ impl End {
 
 fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
     let address = |port| Address::new(LOOPBACK, port);
-    let peer = |(id, port)| Peer { id, name: format!("n{id}"), address: address(port), delay };
+    let peer = |(id, port)| Peer {
+        id,
+        name: format!("n{id}"),
+        address: address(port),
+        delay,
+        relays: [None; 2],
+    };
     (0..).zip(ports).map(peer).collect()
 }
 
@@ -289,4 +305,48 @@ fn assert_refused(who: &str, node: &End, credentials: Credentials) {
     assert!(stranger.fetch(7, 0).is_err(), "{who}");
     assert!(node.received.try_recv().is_err(), "{who}");
     assert_eq!(node.transport.counters.connections.load(Relaxed), 0, "{who}");
+}
+
+/// Three nodes, of which the first and the last reach each other through the middle one.
+fn in_a_line(cluster: &Cluster) -> [End; 3] {
+    let ends = [0, 1, 2].map(|node| End::start(cluster.credentials(node)));
+    for (node, end) in ends.iter().enumerate() {
+        let mut peers = peers_at(ends.each_ref().map(|end| end.port), Duration::ZERO);
+        peers[2 - node].relays = [None, Some(1).filter(|_| node != 1)];
+        end.transport.set_peers(peers);
+    }
+    ends
+}
+
+#[test]
+fn a_relayed_frame_names_its_sender_and_skips_the_relays_lanes() {
+    let [a, b, c] = in_a_line(&Cluster::new());
+    a.send_any_way(2, "relayed");
+    let expected = (Endpoint { node: 0, lane: 1 }, 2, "relayed".into());
+    assert_eq!(c.received.recv_timeout(PATIENCE).unwrap(), expected);
+    assert_eq!(b.transport.counters.frames_relayed.load(Relaxed), 1);
+    assert!(a.transport.slot(2).link.get().is_none() && b.received.try_recv().is_err());
+}
+
+#[test]
+fn a_direct_frame_gets_both_ends_round_a_relay_that_loses_everything() {
+    let [a, b, c] = in_a_line(&Cluster::new());
+    b.transport.cut(&[], &[0, 2]);
+    until("an answer", || {
+        a.send(2, "question");
+        c.received.try_iter().for_each(|_| c.send_any_way(0, "answer"));
+        a.received.try_recv().is_ok()
+    });
+}
+
+#[test]
+fn a_relay_that_cannot_be_reached_is_passed_over() {
+    let [a, _, c] = in_a_line(&Cluster::new());
+    let mut peers = peers_at([a.port, 1, c.port], Duration::ZERO);
+    peers[2].relays = [Some(1), None];
+    a.transport.set_peers(peers);
+    until("a frame", || {
+        a.send_any_way(2, "round");
+        c.received.try_recv().is_ok()
+    });
 }

@@ -1,18 +1,19 @@
 //! The bytes on a connection between two nodes: a greeting, its answer, and then frames.
 //!
-//! A frame is its length (4 bytes), its sender's and its receiver's lane (2 bytes each) and the
-//! engine's payload, all little-endian. An empty one is a sign of life and goes to no lane.
+//! A frame is its length (4 bytes), the node and lane of its sender and of its receiver (2 bytes
+//! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a sign of
+//! life and goes to no lane.
 
 use bytes::{Buf, Bytes, BytesMut};
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{Endpoint, GroupId, NodeId};
 
 pub const FRAME_BYTES_MAX: usize = 64 << 20;
-const HEADER_BYTES: usize = 8;
+const HEADER_BYTES: usize = 13;
 /// Read at a time, unless a longer frame is arriving.
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The protocol's name and version.
-const MAGIC: [u8; 8] = *b"MRDNPEE1";
+const MAGIC: [u8; 8] = *b"MRDNPEE2";
 pub const HELLO_BYTES: usize = 33;
 /// The one byte that accepts a [`Hello`]. A refusal closes the connection instead.
 pub const WELCOME: u8 = 1;
@@ -65,10 +66,21 @@ impl Hello {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Way {
+    /// At once, by the link between its two ends.
+    Direct,
+    /// It may wait for others, and pass through this many more relays.
+    Any { relays_left: u8 },
+}
+
+const DIRECT: u8 = u8::MAX;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame {
-    pub from_lane: u16,
-    pub to_lane: u16,
+    pub from: Endpoint,
+    pub to: Endpoint,
+    pub way: Way,
     pub payload: Bytes,
 }
 
@@ -76,8 +88,13 @@ impl Frame {
     pub fn encode(&self, out: &mut Vec<u8>) {
         assert!(self.payload.len() <= FRAME_BYTES_MAX, "a frame that no peer would accept");
         out.extend_from_slice(&(self.payload.len() as u32).to_le_bytes());
-        out.extend_from_slice(&self.from_lane.to_le_bytes());
-        out.extend_from_slice(&self.to_lane.to_le_bytes());
+        for field in [self.from.node, self.from.lane, self.to.node, self.to.lane] {
+            out.extend_from_slice(&field.to_le_bytes());
+        }
+        out.push(match self.way {
+            Way::Direct => DIRECT,
+            Way::Any { relays_left } => relays_left,
+        });
         out.extend_from_slice(&self.payload);
     }
 }
@@ -100,7 +117,12 @@ impl Decoder {
     pub fn next_frame(&mut self) -> Result<Option<Frame>, Malformed> {
         while let Some(mut header) = self.buffer.get(..HEADER_BYTES) {
             let length = header.get_u32_le() as usize;
-            let (from_lane, to_lane) = (header.get_u16_le(), header.get_u16_le());
+            let mut endpoint = || Endpoint { node: header.get_u16_le(), lane: header.get_u16_le() };
+            let (from, to) = (endpoint(), endpoint());
+            let way = match header.get_u8() {
+                DIRECT => Way::Direct,
+                relays_left => Way::Any { relays_left },
+            };
             if length > FRAME_BYTES_MAX {
                 return Err(Malformed::TooLong(length));
             }
@@ -110,7 +132,7 @@ impl Decoder {
             self.buffer.advance(HEADER_BYTES);
             if length > 0 {
                 let payload = self.buffer.split_to(length).freeze();
-                return Ok(Some(Frame { from_lane, to_lane, payload }));
+                return Ok(Some(Frame { from, to, way, payload }));
             }
         }
         Ok(None)
@@ -130,8 +152,10 @@ mod tests {
             let longest = if rng.random_ratio(1, 50) { 3 * CHUNK_BYTES } else { 100 };
             let mut payload = vec![0; rng.random_range(1..longest)];
             rng.fill(&mut payload[..]);
-            let frame =
-                Frame { from_lane: rng.random(), to_lane: rng.random(), payload: payload.into() };
+            let [from, to] = [(); 2].map(|()| Endpoint { node: rng.random(), lane: rng.random() });
+            let relays_left = rng.random_range(0..DIRECT);
+            let way = if rng.random() { Way::Direct } else { Way::Any { relays_left } };
+            let frame = Frame { from, to, way, payload: payload.into() };
             frame.encode(&mut stream);
             frames.push(frame);
             if rng.random_ratio(1, 5) {
