@@ -5,9 +5,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meridian_bench::{Config, Load, Mix, PartReport, Report, Run, Surge, Workload};
+use meridian_bench::{Config, Load, Mix, PartReport, Report, Run, StartAt, Surge, Workload};
 use meridian_history::{Part, Trace};
-use meridian_time::Timestamp;
 
 use crate::common::{ClusterArg, Output, Usage};
 
@@ -73,8 +72,9 @@ pub struct Args {
     #[arg(long, value_name = "I/N", requires = "start_at", help_heading = PARTS)]
     part: Option<Part>,
     /// When the load starts: a timestamp of the cluster's clock, as `meridian now --json` gives.
+    /// With -, it is read from stdin after "ready" is written on stderr.
     #[arg(long, value_name = "NANOS", help_heading = PARTS)]
-    start_at: Option<i64>,
+    start_at: Option<StartAt>,
     /// Be a client in this region, and send only its payers' transfers.
     #[arg(long, help_heading = PARTS)]
     region: Option<u16>,
@@ -117,7 +117,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(Usage(problem).into());
     }
     let Args { warmup, deadline, patience, part, region, senders, drift_ppm, .. } = args;
-    let start_at = args.start_at.map(Timestamp::from_nanos);
+    let start_at = args.start_at;
     let config =
         Config { load, warmup, deadline, patience, part, region, start_at, senders, drift_ppm };
     if args.open_only {

@@ -5,7 +5,9 @@ mod recorder;
 mod sender;
 mod settle;
 
+use std::num::ParseIntError;
 use std::ops::Range;
+use std::str::FromStr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +34,33 @@ const BACKLOG_MAX: usize = 1 << 20;
 const LEAD_IN: Span = Span::from_millis(50);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
+#[derive(Clone, Copy)]
+pub enum StartAt {
+    Time(Timestamp),
+    /// Say "ready" on stderr once prepared, and then read the time from stdin. How long part 0
+    /// takes to prepare is hard to guess.
+    Told,
+}
+
+impl FromStr for StartAt {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIntError> {
+        Ok(if text == "-" { Self::Told } else { Self::Time(Timestamp::from_nanos(text.parse()?)) })
+    }
+}
+
+impl StartAt {
+    fn learn(self) -> anyhow::Result<Timestamp> {
+        let Self::Time(at) = self else {
+            eprintln!("ready");
+            let line = std::io::stdin().lines().next().context("no start time came on stdin")??;
+            return Ok(Timestamp::from_nanos(line.trim().parse()?));
+        };
+        Ok(at)
+    }
+}
+
 pub struct Config {
     pub load: Load,
     /// Sent and checked, but left out of the figures. A workload runs this much longer.
@@ -45,7 +74,7 @@ pub struct Config {
     /// Act as a client in this region, for its payers.
     pub region: Option<u16>,
     /// When the load starts, by the cluster's clock, because hosts' own clocks disagree.
-    pub start_at: Option<Timestamp>,
+    pub start_at: Option<StartAt>,
     /// Sending threads. By default, as many as the rate needs. All parts must use the same number.
     pub senders: Option<u32>,
     /// See [`meridian_history::Setup::drift_ppm`].
@@ -180,10 +209,11 @@ impl<'a> Bench<'a> {
     }
 
     fn choose_origin(&self) -> anyhow::Result<Origin> {
+        let start_at = self.config.start_at.map(StartAt::learn).transpose()?;
         let asking = prepare::persist(self.config.patience, || self.client.now());
         let present =
             self.runtime.block_on(asking).context("cannot ask the cluster for the time")?;
-        let wait = self.config.start_at.map_or(LEAD_IN, |start_at| start_at - present.earliest);
+        let wait = start_at.map_or(LEAD_IN, |start_at| start_at - present.earliest);
         ensure!(
             wait >= LEAD_IN,
             "the start time has passed; open the wallets first, with --open-only"
