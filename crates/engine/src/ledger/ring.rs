@@ -112,8 +112,8 @@ mod tests {
             twin.insert(number, !number);
             leaving.push(number);
             while leaving.len() > 40 {
-                let at =
-                    random.random_range(usize::from(!random.random_ratio(1, 500))..leaving.len());
+                let oldest_stays = !random.random_ratio(1, 500);
+                let at = random.random_range(usize::from(oldest_stays)..leaving.len());
                 let gone = leaving.remove(at);
                 assert_eq!(ring.get_mut(gone).copied(), twin.remove(&gone));
                 ring.remove(gone);
