@@ -31,6 +31,15 @@ impl Pacer {
         (self.paid_until - now).saturating_sub(self.period * BURST)
     }
 
+    /// Counts a turn at `now` only if it needs no rest first.
+    pub fn try_turn(&mut self, now: Instant) -> bool {
+        let allowed = self.paid_until <= now + self.period * BURST;
+        if allowed {
+            self.count_turn(now);
+        }
+        allowed
+    }
+
     pub fn rest(&mut self) {
         std::thread::sleep(self.count_turn(Instant::now()));
     }

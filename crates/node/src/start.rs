@@ -18,7 +18,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::lane::{Driver, Lanes};
 use crate::pace::spawn_runtime;
-use crate::peers::{Credentials, Receiver, Transport};
+use crate::peers::{Credentials, Paces, Receiver, Transport};
 use crate::service::Access;
 use crate::{Node, Options, observe, reload, service, socket};
 
@@ -75,7 +75,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let topology = Arc::new(cluster.topology());
     let lanes = Arc::new(Lanes::new(id, topology.clone()));
     let transport = Transport::start(
-        spawn_runtime("peers".into(), options.socket_pace)?,
+        Paces { link: options.socket_pace, thread: options.lane_pace },
         peer,
         Credentials::new(&cluster.id, id, peer_tls),
         reload::peers(&cluster, id),

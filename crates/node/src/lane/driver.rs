@@ -16,6 +16,8 @@ use crate::peers::Transport;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
+/// A lane whose turns take this long is a bottleneck, so it leaves the sockets to others.
+const LONG_TURN: Duration = Duration::from_millis(1);
 /// A turn this long is seen by clients, and soon by the followers' election timers.
 const SLOW_TURN: Duration = Duration::from_millis(100);
 
@@ -45,8 +47,12 @@ impl Driver {
         let mut callers = Callers::default();
         let mut pacer = Pacer::new(self.pace);
         let (mut turns, mut busy) = (0, Duration::ZERO);
+        let (mut has_slack, mut addressees) = (true, Vec::new());
         let mut deadline = Instant::now();
         loop {
+            if has_slack {
+                self.transport.receive();
+            }
             lane.inbox.collect(deadline, &mut mail);
             let began = Instant::now();
             // Rule 1 needs a reading taken after these requests and frames arrived.
@@ -58,8 +64,13 @@ impl Driver {
 
             let turned = Instant::now();
             for effect in effects.drain(..) {
+                if let Effect::Send { to, .. } = &effect {
+                    addressees.push(to.node);
+                }
                 self.perform(effect, &log, &mut callers, turned);
             }
+            has_slack = turned - began < LONG_TURN;
+            self.flush(&mut addressees, has_slack);
             callers.end_turn();
             if mail.status_wanted || turns == 0 {
                 let (status, latencies) = (engine.status(), callers.latencies);
@@ -82,13 +93,21 @@ impl Driver {
             Effect::Send { to, frame } if to.node == self.me.node => {
                 self.lanes.frame(self.me, to.lane, frame.into());
             }
-            Effect::Send { to, frame } => self.transport.send(self.me.lane, to, frame.into()),
+            Effect::Send { to, frame } => self.transport.queue(self.me.lane, to, frame.into()),
             Effect::Persist(batch) => log.persist(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.clock.resync(),
             Effect::Note(note) => {
                 tracing::info!(group = note.group, term = note.term, "{}", note.what)
             }
+        }
+    }
+
+    fn flush(&self, nodes: &mut Vec<NodeId>, has_slack: bool) {
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.drain(..).filter(|&node| node != self.me.node) {
+            if has_slack { self.transport.flush(node) } else { self.transport.flush_later(node) }
         }
     }
 

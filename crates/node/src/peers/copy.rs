@@ -53,7 +53,7 @@ impl Transport {
             let read = move || import(&mut BufReader::with_capacity(BUFFER_BYTES, stream));
             tokio::task::spawn_blocking(read).await?
         };
-        self.runtime.spawn(async move { done(fetch.await) });
+        self.reactor.handle.spawn(async move { done(fetch.await) });
     }
 
     pub(super) fn serve_copy(self: &Arc<Self>, to: NodeId, group: GroupId, connection: Connection) {
@@ -61,7 +61,7 @@ impl Transport {
         let Ok(turn) = self.copies.exports.clone().try_acquire_owned() else { return };
         let this = self.clone();
         let stream = Blocking { transport: this.clone(), peer: to, connection };
-        self.runtime.spawn_blocking(move || {
+        self.reactor.handle.spawn_blocking(move || {
             if let Err(error) = this.export(group, stream) {
                 tracing::warn!(group, to, %error, "could not send a checkpoint");
             }
@@ -90,7 +90,10 @@ impl Blocking {
             return Err(io::Error::new(io::ErrorKind::HostUnreachable, "the link is cut"));
         }
         let io = io(&mut self.connection);
-        self.transport.runtime.block_on(async { tokio::time::timeout(STALL_TIMEOUT, io).await? })
+        self.transport
+            .reactor
+            .handle
+            .block_on(async { tokio::time::timeout(STALL_TIMEOUT, io).await? })
     }
 }
 

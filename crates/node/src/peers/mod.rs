@@ -1,13 +1,16 @@
 //! Carries frames between the lanes of different nodes.
 //!
-//! Frames to one peer may be lost but keep their order. Sending never blocks a lane: it appends to
-//! a bounded queue, and one paced thread does all the encrypting, writing and reading, so that the
-//! frames of all lanes for a peer share a packet.
+//! Frames to one peer may be lost but keep their order. Sending never blocks a lane: frames join a
+//! bounded queue that all lanes share. A lane with time to spare writes that queue out itself,
+//! which saves a wake-up. If it has none, or the link is being written to too often, the frames
+//! wait for the next lane or for the transport's own thread, and share a packet with others.
 
 mod copy;
 mod delay;
 mod handshake;
 mod link;
+mod outflow;
+mod reactor;
 #[cfg(test)]
 mod tests;
 mod wire;
@@ -22,14 +25,15 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::Address;
 use meridian_model::{Endpoint, GroupId, NodeId};
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
 use delay::DelayLine;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 use link::Link;
+use reactor::Reactor;
 use wire::{FRAME_BYTES_MAX, Frame, Purpose};
 
 /// Enough for every node of a large cluster to call at once.
@@ -43,6 +47,14 @@ pub struct Peer {
     pub address: Address,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Paces {
+    /// The least time between two writes by lanes to a busy link.
+    pub link: Duration,
+    /// The least time between two rounds of the transport's own thread, when it is busy.
+    pub thread: Duration,
 }
 
 /// The node, as the transport sees it.
@@ -79,19 +91,24 @@ pub struct Transport {
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<(NodeId, Frame)>>>,
     copies: copy::Permits,
-    runtime: Handle,
+    reactor: Reactor,
+    paces: Paces,
+    /// The links that our own thread is to flush after its next round.
+    unflushed: Mutex<Vec<NodeId>>,
     started: tokio::time::Instant,
     pub counters: Counters,
 }
 
 impl Transport {
     pub fn start(
-        runtime: Handle,
+        paces: Paces,
         listener: std::net::TcpListener,
         credentials: Credentials,
         peers: Vec<Peer>,
         receiver: impl Receiver,
     ) -> io::Result<Arc<Self>> {
+        let reactor = Reactor::new()?;
+        let runtime = reactor.handle.clone();
         let _context = runtime.enter();
         let listener = crate::socket::adopt(listener)?;
         let transport = Arc::new(Self {
@@ -101,11 +118,16 @@ impl Transport {
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
             copies: copy::Permits::default(),
-            runtime: runtime.clone(),
+            reactor,
+            paces,
+            unflushed: Mutex::default(),
             started: tokio::time::Instant::now(),
             counters: Counters::default(),
         });
         runtime.spawn(transport.clone().listen(listener));
+        let this = transport.clone();
+        let run = move || this.reactor.run(paces.thread, || this.flush_the_rest());
+        std::thread::Builder::new().name("peers".into()).spawn(run)?;
         Ok(transport)
     }
 
@@ -131,7 +153,8 @@ impl Transport {
         links.filter(|link| link.connected.load(Relaxed)).count()
     }
 
-    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes) {
+    /// Queues a frame, which leaves once its node has been flushed.
+    pub fn queue(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes) {
         let frame = Frame { from_lane, to_lane: to.lane, payload };
         let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay);
         let cut = self.slot(to.node).cut_to.load(Relaxed);
@@ -142,6 +165,34 @@ impl Transport {
             Some(delay) => self.wan().hold((to.node, frame), delay),
         };
         self.count_drop(taken);
+    }
+
+    /// Writes what is queued for `node` on the caller's thread, if that is allowed.
+    pub fn flush(self: &Arc<Self>, node: NodeId) {
+        if self.slot(node).link.get().is_some_and(|link| !link.try_flush(self)) {
+            self.flush_later(node);
+        }
+    }
+
+    /// Leaves the writing to the transport's own thread.
+    pub fn flush_later(&self, node: NodeId) {
+        let mut unflushed = self.unflushed.lock();
+        if !unflushed.contains(&node) {
+            unflushed.push(node);
+        }
+        drop(unflushed);
+        self.reactor.stir();
+    }
+
+    fn flush_the_rest(&self) {
+        let nodes = std::mem::take(&mut *self.unflushed.lock());
+        let links = nodes.into_iter().filter_map(|node| self.slot(node).link.get());
+        links.for_each(|link| link.flush(self));
+    }
+
+    /// Delivers the frames that have reached our sockets, on the caller's thread.
+    pub fn receive(&self) {
+        self.reactor.poll();
     }
 
     fn arrived(&self, node: NodeId, frame: Frame) {
@@ -171,7 +222,10 @@ impl Transport {
     fn wan(self: &Arc<Self>) -> &DelayLine<(NodeId, Frame)> {
         self.wan.get_or_init(|| {
             let this = self.clone();
-            DelayLine::start(move |(node, frame)| this.count_drop(this.link(node).queue(&frame)))
+            DelayLine::start(move |(node, frame)| {
+                this.count_drop(this.link(node).queue(&frame));
+                this.flush(node);
+            })
         })
     }
 

@@ -59,16 +59,17 @@ impl End {
     fn start(credentials: Credentials) -> Self {
         let listener = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
         let port = listener.local_addr().unwrap().port();
-        let runtime = crate::pace::spawn_runtime("peers".into(), Duration::from_micros(250));
+        let paces = Paces { link: Duration::from_micros(250), thread: Duration::from_micros(500) };
         let (sender, received) = mpsc::channel();
         let peers = peers_at([port; 3], Duration::ZERO);
-        let transport =
-            Transport::start(runtime.unwrap(), listener, credentials, peers, Collect(sender));
+        let transport = Transport::start(paces, listener, credentials, peers, Collect(sender));
         Self { transport: transport.unwrap(), port, received }
     }
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into());
+        self.transport.receive();
+        self.transport.queue(1, Endpoint { node, lane: 2 }, payload.into());
+        self.transport.flush(node);
     }
 
     fn next(&self) -> Bytes {
