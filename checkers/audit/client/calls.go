@@ -39,13 +39,22 @@ func (n *Node) Try(e record.Event) *record.Event {
 
 // TryAs records the request with its answer, and returns the same.
 func (n *Node) TryAs(role Role, request record.Event) *record.Event {
+	return n.try(role, request, func() {})
+}
+
+// TryJournal calls midway after each part, once some commits have come.
+func (n *Node) TryJournal(after record.Position, midway func()) *record.Event {
+	return n.try(Auditor, record.Event{Op: record.OpJournal, After: after}, midway)
+}
+
+func (n *Node) try(role Role, request record.Event, midway func()) *record.Event {
 	e, timeout := &request, patience
 	if e.Closing {
 		timeout = closingPatience
 	}
 	ctx, cancel := context.WithTimeout(n.as(role), timeout)
 	defer cancel()
-	call := call{Node: n, ctx: ctx, e: e}
+	call := call{Node: n, ctx: ctx, e: e, midway: midway}
 	e.Node, e.Result, e.Start = n.Name, record.OK, n.cluster.TrueTime()
 	call.send()
 	e.End = n.cluster.TrueTime()
@@ -63,8 +72,9 @@ func (n *Node) CutLinks(to, from []uint32) error {
 
 type call struct {
 	*Node
-	ctx context.Context
-	e   *record.Event
+	ctx    context.Context
+	e      *record.Event
+	midway func()
 }
 
 func (c call) send() {
@@ -109,6 +119,9 @@ func (c call) send() {
 		long(c, "Journal", &pb.JournalRequest{Period: period(e.After, at)}, func(part *pb.JournalPart) {
 			for _, commit := range part.Commits {
 				e.Commits = append(e.Commits, record.Commit{TS: commit.Timestamp, Transfer: fromWire(commit.Transfer)})
+			}
+			if len(e.Commits) > 0 {
+				c.midway()
 			}
 		})
 	case record.OpAudit:
@@ -168,7 +181,9 @@ func long[T any, P part[T]](c call, method string, request proto.Message, take f
 	for parts := 0; ; parts++ {
 		next := P(new(T))
 		if err := stream.RecvMsg(next); err != nil {
-			if parts == 0 && err != io.EOF {
+			if err == io.EOF && e.Result != record.OK {
+				c.cluster.Broken(c.Name, "%s was cut short without an error", method)
+			} else if parts == 0 {
 				setError(e, err, stream.Trailer())
 			}
 			return

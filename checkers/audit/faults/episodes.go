@@ -64,6 +64,8 @@ var withinModel = []episode{
 	{"old-disk-majority", func(s *scene) { s.backUp(s.b); s.forgetfulMajority() }},
 	{"empty-disk-majority", (*scene).forgetfulMajority},
 	{"old-disk-kill-all", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.nodes...); s.forget(s.b); s.start(s.nodes...) }},
+	{"empty-disk-kill-all", func(s *scene) { s.kill(s.nodes...); s.forget(s.b); s.start(s.nodes...); s.release() }},
+	{"lost-then-restart", func(s *scene) { s.kill(s.a, s.b); s.start(s.b); s.release(); s.replace(s.a) }},
 	{"too-uncertain", (*scene).tooUncertain},
 	{"surge-kill", func(s *scene) {
 		s.surge.Store(true)
@@ -74,7 +76,7 @@ var withinModel = []episode{
 		s.start(s.a)
 	}},
 	{"add-and-drain", (*scene).addAndDrain},
-	{"replace-dead", func(s *scene) { s.kill(s.a); s.meridian("replace", s.a.Name, "--timeout-s", "120") }},
+	{"replace-dead", func(s *scene) { s.kill(s.a); s.replace(s.a) }},
 }
 
 // These must fail the audit. They show that real damage gets through the recorder to the verdict.
@@ -210,22 +212,21 @@ func (s *scene) unnoticed(kind ...string) {
 	}
 }
 
-// killMidAnswer asks a and b for a long journal, kills a meanwhile, and has c resume what is cut short.
+// killMidAnswer kills a in the middle of a long journal, which it serves itself or feeds to b. What
+// is cut short is resumed on c.
 func (s *scene) killMidAnswer() {
-	var asking sync.WaitGroup
-	for _, node := range []*member{s.a, s.b} {
-		asking.Go(func() {
-			e := s.node(node).Try(record.Event{Op: record.OpJournal, After: record.EndOf(s.cluster.TrueTime() - int64(20*time.Second))})
-			if e.Result == record.CutShort && len(e.Commits) > 0 {
-				last := e.Commits[len(e.Commits)-1].Position()
-				s.node(s.c).Try(record.Event{Op: record.OpJournal, After: last, At: record.AtTimestamp, Nanos: e.TS})
-			}
-		})
+	for _, asked := range []*member{s.a, s.b} {
+		kill := sync.OnceFunc(func() { s.kill(s.a) })
+		e := s.node(asked).TryJournal(record.EndOf(s.cluster.TrueTime()-int64(10*time.Second)), kill)
+		kill()
+		if e.Result == record.CutShort && len(e.Commits) > 0 {
+			last := e.Commits[len(e.Commits)-1].Position()
+			s.node(s.c).Try(record.Event{Op: record.OpJournal, After: last, At: record.AtTimestamp, Nanos: e.TS})
+		}
+		s.start(s.a)
+		s.awaitWhole()
+		s.a = s.nodes[slices.IndexFunc(s.nodes, func(m *member) bool { return m.Name == s.a.Name })]
 	}
-	s.pause(0.03, 0.08)
-	s.kill(s.a)
-	asking.Wait()
-	s.start(s.a)
 }
 
 // tangle cuts links at random, each way on its own, and changes them before things can settle.
@@ -253,6 +254,15 @@ func (s *scene) forgetfulMajority() {
 	s.pause(7, 7)
 	s.reconnect(s.a)
 }
+
+// release is the runbook's answer to a restart beside a lost disk. The held disks are good, so
+// nothing may be lost.
+func (s *scene) release() {
+	s.pause(4, 4)
+	s.meridian("release", "--accept-data-loss")
+}
+
+func (s *scene) replace(m *member) { s.meridian("replace", m.Name, "--timeout-s", "120") }
 
 // tooUncertain puts the error bound of a's region just over 10 ms.
 func (s *scene) tooUncertain() {
