@@ -32,3 +32,16 @@ of 17 to 120 ms; the p99 during growth still needs measuring on a quiet one.
 
 The first form of that fix skipped only the replica's own id, and stopped two nodes: a node that is
 re-admitted to a group can find its earlier id among the voters, and so greeted itself.
+
+## Runs of `chaos`
+On a development build and a busy machine, just before the commit "fleet: chaos erases the folders of
+drained nodes", whose change they include:
+
+| `meridian chaos` | faults | transfer lines | violations | missed | longest recovery |
+|---|---|---|---|---|---|
+| `--seconds 1140 --seed 10 --lanes 2 --shards 2000 --rate 2000 --wallets 20000` | 701 | 2,302,898 | 0 | 0 | 3.4 s |
+| `--seconds 420 --seed 21 --lanes 1 --nodes 6 --regions 3 --wan-ms 60 --shards 24 --rate 100 --contended` | 286 | 46,191 | 0 | 1 | 3.7 s |
+
+Three earlier runs, one of them 25 minutes into its 30, ended with no verdict when the machine's real
+disk filled. `chaos` had kept the folder of every drained node, and two runs held 20 GB. Nodes
+stopped and said that the disk was full, as they should.
