@@ -108,6 +108,8 @@ func (f *fleet) start(members ...*member) {
 		must(err)
 		command := exec.Command(f.binary, kind, "--cluster", f.cluster.Path, "--name", m.Name)
 		command.Stdout, command.Stderr = log, log
+		// In our process group, a stopped node would be hung up on when our shell ends.
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 		must(command.Start())
 		must(log.Close())
 		m.Pid = command.Process.Pid
