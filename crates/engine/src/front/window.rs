@@ -19,6 +19,7 @@ const DECAY: usize = 16;
 pub struct Window {
     target: Span,
     size: usize,
+    size_min: usize,
     finished: usize,
     period_ends: Monotonic,
     /// Requests that have long been waiting for something that is down. They do not fill the
@@ -27,10 +28,19 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(topology: &Topology) -> Self {
+    pub fn new(topology: &Topology, requests_max: usize) -> Self {
         let target =
             if topology.sharding.regions > 1 { TARGET_ACROSS_REGIONS } else { TARGET_ONE_REGION };
-        Self { target, size: WINDOW_MIN, finished: 0, period_ends: Monotonic::ZERO, stalled: 0 }
+        // Under a small limit some of it is left for the queue, which the simulator then reaches.
+        let size_min = WINDOW_MIN.min(requests_max.div_ceil(2));
+        Self {
+            target,
+            size: size_min,
+            size_min,
+            finished: 0,
+            period_ends: Monotonic::ZERO,
+            stalled: 0,
+        }
     }
 
     pub fn has_room(&self, under_way: usize) -> bool {
@@ -49,7 +59,7 @@ impl Window {
         if now >= self.period_ends {
             let period = self.target + (now - self.period_ends);
             let per_target = self.finished as i64 * self.target.as_nanos() / period.as_nanos();
-            self.size = (self.size - self.size / DECAY).max(per_target as usize).max(WINDOW_MIN);
+            self.size = (self.size - self.size / DECAY).max(per_target as usize).max(self.size_min);
             (self.finished, self.period_ends) = (0, now + self.target);
         }
     }
@@ -72,7 +82,14 @@ mod tests {
     #[test]
     fn the_window_follows_capacity_up_and_down() {
         let (target, period_ends, mut now) = (TARGET_ONE_REGION, Monotonic::ZERO, Monotonic::ZERO);
-        let mut window = Window { target, size: WINDOW_MIN, finished: 0, period_ends, stalled: 0 };
+        let mut window = Window {
+            target,
+            size: WINDOW_MIN,
+            size_min: WINDOW_MIN,
+            finished: 0,
+            period_ends,
+            stalled: 0,
+        };
         assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
         assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
         assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);
