@@ -41,6 +41,8 @@ const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos()
 
 /// A peer that was asked something and has sent nothing at all for this long is presumed gone.
 pub const SILENCE: Span = ms(200);
+/// Across regions a live peer's only answer may wait for three round trips, on a Prepare's result.
+pub const SILENCE_ACROSS_REGIONS: Span = ms(400);
 /// After this long it may be the relays between us that are gone, so they are bypassed.
 pub const RELAYS_SUSPECT: Span = ms(1_000);
 pub const PROBE: Span = ms(100);

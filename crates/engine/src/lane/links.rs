@@ -33,6 +33,7 @@ struct Link {
 
 pub struct Links {
     boot: BootId,
+    pub silence: Span,
     sequence: u64,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
@@ -40,8 +41,16 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(boot: BootId) -> Self {
-        Self { boot, sequence: 0, links: FxHashMap::default(), filling: vec![], closed: vec![] }
+    pub fn new(boot: BootId, regions: u32) -> Self {
+        let silence = if regions > 1 { timing::SILENCE_ACROSS_REGIONS } else { timing::SILENCE };
+        Self {
+            boot,
+            silence,
+            sequence: 0,
+            links: FxHashMap::default(),
+            filling: vec![],
+            closed: vec![],
+        }
     }
 
     #[inline]
@@ -105,7 +114,7 @@ impl Links {
 
     pub fn is_silent(&self, peer: Endpoint, now: Monotonic) -> bool {
         let since = self.links.get(&peer).and_then(|link| link.unanswered_since);
-        since.is_some_and(|since| now - since > timing::SILENCE)
+        since.is_some_and(|since| now - since > self.silence)
     }
 
     pub fn well_for(&self, peer: Endpoint, now: Monotonic) -> Option<Span> {

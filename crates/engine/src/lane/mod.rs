@@ -61,7 +61,7 @@ impl Lane {
             clock: Err(ClockRefusal::Unsynchronised),
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
-            links: Links::new(rng.random::<u64>() | 1),
+            links: Links::new(rng.random::<u64>() | 1, config.topology.sharding.regions),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             inbox: VecDeque::new(),

@@ -88,7 +88,7 @@ impl Lane {
     /// Whether a question that is still unanswered should be sent now.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
-        if age > timing::SILENCE
+        if age > self.links.silence
             && let Some(leader) = self.routes.leader(group)
             && self.links.is_silent(leader, self.now)
         {

@@ -91,7 +91,11 @@ impl Replica {
             let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
             // Reading from disk for a peer that is far behind must not crowd out the present.
             let behind = progress.matched + 1 < first_cached;
-            if progress.state == ProgressState::Snapshot {
+            if behind && progress.ins.count() > IN_FLIGHT_CATCHING_UP {
+                // Lost appends leave the window at one a heartbeat, and nothing is sent until they
+                // fit the smaller one: 48 s for a full window. So start again from what the peer has.
+                self.raft.report_unreachable(peer.0);
+            } else if progress.state == ProgressState::Snapshot {
                 // The offer is repeated until the peer has its copy, so nothing tracks its loss.
                 self.raft.report_snapshot(peer.0, SnapshotStatus::Failure);
             }
