@@ -19,6 +19,8 @@ pub fn prepare_process() -> u64 {
             // A write past the file size limit then fails like one to a full disk.
             libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
             libc::signal(libc::SIGBUS, on_unreadable_page as *const () as libc::sighandler_t);
+            // An allocator that is told to avoid huge pages turns them off for our arenas too.
+            libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0);
             libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
             let lifted = libc::rlimit { rlim_cur: limit.rlim_max, ..limit };
             if libc::setrlimit(libc::RLIMIT_NOFILE, &lifted) == 0 {
