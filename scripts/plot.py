@@ -3,6 +3,7 @@
 
     plot.py load FILE...      transfer p50 and p99 against the offered rate, by label and case
     plot.py timeline FILE...  the last run, second by second: confirmations, and the transfer p99
+    plot.py sizes FILE...     transfers confirmed a second, and their p99, against the rate, by label
     plot.py table FILE...     one row for each run
 """
 
@@ -106,6 +107,24 @@ def load(runs):
     return svg(panel(0, titles, series, log_x=True, latency=True))
 
 
+def sizes(runs):
+    curves = {}
+    for run in runs:
+        curves.setdefault(run["label"], []).append(run)
+
+    def series(value):
+        return [
+            (name, COLOURS[index % len(COLOURS)], False, [(run["offered_per_s"], value(run)) for run in its])
+            for index, (name, its) in enumerate(curves.items())
+        ]
+
+    offered = "transfers offered a second"
+    return svg(
+        panel(0, (offered, "transfers confirmed a second"), series(lambda run: run["confirmed_per_s"])),
+        panel(1, (offered, "transfer p99, ms (× missed)"), series(lambda run: run["transfer_ms"]["p99"]), latency=True),
+    )
+
+
 def timeline(runs):
     run = runs[-1]
     moments = [moment for moment in run["timeline"] if moment["offered"]]
@@ -162,7 +181,7 @@ def table(runs):
 
 
 def main():
-    kinds = {"load": load, "timeline": timeline, "table": table}
+    kinds = {"load": load, "sizes": sizes, "timeline": timeline, "table": table}
     if len(sys.argv) < 3 or sys.argv[1] not in kinds:
         sys.exit(__doc__)
     runs = [json.loads(row) for path in sys.argv[2:] for row in open(path) if row.startswith("{")]

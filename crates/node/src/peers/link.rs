@@ -93,6 +93,15 @@ impl Link {
         true
     }
 
+    /// Also makes the call, if there is no connection.
+    pub fn show_life(&self) {
+        let mut queued = self.queued.lock();
+        if queued.is_empty() {
+            queued.extend_from_slice(&SIGN_OF_LIFE);
+            self.has_queued.notify_one();
+        }
+    }
+
     pub fn is_failing(&self) -> bool {
         self.failing.load(Relaxed)
     }
@@ -250,11 +259,7 @@ impl Link {
             let next = ticks(transport, Instant::now()) + 1;
             tokio::time::sleep_until(transport.started + TICK * next).await;
             if liveness.we_owe.swap(false, Relaxed) {
-                let mut queued = self.queued.lock();
-                if queued.is_empty() {
-                    queued.extend_from_slice(&SIGN_OF_LIFE);
-                    self.has_queued.notify_one();
-                }
+                self.show_life();
             }
             if liveness.silent_ticks.load(Relaxed) >= SILENT_TICKS_OF_RELAY {
                 self.failing.store(true, Relaxed);

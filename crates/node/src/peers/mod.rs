@@ -17,6 +17,7 @@ mod link;
 mod tests;
 mod wire;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -44,6 +45,7 @@ const HANDSHAKES_MAX: usize = 1_024;
 const RELAYS_MAX: u8 = 3;
 /// For this long after a direct frame between two nodes, none between them is relayed.
 const DIRECT_FOR_MS: u64 = 2_000;
+const RELAY_CHECK: Duration = Duration::from_secs(5);
 
 /// What the cluster file says of another node.
 #[derive(Clone, Debug)]
@@ -123,6 +125,7 @@ impl Transport {
             counters: Counters::default(),
         });
         runtime.spawn(transport.clone().listen(listener));
+        runtime.spawn(transport.clone().keep_relays_ready());
         Ok(transport)
     }
 
@@ -238,6 +241,17 @@ impl Transport {
             let this = self.clone();
             DelayLine::start(move |frame| this.count_drop(this.dispatch(frame)))
         })
+    }
+
+    /// Otherwise the first load would find every node calling its neighbours at once, and each slow
+    /// call would send frames round by yet more new links.
+    async fn keep_relays_ready(self: Arc<Self>) {
+        loop {
+            let peers = self.peers();
+            let relays: BTreeSet<_> = peers.iter().flat_map(|peer| peer.relays).flatten().collect();
+            relays.into_iter().for_each(|relay| self.link(relay).show_life());
+            tokio::time::sleep(RELAY_CHECK).await;
+        }
     }
 
     async fn listen(self: Arc<Self>, listener: TcpListener) {
