@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -259,7 +260,10 @@ func (s *scene) forgetfulMajority() {
 // nothing may be lost.
 func (s *scene) release() {
 	s.pause(4, 4)
-	s.meridian("release", "--accept-data-loss")
+	// It fails where no group needs it, as with five replicas. Then all must have leaders without it.
+	if exec.Command(s.binary, "release", "--cluster", s.cluster.Path, "--accept-data-loss").Run() != nil {
+		s.meridian("status", "--wait", "led", "--timeout-s", "10")
+	}
 }
 
 func (s *scene) replace(m *member) { s.meridian("replace", m.Name, "--timeout-s", "120") }
