@@ -80,6 +80,9 @@ func makeRecord(path, clusterFile string, rate float64, plan faults.Plan) error 
 	log.Print("load started")
 	traffic.Run(loading)
 	log.Print("settling")
+	if err := cluster.AwaitCaughtUp(); err != nil {
+		cluster.Broken("", "%v", err)
+	}
 	if err := traffic.Settle(); err != nil {
 		cluster.Broken("", "%v", err)
 	}

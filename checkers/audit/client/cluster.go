@@ -46,6 +46,7 @@ type Process struct {
 
 type File struct {
 	Secrets   string
+	Groups    int
 	Reference struct {
 		StateFile string `toml:"state_file"`
 	}
@@ -56,6 +57,7 @@ type Cluster struct {
 	Path   string
 	out    *record.Writer
 	origin int64
+	groups int
 	tls    *tls.Config
 	tokens map[Role]string
 
@@ -95,7 +97,7 @@ func Connect(path string, out *record.Writer) (*Cluster, error) {
 	if boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id"); strings.TrimSpace(string(boot)) != state.Boot {
 		return nil, errors.New("the reference does not run on this host, so true time is not known here")
 	}
-	c.origin = state.Origin
+	c.origin, c.groups = state.Origin, file.Groups
 	return c, c.Refresh()
 }
 

@@ -59,6 +59,7 @@ var withinModel = []episode{
 	{"slow-masters-silent", func(s *scene) { s.unnoticed("drift", s.oneOf("-5000ppm", "-100000ppm")) }},
 	{"drift", func(s *scene) { s.clock(3, "drift", s.oneOf("5000ppm", "-5000ppm", "100000ppm", "-100000ppm")) }},
 	{"partition", func(s *scene) { s.isolate(s.a); s.pause(1, 4); s.reconnect(s.a) }},
+	{"long-partition", func(s *scene) { s.isolate(s.a); s.pause(20, 20); s.reconnect(s.a) }},
 	{"partitions-one-way", (*scene).tangle},
 	{"old-disk", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.b); s.forget(s.b); s.start(s.b) }},
 	{"empty-disk", func(s *scene) { s.kill(s.b); s.forget(s.b); s.start(s.b) }},
@@ -149,6 +150,7 @@ func (s *scene) play(e episode) {
 	s.toAll(s.masters, "heal")
 	played := time.Since(began)
 	s.awaitWhole()
+	must(s.cluster.AwaitCaughtUp())
 	if healing := time.Since(began) - played; healing > 10*time.Second {
 		log.Printf("  it took %v to be whole again", healing.Round(time.Second))
 	}
