@@ -5,6 +5,7 @@ mod check;
 mod clock;
 mod clock_bench;
 mod common;
+mod heap;
 mod ledger;
 mod node;
 mod operate;
@@ -16,9 +17,6 @@ use clap::{Parser, Subcommand};
 use operate::{drill, init, local, placement, release, resize, status};
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// A clock-and-transaction service for payments. Try `meridian demo` first.
 ///
 /// Exit codes: 0 done, 1 a check failed or the request was refused, 2 bad usage.
@@ -116,6 +114,7 @@ fn run(command: Command) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    heap::keep_freed_memory();
     let cli = Cli::parse();
     common::start_logging();
     match run(cli.command) {

@@ -21,13 +21,13 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Under load, let work gather this long between a lane's turns. More saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 350, value_parser = clap::value_parser!(u32).range(..=20_000))]
     lane_pace_us: u32,
     /// The same for the thread that talks to other nodes.
-    #[arg(long, env = "MERIDIAN_PEER_PACE_US", default_value_t = 100, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_PEER_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
     peer_pace_us: u32,
     /// The same for the threads that talk to clients.
-    #[arg(long, env = "MERIDIAN_API_PACE_US", default_value_t = 300, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_API_PACE_US", default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=20_000))]
     api_pace_us: u32,
     /// Threads for clients' connections [default: one for every four lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
