@@ -131,26 +131,52 @@ func (h *history) operations() ([]porcupine.Operation, error) {
 	return operations, nil
 }
 
-// plantStaleRead makes the final read-back miss the last confirmed transfer.
+// plantStaleRead makes a read miss a transfer that was confirmed before it began. The read overlaps
+// no transfer, so it has only one legal answer. It is the earliest such, because to refute it the
+// search must try every order of all that came before, and of nothing after.
 func (h *history) plantStaleRead() bool {
-	var read, transfer *line
-	for _, l := range h.lines {
-		if l.isFreshRead() && len(l.read) > 2 && (read == nil || l.Start > read.Start) {
-			read = l
-		}
-		if l.Outcome == "confirmed" && (transfer == nil || l.Ts > transfer.Ts) {
-			transfer = l
-		}
-	}
-	if read == nil || transfer == nil || transfer.End >= read.Start {
+	operations, err := h.operations()
+	if err != nil {
 		return false
 	}
-	for i, wallet := range read.read {
+	sort.Slice(operations, func(i, j int) bool { return operations[i].Call < operations[j].Call })
+	for _, operation := range operations {
+		if read := operation.Input.(*line); read.Op == "read" && read.miss(lastBefore(read, operations)) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastBefore gives the last transfer confirmed before the read, or nil if any transfer overlaps it.
+func lastBefore(read *line, operations []porcupine.Operation) (last *line) {
+	for _, operation := range operations {
+		transfer := operation.Input.(*line)
+		if transfer.Op != "transfer" || operation.Call > read.End {
+			continue
+		}
+		if operation.Return >= read.Start {
+			return nil
+		}
+		if transfer.Outcome == "confirmed" && (last == nil || last.precedes(transfer)) {
+			last = transfer
+		}
+	}
+	return last
+}
+
+// miss takes the transfer out of the read's balances, and tells whether that changed any.
+func (l *line) miss(transfer *line) (changed bool) {
+	if transfer == nil {
+		return false
+	}
+	for i, wallet := range l.read {
 		for _, leg := range transfer.Legs {
-			if leg[0] == wallet {
-				read.Balances[i] -= leg[1]
+			if leg[0] == wallet && leg[1] != 0 {
+				l.Balances[i] -= leg[1]
+				changed = true
 			}
 		}
 	}
-	return true
+	return changed
 }

@@ -63,5 +63,5 @@ func judge(history *history, timeout time.Duration) (porcupine.CheckResult, stri
 	if porcupine.CheckOperationsTimeout(model, narrowed(operations), timeout) == porcupine.Ok {
 		return porcupine.Ok, "with the timestamps as a hint, as the full search ran out of time"
 	}
-	return porcupine.Unknown, "the search ran out of time, and the timestamps' order is not a legal one"
+	return porcupine.Unknown, "the search ran out of time, and the timestamps led to no legal order"
 }
