@@ -56,6 +56,7 @@ pub fn play_the_operator(world: &mut World, nemesis: &Nemesis) {
             if !waiting_for.is_empty()
                 && waiting_for.iter().all(|&peer| nemesis.is_damaged(peer, group))
                 && world.leader_of(group).is_none()
+                && !has_a_fit_majority(world, nemesis, group)
             {
                 world.inject(match role {
                     Role::Held | Role::CatchingUp => Fault::Release { node, group },
@@ -64,4 +65,18 @@ pub fn play_the_operator(world: &mut World, nemesis: &Nemesis) {
             }
         }
     }
+}
+
+/// Whether most of the voters that a replica knows of agree on who votes, have good disks and have
+/// rejoined. They must then elect a leader by themselves, and help would hide their failure to.
+fn has_a_fit_majority(world: &World, nemesis: &Nemesis, group: GroupId) -> bool {
+    let is_fit = |node, it: &GroupStatus| {
+        it.group == group
+            && matches!(it.role, Role::Follower | Role::Elected)
+            && !nemesis.is_damaged(node, group)
+    };
+    let fit_on = |node| world.replicas_on(node).into_iter().find(|it| is_fit(node, it));
+    let fit: Vec<_> = world.node_ids().filter_map(fit_on).collect();
+    let agree = |voters| fit.iter().filter(|it| it.voters == voters).count();
+    fit.iter().any(|it| 2 * agree(it.voters.clone()) > it.voters.len())
 }
