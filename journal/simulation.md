@@ -41,10 +41,15 @@ makes the clock refuse. The model's "arbitrarily wrong and unaware" was never si
 readings themselves now does that, and they are caught at seeds 87 and 1,796. A third, a Fence answered before it
 is durable, was caught in a later run, at seed 3,504.
 
-**Three still pass 20,000 seeds**, so there the simulator is no evidence:
-- A rejoining replica votes again in the term it may have voted in. `models/rejoin.pml` catches that.
-- A rejoining replica does not wait for a learner whose promotion is in someone's log.
-- A leader re-creates, under the same id, a replica that it did not just admit.
+**Three still pass 20,000 seeds**, so there the seeds are no evidence. Each now has a directed test in
+`crates/engine/src/replica/tests.rs`, which feeds one replica the exact messages. With the fault planted,
+that test failed and no other in the engine did.
+
+| planted fault | caught by |
+|---|---|
+| A rejoining replica votes again in the term it may have voted in. | `a_restarted_replica_votes_only_above_every_reported_term`, and `models/rejoin.pml` |
+| It does not wait for a learner whose promotion is in someone's log. | `a_restarted_replica_waits_for_a_learner_whose_promotion_is_in_a_log` |
+| A leader re-creates, under the same id, a replica that it did not just admit. Planted twice: for any learner, and for one whose node has restarted. | `a_leader_creates_only_the_learner_that_it_has_just_admitted` |
 
 ## At full size
 `meridian sim --large`: 600 nodes, 2,000 groups, three regions 60 ms apart, 120,000 transfers a second between

@@ -28,7 +28,8 @@ pub struct GroupStatus {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The silent peers that keep a held or catching-up replica from rejoining. In any other role:
-    /// the silent voters, once their absence has kept the group leaderless for some seconds.
+    /// the silent voters, and learners that may have become voters, once their absence has kept
+    /// the group leaderless for some seconds.
     pub waiting_for: Vec<NodeId>,
     pub wallets: u32,
     pub open_prepares: usize,

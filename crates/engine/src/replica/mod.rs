@@ -9,6 +9,8 @@ mod log;
 mod members;
 mod rejoin;
 mod salvage;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 

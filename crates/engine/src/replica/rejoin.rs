@@ -114,7 +114,7 @@ impl Replica {
     /// have yet to reach and have said nothing since. Once rejoined, it is a majority that is missing.
     pub fn waiting_for(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else {
-            return self.missing_majority(lane).into_iter().map(ReplicaId::node).collect();
+            return self.missing_for_write_off(lane).into_iter().map(ReplicaId::node).collect();
         };
         if self.is_held() {
             return self.unheard().into_iter().flatten().map(ReplicaId::node).collect();

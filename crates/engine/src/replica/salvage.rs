@@ -48,10 +48,25 @@ impl Replica {
         if self.leads() || leaderless <= timing::HELD_TOO_LONG {
             return vec![];
         }
-        let answers = |voter| self.salvage.survivors(lane.now).any(|report| report.from == voter);
-        let missing: Vec<_> =
-            self.electorate().filter(|&it| it != self.id && !answers(it)).collect();
+        let missing: Vec<_> = self.electorate().filter(|&it| self.is_silent(lane, it)).collect();
         if 2 * missing.len() >= self.electorate().count() { missing } else { vec![] }
+    }
+
+    fn is_silent(&self, lane: &Lane, peer: ReplicaId) -> bool {
+        peer != self.id && self.salvage.survivors(lane.now).all(|report| report.from != peer)
+    }
+
+    /// Those that must answer, or be named as lost, before we may do without a majority. A learner
+    /// whose promotion is in our log may have been a voter since, and made commits without us.
+    pub(super) fn missing_for_write_off(&self, lane: &Lane) -> Vec<ReplicaId> {
+        let mut missing = self.missing_majority(lane);
+        if !missing.is_empty() {
+            let promotions = self.report().into_iter().flat_map(|own| own.promotions);
+            missing.extend(promotions.map(|it| it.1).filter(|&it| self.is_silent(lane, it)));
+            missing.sort_unstable();
+            missing.dedup();
+        }
+        missing
     }
 
     pub fn write_off(&mut self, lane: &mut Lane, lost: &[NodeId]) {
@@ -59,7 +74,8 @@ impl Replica {
         let mut rivals = self.salvage.survivors(lane.now).filter(|report| report.may_stand());
         if missing.is_empty()
             || missing.len() == self.electorate().count()
-            || missing.iter().any(|voter| !lost.contains(&voter.node()))
+            || self.missing_for_write_off(lane).iter().any(|peer| !lost.contains(&peer.node()))
+            || self.report().is_none()
             || !self.has_rejoined()
             || rivals.any(|rival| rival.log > self.log_end())
         {

@@ -1,0 +1,241 @@
+//! One replica, told exactly what its peers would tell it. These are schedules so narrow that the
+//! simulator's seeds do not find them.
+
+use std::sync::Arc;
+
+use meridian_model::{
+    Admission, CommitWait, Endpoint, GroupPlacement, NodeInfo, Sharding, Topology,
+};
+use meridian_time::{Span, Timestamp};
+use protobuf::Message as _;
+use raft::eraftpb::{ConfChange, ConfChangeType};
+
+use super::*;
+use crate::ports::{Config, Effect, Limits};
+use crate::timing;
+use crate::wire::{self, Header, Report};
+
+const fn founder(node: NodeId) -> ReplicaId {
+    ReplicaId(FOUNDING.index << NodeId::BITS | node as u64)
+}
+
+const ME: ReplicaId = founder(0);
+const B: ReplicaId = founder(1);
+const C: ReplicaId = founder(2);
+/// Admitted by the entry at [`BASE`], on the fourth node.
+const LEARNER: ReplicaId = ReplicaId(BASE.index << NodeId::BITS | 3);
+const BASE: LogEnd = LogEnd { term: 2, index: 5 };
+
+struct Scene {
+    lane: Lane,
+    replica: Replica,
+}
+
+impl Scene {
+    /// A replica that has just restarted from a checkpoint at [`BASE`].
+    fn new(voters: &[ReplicaId], learners: &[ReplicaId]) -> Self {
+        let node = |machine| NodeInfo { region: 0, machine, lanes: 1, retired: false };
+        let (founders, wanted) = (vec![0, 1, 2], vec![0, 1, 2, 3]);
+        let topology = Arc::new(Topology {
+            epoch: 1,
+            sharding: Sharding { regions: 1, shards: 1, groups: 1 },
+            nodes: (0..4).map(node).collect(),
+            placement: vec![GroupPlacement { founders, wanted, former: vec![] }],
+            stripe: 1,
+        });
+        let mut lane = Lane::new(Config {
+            me: Endpoint { node: 0, lane: 0 },
+            topology,
+            commit_wait: CommitWait::TwoClocks,
+            admission: Admission::Escrow,
+            limits: Limits::default(),
+            seed: 1,
+        });
+        let state = ReplicaState { replica: ME.0, term: BASE.term, vote: 0, commit: BASE.index };
+        let members =
+            Members { changed_at: BASE.index, voters: voters.into(), learners: learners.into() };
+        let reader: EntryReader = Arc::new(|_, _, _, _| unreachable!("nothing is evicted"));
+        let base = Base { applied: BASE, members };
+        let replica = Replica::new(&mut lane, 0, reader, state, base, &[], true);
+        let mut scene = Self { lane, replica };
+        (1..4).for_each(|node| scene.meet(node));
+        scene
+    }
+
+    fn meet(&mut self, node: NodeId) {
+        let peer = Endpoint { node, lane: 0 };
+        self.lane.links.greet(peer, self.lane.now);
+        let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
+        let header = Header { from_boot: 1, to_boot: 0, sequence: 0, earliest: Timestamp::ZERO };
+        self.lane.links.welcomed(peer, &header, challenge);
+    }
+
+    /// Lets the replica write and apply all that it can, and returns what it has sent.
+    fn sent(&mut self) -> Vec<wire::Message> {
+        while self.replica.has_ready() {
+            for entry in self.replica.advance(&mut self.lane) {
+                self.replica.apply(&entry);
+            }
+            self.replica.persisted(&mut self.lane, u64::MAX);
+        }
+        let (mut effects, mut messages) = (vec![], vec![]);
+        self.lane.end_turn(&mut effects);
+        for effect in effects {
+            if let Effect::Send { frame, .. } = effect {
+                messages.extend(wire::decode_each(&frame[Header::BYTES..]).map(Result::unwrap));
+            }
+        }
+        messages
+    }
+
+    fn said(&mut self, what: impl Fn(&ReplicaMessage) -> bool) -> bool {
+        let sent = self.sent();
+        sent.iter().any(|it| matches!(it, wire::Message::Replica { message, .. } if what(message)))
+    }
+
+    fn report(&self, from: ReplicaId, term: u64, log: LogEnd) -> Report {
+        Report { from, term, log, members: self.replica.members.clone(), promotions: vec![] }
+    }
+
+    fn hear(&mut self, report: Report) {
+        self.replica.reported(&mut self.lane, report);
+    }
+
+    fn rejoin(&mut self) {
+        for voter in self.replica.members.voters[1..].to_vec() {
+            self.hear(self.report(voter, BASE.term, BASE));
+        }
+        assert!(self.replica.has_rejoined());
+    }
+
+    fn step(&mut self, from: ReplicaId, msg_type: MessageType, term: u64, rest: Message) {
+        let message = Message { msg_type, from: from.0, to: ME.0, term, ..rest };
+        self.replica.step(&mut self.lane, message);
+    }
+
+    fn votes_for(&mut self, candidate: ReplicaId, term: u64, log: LogEnd) -> bool {
+        self.step(candidate, MessageType::MsgRequestVote, term, at(log));
+        self.said(|message| {
+            matches!(message, ReplicaMessage::Raft(RaftMessage(it))
+                if it.msg_type == MessageType::MsgRequestVoteResponse && !it.reject)
+        })
+    }
+
+    /// Wins an election with B, and commits all that it has proposed.
+    fn lead(&mut self) {
+        self.replica.raft.campaign().unwrap();
+        let term = self.replica.term() + 1;
+        self.step(B, MessageType::MsgRequestPreVoteResponse, term, Message::default());
+        self.step(B, MessageType::MsgRequestVoteResponse, term, Message::default());
+        self.commit();
+    }
+
+    fn commit(&mut self) {
+        self.sent();
+        let end = self.replica.log_end();
+        self.step(B, MessageType::MsgAppendResponse, end.term, at(end));
+        self.sent();
+        assert!(self.replica.is_established());
+    }
+
+    fn creates(&mut self, learner: ReplicaId) -> bool {
+        self.replica.vacant(&mut self.lane, learner);
+        self.said(|message| matches!(message, ReplicaMessage::Create(_)))
+    }
+
+    fn write_off(&mut self, lost: &[NodeId]) -> bool {
+        self.replica.write_off(&mut self.lane, lost);
+        self.lane.counters.write_offs > 0
+    }
+}
+
+fn at(log: LogEnd) -> Message {
+    Message { log_term: log.term, index: log.index, ..Message::default() }
+}
+
+fn after_base(entries: u64) -> LogEnd {
+    LogEnd { index: BASE.index + entries, ..BASE }
+}
+
+/// It may have voted for B in term 7 and forgotten. A vote for C would make two leaders.
+#[test]
+fn a_restarted_replica_votes_only_above_every_reported_term() {
+    for reported in [BASE.term, 7] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.hear(scene.report(B, reported, BASE));
+        assert!(!scene.votes_for(B, reported + 1, BASE), "it has not heard from C");
+        scene.hear(scene.report(C, BASE.term, BASE));
+        assert!(!scene.votes_for(C, reported, BASE));
+        assert!(scene.votes_for(C, reported + 1, BASE));
+    }
+}
+
+/// The learner may have been a voter for a while, and its leader, without B or C knowing.
+#[test]
+fn a_restarted_replica_waits_for_a_learner_whose_promotion_is_in_a_log() {
+    let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+    let promotions = vec![(BASE.index + 1, LEARNER)];
+    let knows = |report| Report { promotions: promotions.clone(), ..report };
+    scene.hear(knows(scene.report(B, BASE.term, after_base(1))));
+    scene.hear(scene.report(C, BASE.term, BASE));
+    assert!(!scene.votes_for(B, 3, after_base(1)));
+    assert_eq!(scene.replica.waiting_for(&scene.lane), [LEARNER.node()]);
+
+    scene.hear(knows(scene.report(LEARNER, BASE.term, after_base(9))));
+    assert!(!scene.votes_for(B, 4, after_base(1)), "the learner's log is the bar");
+    assert!(scene.votes_for(LEARNER, 5, after_base(9)));
+}
+
+/// Any other may have acknowledged or voted under that id, and would come back having forgotten.
+#[test]
+fn a_leader_creates_only_the_learner_that_it_has_just_admitted() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.rejoin();
+    scene.lead();
+    let (change, learner) = scene.replica.next_change(&scene.lane).expect("a node is missing");
+    scene.replica.propose_change(&mut scene.lane, change, learner);
+    scene.commit();
+    assert!(scene.creates(learner));
+    assert!(!scene.creates(C), "a voter");
+    scene.replica.peer_restarted(learner.node());
+    assert!(!scene.creates(learner), "its node has restarted since");
+
+    let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+    scene.rejoin();
+    scene.lead();
+    assert!(!scene.creates(LEARNER), "an earlier leader admitted it");
+}
+
+/// B promoted the learner with our help, committed more with it alone, and then lost its disk.
+#[test]
+fn a_write_off_waits_for_a_silent_learner_that_may_have_become_a_voter() {
+    let bereft = || {
+        let mut scene = Scene::new(&[ME, B], &[LEARNER]);
+        scene.rejoin();
+        let change_type = ConfChangeType::AddNode;
+        let change = ConfChange { change_type, node_id: LEARNER.0, ..ConfChange::default() };
+        let promotion = Entry {
+            entry_type: EntryType::EntryConfChange,
+            term: BASE.term,
+            index: BASE.index + 1,
+            data: change.write_to_bytes().unwrap().into(),
+            ..Entry::default()
+        };
+        let append = Message { entries: vec![promotion].into(), ..at(BASE) };
+        scene.step(B, MessageType::MsgAppend, BASE.term, append);
+        scene.sent();
+        scene.lane.now += timing::HELD_TOO_LONG + Span::from_secs(1);
+        scene
+    };
+    let mut scene = bereft();
+    assert!(!scene.write_off(&[B.node()]), "the learner is down, and was not called lost");
+    assert_eq!(scene.replica.waiting_for(&scene.lane), [B.node(), LEARNER.node()]);
+    let promotions = vec![(BASE.index + 1, LEARNER)];
+    scene.hear(Report { promotions, ..scene.report(LEARNER, BASE.term, after_base(9)) });
+    assert!(!scene.write_off(&[B.node()]), "the learner has the better log");
+
+    let mut scene = bereft();
+    scene.hear(scene.report(LEARNER, BASE.term, BASE));
+    assert!(scene.write_off(&[B.node()]));
+    assert!(bereft().write_off(&[B.node(), LEARNER.node()]));
+}
