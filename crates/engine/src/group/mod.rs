@@ -18,6 +18,9 @@ pub use set::Groups;
 
 /// Further lanes that ask who leads find out by asking again.
 const ASKERS_MAX: usize = 1_024;
+/// A lane whose books have this many times their limit yet to save takes no more entries. It is
+/// above the point at which leaders refuse work, so a cluster that is merely busy stops there.
+const FOLLOWER_BACKLOG_MAX: u64 = 8;
 
 pub struct Group<B> {
     pub replica: Replica,
@@ -112,6 +115,14 @@ impl<B: Book> Group<B> {
     }
 
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
+        // To the leader this is a lost append: it goes on with the others, and sends it again.
+        // Heartbeats and votes still pass, so a stuck store causes no election.
+        if !message.entries.is_empty()
+            && lane.unsaved_bytes > FOLLOWER_BACKLOG_MAX * lane.config.limits.unsaved_bytes
+        {
+            lane.counters.appends_refused += 1;
+            return;
+        }
         if let Some(from) = self.replica.step(lane, message) {
             self.fetch(lane, from);
         }

@@ -37,7 +37,8 @@ pub struct Lane {
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
     pub clock_well_at: Monotonic,
-    /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
+    /// What the books have yet to save. When it grows far past its limit, leaders take no new work,
+    /// and further on followers take no entries.
     pub unsaved_bytes: u64,
     pub rng: SmallRng,
     pub links: Links,

@@ -76,6 +76,11 @@ pub enum Fault {
         node: NodeId,
         length: Span,
     },
+    /// The node finishes no checkpoint, although its log is written as ever.
+    StuckBooks {
+        node: NodeId,
+        length: Span,
+    },
     /// Holds the inner fault back until `node` is half-way through the effects of a turn.
     MidTurn {
         node: NodeId,
@@ -152,6 +157,9 @@ impl World {
             }
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
+            }
+            Fault::StuckBooks { node, length } => {
+                self.nodes[usize::from(node)].books_stuck_until = now + length;
             }
             Fault::MidTurn { node, fault } => {
                 if let Some(process) = &mut self.nodes[usize::from(node)].process {

@@ -22,6 +22,7 @@ pub struct Node {
     /// Extra delay to its masters (or, if negative, from them), and until when.
     pub time_lag: (Span, Timestamp),
     pub disk_stalled_until: Timestamp,
+    pub books_stuck_until: Timestamp,
 }
 
 pub struct Process {
@@ -125,7 +126,9 @@ impl World {
         }
         let disk = self.nodes[usize::from(me.node)].disk.clone();
         for book in disk.take_started_checkpoints() {
-            let done = self.disk_free(me.node) + self.dice.up_to(self.shape.checkpoint_delay);
+            let stuck_until = self.nodes[usize::from(me.node)].books_stuck_until;
+            let free = self.disk_free(me.node).max(stuck_until);
+            let done = free + self.dice.up_to(self.shape.checkpoint_delay);
             self.schedule_for(me.node, done, Event::Saved(book));
         }
         let noted = effects.iter().any(|effect| matches!(effect, Effect::Note(_)));
