@@ -102,7 +102,7 @@ impl Scene {
     }
 
     fn rejoin(&mut self) {
-        for voter in self.replica.members.voters[1..].to_vec() {
+        for voter in self.replica.members.voters.clone().into_iter().filter(|&it| it != ME) {
             self.hear(self.report(voter, BASE.term, BASE));
         }
         assert!(self.replica.has_rejoined());
