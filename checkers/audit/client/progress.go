@@ -8,7 +8,8 @@ import (
 	"meridian/checkers/audit/pb"
 )
 
-const catchUpPatience = time.Minute
+// The documents name no time. This is short enough to catch a follower that stalled for 49 s.
+const catchUpPatience = 30 * time.Second
 
 // AwaitCaughtUp is for a healed cluster: every voter must come to apply what its leader has applied
 // by now. Clients cannot see a follower that is stuck, until the day that it is needed.
