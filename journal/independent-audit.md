@@ -1,0 +1,122 @@
+# The independent audit
+
+The simulator, `meridian check` and `chaos` were written beside the product, and could share its blind
+spots. [`checkers/audit`](../checkers/audit) was written in Go by someone who had read only the documents
+and the `.proto` files.
+
+It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
+
+## Method
+
+Every request goes straight to a random node, sick, drained or just restarted, and the load does not
+wait for answers. So a frozen node wakes to requests sent after the others had moved on. Nine wallets
+near their limits take 400 transfers a second, and 5,000 more and a merchant take the rest. About 5% of
+transfers race a copy and 2% a rival with the same id. Most failed tries are abandoned, so that no retry
+covers a refusal that had an effect.
+
+Afterwards every unknown or declined transfer is resent, and the whole journal is read. That journal is
+only a claim: each commit must be accounted for by a try, and each answer must agree with its replay.
+This needs no search, so it copes with millions of tries. The audit runs on the reference's host, and so
+knows true time without asking anyone.
+
+## What is promised, and how it is checked
+
+| promise | check |
+|---|---|
+| P1: a confirmed transfer is never lost, nor a decline | Every confirmation is in the closing journal at its timestamp. Every decline is asked for again at the end. |
+| P1: later reads include it | A strong read is at or above all confirmed before it began, and equals the replay. |
+| P2: real-time order | An outcome is above all confirmed before its first try. |
+| Rules 1 and 2 | A timestamp is not before its first try that was not refused. No reply of any kind, conflicts included, comes before its timestamp. Both in true time, with no tolerance. |
+| P3, rule 3: snapshots are whole | Every balance of every read and audit equals the replay at its timestamp. |
+| Past, future and stale reads | The timestamp is the one asked for, or no older than allowed. |
+| Statement, journal and audit agree | Each equals the replay over its period, in order, also when resumed at a row on another node. |
+| Long answers | One timestamp in all parts, and `end` counts the rows. One cut short is a right prefix and ends in an error. |
+| P4: no timestamps past 10 ms | A region's masters are widened by 20.1 ms. From 1.5 s later its nodes give no `Now`, strong read or new outcome. |
+| `Now` | It overlaps the call in true time, and its `earliest` is above all confirmed before. |
+| P5: one outcome | All tries and lookups of an identity agree on content, result, timestamp and declined wallet, however the legs were ordered. It is in the journal once at most. |
+| P5: limits, declines, conservation | In the replay no wallet passes its limit, and each decline's wallet lacked the funds at exactly its position. Every audit's totals add up. |
+| Refused, invalid and denied have no effect | Every outcome has a try with that content that was none of these. An invalid transfer's id is used again. |
+| Conflicts | Only against an outcome for other content. The same id under another owner is none. |
+| Lookups | Never "nothing" or "pending" once anyone has been told the outcome. |
+| Opening is idempotent, and terms never change | Two openings race for each of ten new wallets a second. One set of terms wins, no wallet is created twice, and none is seen at or below a timestamp at which it was missing. |
+| Roles and invalid requests | Six trespasses must be denied, seven kinds of bad transfer get their `Invalid.kind`, and no good request gets either. |
+| The stream | Each tag is answered once, and a live stream leaves none for 40 s. |
+| Rule 4 | Commits land on two replicas. One is cut off, and the other returns on an old or empty disk and meets the third. All the above must hold. |
+| `release` on good disks loses nothing | The same, after a restart beside a lost disk. |
+| Progress | After each episode the cluster is whole within 90 s, and every voter reaches its leader within 30 s more. At the end every resent transfer gets an outcome. |
+
+The 28 episodes are in [`episodes.go`](../checkers/audit/faults/episodes.go). Three in four are played with
+two faulty masters a region, or with intervals 14 ms wide.
+
+The check on stale reads is stricter than [the promises](../docs/promises.md), which excuse a node with a
+wrong clock. It has never fired. `every-node` was checked by hand on one record: the quickest of 637,350
+confirmations came 20.19 ms after its timestamp.
+
+Not checked: that an unblocked read is the *newest* such, that a refusing node hands over its shards,
+`release --write-off`, `rebalance`, a restart of the reference, external NTP servers, overflow and size
+limits, the shipped clients, and any figure of speed.
+
+## It can fail
+
+`checkers/audit/run self-test` plants 23 falsehoods in a real record, at least one for each of the 21
+rules and many by 1 ns or one unit. All are caught. It then leaves the fault model. With all masters
+lying by 50 ms, 4,708 of 10,609 timestamps were before their requests. With all disks rewound, 2,738 of
+9,326 confirmations were not in the journal.
+
+## Runs
+
+The rate is of new transfers a second, with half as many reads. The local host was shared with builds.
+
+| product at | cluster | rate | episodes | tries | wrong answers |
+|---|---|---|---|---|---|
+| f261100 | 3 nodes | 5,000 | 23 | 1,715,056 | 0 |
+| 7532563 | 3 nodes, clock faults only | 2,000 | 18 | 455,220 | 0 |
+| 7532563 | 3 nodes | 20,000 | 27 | 7,963,339 | 0 |
+| 7532563 | 6 nodes, 3 regions, 20 ms | 5,000 | 27 | 2,041,820 | 0 |
+| f7ab4c2 | 4 nodes, `every-node` | 5,000 | 27 | 1,990,124 | 0 |
+| 56b224f | 3 nodes | 10,000 | 28 | 5,569,316 | 0, but see finding 1 |
+| 56b224f | 5 replicas, locks, fjall | 3,000 | 28 | 1,957,212 | 0, but see finding 1 |
+| 56b224f | 5 machines | 15,000 | below | 6,075,964 | 0 |
+| 56b224f | 5 machines, one cut off for 25 s | 15,000 | 1 | 1,454,948 | 0 |
+| 6aed171 | 9 nodes, relays forced on | 4,000 | 28 | 1,795,714 | 0 |
+
+The five machines lost power, one and then twice all, with unsynced writes dropped. They were split two
+against three, and one way in each direction. One was paused, one had its system clock stepped by hours,
+and one had clock faults beside two liars. Packets were lost, repeated and reordered. One returned on an
+old disk, and one was destroyed and replaced by an empty one.
+
+Six more runs failed before their end, with 10.7 million tries and no wrong answer:
+- The host's disk filled, and two nodes stopped as documented. The record passed once the cluster had been
+  restarted, its journal read and the conflicts looked up.
+- Twice the audit gave orders to a restarted master before it listened.
+- Twice it took `release` finding nothing to release for an error.
+- Once a stopped node was killed by SIGHUP when the shell behind the audit ended. `sleep` does the same.
+
+The last three causes were the audit's own. They were mended without loosening a check.
+
+## Findings
+
+1. **A follower stalled for 49 s after a long partition, while `status` said whole.** The work on scale found
+   this, not the audit: its partitions were short, and a stuck follower shows in no answer. The audit now has
+   a partition of 20 s, and compares every voter with its leader. Its first limit, 60 s, let the stall pass,
+   so it is 30 s. `run -episodes long-partition -rate 10000` fails at 56b224f, and passes with ef4805a.
+2. **`Now` can be seconds wide at either end.** In one run 265 of 42,925 intervals were over 40 ms wide, the
+   widest 3 s, and in 8 `latest` was more than 20 ms ahead, up to 3 s. All held true time. The promises
+   excused only an old lower end, and the API's guide did not say which end to read at.
+3. The API's guide promised a stale read's age with no exception for a wrong clock.
+
+## Tests that their authors changed
+
+- **The freeze test (966e098) is stricter.** No assertion or limit went, and one came. With twelve readers on
+  one core, "the thread was never stopped" could be met by starvation on a very busy host, but the assertion
+  on the time that the counter missed cannot.
+- **The simulator's check on `Now` (c5d6bf5) is as strict for all that is promised, but not in all.** A width
+  of 40 ms is not promised, and real nodes exceed it. On a good clock `latest` may now be 20 ms ahead and
+  not 40, and `earliest` must still be after the call began. On a wrong clock `latest` was bounded and is
+  now free: see finding 2. P4 itself is still checked at every reading.
+- **The simulator's disk losses (3bdf83d) keep every safety check, and ask less of progress.** A second disk may
+  now be lost once the first replica is voted out, which is more than before. But it is no longer lost while
+  that replica's promotion is in flight, which is outside the assumptions only if "caught up" means "votes
+  again". The simulated operator may now also write off replicas and, since c5d6bf5, release more of them.
+  The promises name both waits. That operator knows for certain which disks are bad, which a real one does not.
+- **`returning_follower.rs` (ef4805a) is new and replaces nothing.** Finding 1 confirms the bug and its fix.
