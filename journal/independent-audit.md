@@ -105,6 +105,8 @@ The last three causes were the audit's own. They were mended without loosening a
    excused only an old lower end, and the API's guide did not say which end to read at.
 3. The API's guide promised a stale read's age with no exception for a wrong clock.
 
+The documents now say both.
+
 ## Tests that their authors changed
 
 - **The freeze test (966e098) is stricter.** No assertion or limit went, and one came. With twelve readers on
