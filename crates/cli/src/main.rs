@@ -1,19 +1,17 @@
 //! The `meridian` command. Each family of subcommands has a module; this file only dispatches.
 
-mod bench;
-mod check;
 mod clock;
-mod clock_bench;
 mod common;
 mod heap;
 mod ledger;
+mod measure;
 mod node;
 mod operate;
-mod sim;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use measure::{bench, check, clock_bench, sim};
 use operate::{drill, init, local, placement, release, resize, status};
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.

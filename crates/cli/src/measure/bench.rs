@@ -161,7 +161,7 @@ pub fn merge(args: MergeArgs) -> anyhow::Result<()> {
         })
     };
     let parts = args.reports.iter().map(read).collect::<Result<_, _>>()?;
-    let check = (!args.histories.is_empty()).then(|| crate::check::check_files(&args.histories));
+    let check = (!args.histories.is_empty()).then(|| super::check::check_files(&args.histories));
     let report = Report::merge(parts, check.transpose()?).expect("the parser requires a report");
     conclude(&report, args.output)
 }
