@@ -1,3 +1,5 @@
+//! Short lists. `SmallVec` is wrapped because Borsh cannot encode it.
+
 use std::io;
 use std::ops::{Deref, DerefMut};
 

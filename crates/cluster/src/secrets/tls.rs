@@ -16,7 +16,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
-use super::{Secret, Secrets};
+use super::Secrets;
 use crate::{ClusterFile, Result};
 
 /// A name in every node's certificate. Clients may verify it, whatever address they dialled.
@@ -108,11 +108,6 @@ impl Secrets {
     /// The authority's certificate, for libraries that take PEM.
     pub fn ca_pem(&self) -> Result<String> {
         self.read("ca.pem")
-    }
-
-    /// A node's certificate and key, for libraries that take PEM.
-    pub fn identity_pem(&self, node: &str) -> Result<(String, Secret<String>)> {
-        Ok((self.read(&format!("{node}.crt"))?, Secret(self.read_private(&format!("{node}.key"))?)))
     }
 
     pub fn peer_tls(&self, node: &str) -> Result<PeerTls> {

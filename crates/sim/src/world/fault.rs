@@ -173,17 +173,7 @@ impl World {
                 (master.dead, master.faulty_until) = (fault.is_none(), now + length);
                 master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), raw(now));
             }
-            Fault::AddNode { region } => {
-                let (id, joined) = (self.nodes.len() as NodeId, self.file.epoch + 1);
-                self.file
-                    .nodes
-                    .push(meridian_cluster::Node { joined, ..self.shape.node(id, region) });
-                self.publish_file();
-                self.add_hardware();
-                // The others may hear from it before they hear of it.
-                let at = now + self.dice.up_to(millis(300));
-                self.schedule(at, id, Event::Start);
-            }
+            Fault::AddNode { region } => self.add_node(region),
             Fault::Retire { node } => {
                 self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);
                 self.publish_file();
@@ -236,6 +226,16 @@ impl World {
         if let Some(process) = &mut self.nodes[usize::from(node)].process {
             process.paused_until = process.paused_until.max(self.now + length);
         }
+    }
+
+    fn add_node(&mut self, region: u16) {
+        let (id, joined) = (self.nodes.len() as NodeId, self.file.epoch + 1);
+        self.file.nodes.push(meridian_cluster::Node { joined, ..self.shape.node(id, region) });
+        self.publish_file();
+        self.add_hardware();
+        // The others may hear from it before they hear of it.
+        let at = self.now + self.dice.up_to(millis(300));
+        self.schedule(at, id, Event::Start);
     }
 
     /// Each node notices the new cluster file in its own time.
