@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meridian_client::{Answer, Client, Error, Item, Options, Period};
 use meridian_model::{ReadAt, Terms};
-use support::{COMMITS, Cut, StandIn, payment};
+use support::{COMMITS, Cut, SIGN_OF_LIFE, StandIn, payment};
 
 fn patient() -> Options {
     Options { deadline: Duration::from_secs(60), ..Options::default() }
@@ -81,6 +81,16 @@ async fn an_audit_without_its_end_never_looks_complete() {
     let client = Client::new(&node.serve(), patient()).unwrap();
     assert!(client.audit_balances(ReadAt::Strong, drop).await.is_err());
     assert!(client.audit_balances(ReadAt::Strong, drop).await.is_ok());
+}
+
+#[tokio::test]
+async fn signs_of_life_keep_an_audit_going_past_its_deadline() {
+    let cluster = StandIn { signs_of_life: 100, ..Default::default() }.serve();
+    let options = Options { deadline: SIGN_OF_LIFE * 60, ..Options::default() };
+    let client = Client::new(&cluster, options).unwrap();
+    let mut rows = 0;
+    client.audit_balances(ReadAt::Strong, |part| rows += part.len()).await.unwrap();
+    assert_eq!(rows, 3);
 }
 
 #[tokio::test]

@@ -21,6 +21,8 @@ type Parts<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
 /// The journal has one commit at each timestamp from 1 to this.
 pub const COMMITS: i64 = 10;
 
+pub const SIGN_OF_LIFE: Duration = Duration::from_millis(50);
+
 /// What happens to a long answer after its first parts.
 #[derive(Clone, Copy)]
 pub enum Cut {
@@ -36,6 +38,8 @@ pub struct StandIn {
     pub denies_transfers: bool,
     /// How long each batch is held, as replication and commit-wait would hold it.
     pub delay: Duration,
+    /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
+    pub signs_of_life: usize,
 }
 
 impl StandIn {
@@ -144,7 +148,9 @@ impl pb::ledger_server::Ledger for StandIn {
         let row = model::WalletBalance { wallet: 1, currency: "EUR".parse().unwrap(), balance: 1 };
         let mut parts = vec![pb::AuditPart::listing(Timestamp::ZERO, &[row]); 3];
         parts[2].end = Some(pb::End { rows: 3 });
-        self.maybe_cut(parts)
+        let waiting = stream::iter(0..self.signs_of_life)
+            .then(|_| tokio::time::sleep(SIGN_OF_LIFE).map(|()| Ok(pb::AuditPart::default())));
+        Ok(self.maybe_cut(parts)?.map(|parts| waiting.chain(parts).boxed()))
     }
 
     async fn routes(&self, _: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {

@@ -64,8 +64,7 @@ impl Site {
         let mut first = [0];
         tokio::time::timeout(CLIENT_HANDSHAKE_TIMEOUT, socket.peek(&mut first)).await??;
         let tls = self.tls.clone().filter(|_| first == [TLS_HANDSHAKE]);
-        let exposed =
-            self.tls.is_some() && tls.is_none() && !caller.ip().to_canonical().is_loopback();
+        let exposed = exposes_token(self.tls.is_some(), tls.is_some(), caller);
         let connection = TokioIo::new(socket::secure(socket, tls).await?);
         let service = hyper::service::service_fn(|request| async move {
             Ok::<_, Infallible>(match exposed {
@@ -110,6 +109,11 @@ impl Site {
     }
 }
 
+/// Whether to turn `caller` away, rather than ask it for a token that a network would see.
+fn exposes_token(has_keys: bool, encrypted: bool, caller: SocketAddr) -> bool {
+    has_keys && !encrypted && !caller.ip().to_canonical().is_loopback()
+}
+
 fn token_of(authorization: &HeaderValue) -> Option<Vec<u8>> {
     match authorization.to_str().ok()?.split_once(' ')? {
         ("Bearer", token) => Some(token.into()),
@@ -130,4 +134,22 @@ fn respond(status: StatusCode, content_type: &'static str, body: impl Into<Bytes
         .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
         .body(Full::new(body.into()))
         .expect("the headers are constants")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn with_keys_only_this_host_may_speak_plain_http() {
+        for caller in ["127.0.0.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"] {
+            assert!(!exposes_token(true, false, caller.parse().unwrap()), "{caller}");
+        }
+        for caller in ["192.0.2.1:1", "[2001:db8::1]:1", "[::ffff:192.0.2.1]:1"] {
+            let caller = caller.parse().unwrap();
+            assert!(exposes_token(true, false, caller), "{caller}");
+            assert!(!exposes_token(true, true, caller), "{caller} with TLS");
+            assert!(!exposes_token(false, false, caller), "{caller} with no token to expose");
+        }
+    }
 }
