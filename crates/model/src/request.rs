@@ -36,7 +36,7 @@ pub enum ReadAt {
     Strong,
     /// Served by a nearby replica when it can. A moment in the future is waited for.
     Timestamp(Timestamp),
-    /// At most this old, so that a nearby replica can serve it.
+    /// At most this old by the asked node's clock, so that a nearby replica can serve it.
     Stale(Span),
     /// The newest timestamp at which no undecided transfer blocks these wallets.
     Unblocked,

@@ -101,7 +101,7 @@ class Audit:
 
 @dataclass(frozen=True, slots=True)
 class Stale:
-    """A snapshot at most this old, which a nearby replica can serve."""
+    """A snapshot at most this old by the asked node's clock. A nearby replica can serve it."""
 
     seconds: float
 
