@@ -42,6 +42,7 @@ impl PeriodArgs {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 pub struct Statement {
+    /// The wallet's number.
     wallet: WalletId,
     #[command(flatten)]
     period: PeriodArgs,

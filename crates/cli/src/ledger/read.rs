@@ -42,6 +42,7 @@ pub struct Lookup {
     /// The transfer's owner: unless it named one, its lowest-numbered debited wallet.
     #[arg(long, value_name = "WALLET")]
     owner: WalletId,
+    /// The id that it was sent with.
     #[arg(long)]
     id: TransferId,
     #[command(flatten)]
@@ -75,6 +76,7 @@ impl Lookup {
 #[derive(clap::Args)]
 #[command(after_help = times::HELP)]
 pub struct Balance {
+    /// Up to 10,000 wallet numbers.
     #[arg(required = true, value_delimiter = ',')]
     wallets: Vec<WalletId>,
     /// Read the past. By default the snapshot has every transfer confirmed so far.

@@ -28,11 +28,13 @@ pub struct Args {
     /// Instead of faults, run one large cluster in three regions and report what each node sends.
     #[arg(long, conflicts_with_all = ["without", "trace"])]
     large: bool,
+    /// The nodes of the large cluster.
     #[arg(long, default_value_t = 600, requires = "large", value_parser = clap::value_parser!(u16).range(3..))]
     nodes: u16,
+    /// Its Raft groups.
     #[arg(long, default_value_t = 2_000, requires = "large", value_parser = clap::value_parser!(u32).range(3..))]
     groups: u32,
-    /// Transfers a second.
+    /// Its transfers a second.
     #[arg(long, default_value_t = 120_000, requires = "large")]
     rate: u32,
     #[command(flatten)]

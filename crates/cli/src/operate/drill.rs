@@ -19,6 +19,7 @@ pub struct DemoArgs {
 
 #[derive(clap::Args)]
 pub struct ChaosArgs {
+    /// How long the load and the faults go on.
     #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
     seconds: u32,
     /// Picks the faults and the load. [default: a random one]
@@ -30,7 +31,7 @@ pub struct ChaosArgs {
     /// In place of `peak`: few wallets near zero, with conflicts and past reads.
     #[arg(long)]
     contended: bool,
-    /// [default: 2,000, or 50 if contended]
+    /// How many the load uses. [default: 2,000, or 50 if contended]
     #[arg(long)]
     wallets: Option<u64>,
     /// Keep the cluster's logs and history here. [default: a temporary folder, kept on failure]
@@ -89,8 +90,7 @@ fn with_cluster(
 ) -> Result<()> {
     let temporary = tempfile::Builder::new().prefix("meridian-").tempdir()?;
     let folder = folder.unwrap_or(temporary.path()).to_owned();
-    let binary = std::env::current_exe()?;
-    let mut fleet = Fleet::create(&binary, &folder, &layout.layout(), None, Lifetime::Tied)?;
+    let mut fleet = layout.create(&folder, None, Lifetime::Tied)?;
     clean_up_on_interrupt(&fleet, temporary.path());
     let result = fleet.up().and_then(|started| {
         let cluster = fleet.cluster();

@@ -1,10 +1,10 @@
 //! `meridian up` and `down`: a whole cluster on this host.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout, default_lanes};
+use meridian_cluster::{ClusterFile, Error, FILE_NAME, LocalLayout, default_lanes};
 use meridian_fleet::{Fleet, Lifetime, block_on};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
@@ -15,10 +15,11 @@ use crate::common::{Output, Usage};
 /// What a new cluster on this host looks like.
 #[derive(clap::Args, Default)]
 pub struct LayoutArgs {
-    /// In all, dealt to the regions in turn. [default: 3]
+    /// In all, dealt to the regions in turn. At least 2, since each timestamp takes two clocks.
+    /// [default: 3, or as many as the regions and replicas need]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=2000))]
     nodes: Option<u16>,
-    /// [default: 1]
+    /// Each is home to an equal share of the wallets. [default: 1]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=64))]
     regions: Option<u32>,
     /// Time masters in each region. [default: 5]
@@ -61,13 +62,35 @@ pub struct DownArgs {
 }
 
 impl LayoutArgs {
-    pub fn layout(&self) -> LocalLayout {
+    /// Makes the cluster in `folder`. Nothing is started.
+    pub fn create(
+        &self,
+        folder: &Path,
+        base_port: Option<u16>,
+        lifetime: Lifetime,
+    ) -> Result<Fleet> {
+        let layout = self.layout();
+        let why = "a timestamp needs the clocks of two nodes; the least is --nodes 2 --replicas 1";
+        ensure!(layout.nodes >= 2, Usage(why.to_owned()));
+        let created =
+            Fleet::create(&std::env::current_exe()?, folder, &layout, base_port, lifetime);
+        created.map_err(|error| match error.downcast_ref() {
+            // It was never written, so there is no file to blame.
+            Some(Error::Faulty { problem, .. }) => {
+                Usage(format!("these flags make no cluster: {problem}")).into()
+            }
+            _ => error,
+        })
+    }
+
+    fn layout(&self) -> LocalLayout {
         let default = LocalLayout::default();
-        let nodes = self.nodes.unwrap_or(default.nodes);
         let masters = self.masters.unwrap_or(default.masters);
         let mut shape = self.shape.shape(self.regions.unwrap_or(1), masters.into());
         shape.settings.allow_faults = true;
         shape.settings.simulated_wan_round_trip_ms = self.wan_ms.unwrap_or(0);
+        let needed = u16::try_from(shape.regions.max(shape.replicas)).unwrap_or(default.nodes);
+        let nodes = self.nodes.unwrap_or(default.nodes.max(needed));
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let lanes = self.lanes.unwrap_or(default_lanes(cores, nodes.into()));
         LocalLayout { shape, nodes, masters, lanes }
@@ -103,15 +126,14 @@ impl UpArgs {
 }
 
 pub fn up(args: UpArgs) -> Result<()> {
-    let binary = std::env::current_exe()?;
     let lifetime = if args.detach { Lifetime::Detached } else { Lifetime::Tied };
     let path = args.dir.join(FILE_NAME);
     let mut fleet = if path.exists() {
         let cluster = ClusterFile::load(path)?;
         args.check_against(&cluster)?;
-        Fleet::of(&binary, cluster, lifetime)
+        Fleet::of(&std::env::current_exe()?, cluster, lifetime)
     } else {
-        Fleet::create(&binary, &args.dir, &args.layout.layout(), args.base_port, lifetime)?
+        args.layout.create(&args.dir, args.base_port, lifetime)?
     };
     let from_rest = fleet.missing() == fleet.names();
     let started = match fleet.up() {

@@ -28,7 +28,7 @@ pub struct Follow {
 
 #[derive(clap::Args)]
 pub struct Size {
-    /// [default: as the node replaced, or the last one]
+    /// Its threads with an engine. [default: as the node replaced, or the last one]
     #[arg(long)]
     lanes: Option<u16>,
     /// Its share of its region's load. [default: as the node replaced, or the last one]
@@ -45,7 +45,7 @@ pub struct AddArgs {
     #[arg(long, default_value_t = 1, conflicts_with = "hosts",
           value_parser = clap::value_parser!(u16).range(1..=1000))]
     count: u16,
-    /// [default: for each node, the region that has the fewest]
+    /// Where they are. [default: for each node, the region that has the fewest]
     #[arg(long)]
     region: Option<u16>,
     #[command(flatten)]
@@ -56,6 +56,7 @@ pub struct AddArgs {
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
+    /// Their names.
     #[arg(required = true)]
     nodes: Vec<String>,
     #[command(flatten)]

@@ -6,13 +6,13 @@ use serde::de::{DeserializeOwned, IntoDeserializer};
 
 #[derive(clap::Args, Default)]
 pub struct ShapeArgs {
-    /// [default: 64]
+    /// The pieces that the wallets are split into, for good. [default: 64]
     #[arg(long)]
     shards: Option<u32>,
     /// Raft groups, which the shards share out. A multiple of the regions, or as many as the shards.
     #[arg(long)]
     groups: Option<u32>,
-    /// Copies of each group. [default: 3]
+    /// Copies of each group: 1, 3, 5 or 7. [default: 3]
     #[arg(long)]
     replicas: Option<u32>,
     /// How transfers on one wallet keep out of each other's way.

@@ -93,3 +93,15 @@ fn the_demo_ends_well_and_cleans_up() {
     assert!(crate::harness::Ran(demo).succeeds().contains("every promise held"));
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0);
 }
+
+#[test]
+fn up_finds_nodes_for_its_replicas_and_names_flags_that_cannot_work() {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path().display();
+    let up = |flags| meridian(&format!("up --dir {dir} --detach {flags}"));
+    up("--nodes 1").fails(2, "two nodes");
+    up("--nodes 3 --replicas 5").fails(2, "these flags make no cluster: 5 replicas");
+    let started = up("--replicas 5 --shards 5 --lanes 1");
+    meridian(&format!("down --dir {dir}")).succeeds();
+    assert!(started.succeeds().contains("on 5 nodes"));
+}
