@@ -143,7 +143,7 @@ fi
 after_load
 note disk_mib "$(du -sm "$dir/cluster" 2>/dev/null | cut -f1)"
 
-# The headline figures go last, where they survive a tool that keeps only the end of the output.
+# The headline figures go last, where a reader of the long line finds them.
 python3 - "$dir/report" "$dir/notes" <<'PYTHON'
 import json, sys
 fields = [field for path in sys.argv[1:] for line in open(path) for field in json.loads(line).items()]

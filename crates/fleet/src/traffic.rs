@@ -145,8 +145,7 @@ fn audit(client: &Client, stopped: &mpsc::Receiver<()>) -> Audits {
         last = stopped.recv_timeout(AUDIT_PERIOD) != Err(RecvTimeoutError::Timeout);
         let Ok(audit) = block_on(client.audit(ReadAt::Strong)) else { continue };
         audits.answered += 1;
-        if audit.totals.is_empty() || audit.totals.iter().any(|it| it.balance != it.opening_balance)
-        {
+        if audit.totals.is_empty() || !audit.adds_up() {
             tracing::error!("the audit at {} does not add up: {:?}", audit.timestamp, audit.totals);
             audits.wrong += 1;
         }
