@@ -1,6 +1,6 @@
 //! What clients sent and got back, and whether that keeps the promises.
 //!
-//! A [`History`] is one recorder's [`Record`]s, in any order. [`check`] replays one or more of them
+//! A [`History`] is one recorder's [`Record`]s, in any order. [`check()`] replays one or more of them
 //! and reports each [`Violation`]. It sees only what clients saw, and knows nothing of the engine.
 //! A [`Trace`] is the input side: requests with the times at which to send them.
 

@@ -1,4 +1,4 @@
-//! The client API as commands: [`write`] changes the ledger, [`read`] and [`list`] look at it.
+//! The client API as commands: `write` changes the ledger, `read` and `list` look at it.
 //!
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
