@@ -1,0 +1,32 @@
+# The journal
+
+An entry for each decision or hard bug: the problem, what was tried, the figures and the wrong guesses.
+Entries tell how things stood when they were written. [`docs/`](../docs) tells how they stand now.
+
+**The clock**
+- [reference-time](reference-time.md): where true time comes from.
+- [interval-agreement](interval-agreement.md): agreeing on an interval when masters lie.
+- [drift-accounting](drift-accounting.md): how a reading ages.
+- [sync-storm](sync-storm.md): thousands of clocks that poll five masters.
+
+**The node**
+- [books](books.md): history in immutable runs, against an LSM insert for each row.
+- [log-tail](log-tail.md): what holds up the log's sync.
+- [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
+
+**The cluster**
+- [placement](placement.md): where groups live, with no coordinator.
+- [packets](packets.md): why a large cluster relays.
+- [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
+- [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
+
+**Clients**
+- [stream-shape](stream-shape.md): why the stream carries batches of columns.
+- [client-retries](client-retries.md): when a client sends again, and what it may then say.
+
+**Checking**
+- [simulation](simulation.md): what the simulator does, and how we know that it can fail.
+- [bugs-found-by-simulation](bugs-found-by-simulation.md): each seed that failed, and why.
+- [load-generator](load-generator.md): a load that cannot hide a stall.
+- [checking-histories](checking-histories.md): checking every run, in memory.
+- [independent-audit](independent-audit.md): a client and checker that share no code with Meridian.
