@@ -45,3 +45,15 @@ drained nodes", whose change they include:
 Three earlier runs, one of them 25 minutes into its 30, ended with no verdict when the machine's real
 disk filled. `chaos` had kept the folder of every drained node, and two runs held 20 GB. Nodes
 stopped and said that the disk was full, as they should.
+
+## `up` returned too early after a lost disk
+
+On 2 cores, a test that empties a node's folder and then runs `up`, `down` and `up` hung at the last step.
+The first `up` had returned when the cluster served, which two nodes do alone, so `down` came before one
+group had taken the emptied node back. Its other two replicas then waited for that node's word, as rule 4
+says. On 32 cores the refill had always won the race. Worse, the failed `up` killed the cluster, so
+`release` had nothing to talk to.
+
+Now `up` waits until the cluster is whole if it started a node with an empty folder, and `up --detach`
+leaves a held cluster running. Waiting after every restart would be simpler, but an ordinary restart
+is safe to interrupt, and should not wait for a long catch-up. The test is unchanged.

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
+use meridian_api::pb::group_status::Role;
 use meridian_cluster::{ClusterFile, Error, FILE_NAME, LocalLayout, default_lanes};
-use meridian_fleet::{Fleet, Lifetime, block_on};
+use meridian_fleet::{Fleet, Goal, Lifetime, Surveyor, block_on};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -45,7 +46,7 @@ pub struct UpArgs {
     /// The first of the consecutive ports to use. [default: a free run]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: Option<u16>,
-    /// Return when the cluster serves, and leave it running.
+    /// Return when the cluster serves and any emptied node is refilled, and leave it running.
     #[arg(long)]
     detach: bool,
     #[command(flatten)]
@@ -135,13 +136,7 @@ pub fn up(args: UpArgs) -> Result<()> {
     } else {
         args.layout.create(&args.dir, args.base_port, lifetime)?
     };
-    let from_rest = fleet.missing() == fleet.names();
-    let started = match fleet.up() {
-        Ok(started) => started,
-        // A failed start leaves nothing behind, but does not stop what was serving before.
-        Err(error) if from_rest => return fleet.kill_all().and(Err(error)),
-        Err(error) => return Err(error),
-    };
+    let started = start(&mut fleet, args.detach)?;
     let cluster = fleet.cluster();
     args.output.print(&json!({ "cluster": cluster.path, "started": started }), |_| {
         format!(
@@ -163,6 +158,39 @@ pub fn up(args: UpArgs) -> Result<()> {
         fleet.stop_all()?;
     }
     Ok(())
+}
+
+/// Starts the processes that are not running, and names them once the cluster serves.
+fn start(fleet: &mut Fleet, detached: bool) -> Result<Vec<String>> {
+    let from_rest = fleet.missing() == fleet.names();
+    let is_empty = |folder: PathBuf| !folder.read_dir().is_ok_and(|mut it| it.next().is_some());
+    let cluster = fleet.cluster().clone();
+    let emptied = cluster.active_nodes().any(|(_, node)| is_empty(cluster.locate(&node.data_dir)));
+    let started = match fleet.up() {
+        Ok(started) => started,
+        // Only running nodes can be released.
+        Err(error) if fleet.missing().is_empty() && has_held_replica(&cluster)? => {
+            let advice = match detached {
+                true => "it is left running: see `meridian release`",
+                false => "start it with --detach, then see `meridian release`",
+            };
+            return Err(anyhow!("{error:#}\nThe cluster waits for an operator; {advice}."));
+        }
+        // Any other failed start leaves nothing behind, but does not stop what was serving before.
+        Err(error) if from_rest => return fleet.kill_all().and(Err(error)),
+        Err(error) => return Err(error),
+    };
+    // It serves before an emptied node has been refilled. Stopped then, its other replicas would
+    // wait for that node's word at their next start, and only an operator could end that wait.
+    if emptied && let Err(why) = fleet.wait_for(Goal::Whole) {
+        eprintln!("It serves, but stop no node before `meridian status --wait whole`: {why}");
+    }
+    Ok(started)
+}
+
+fn has_held_replica(cluster: &ClusterFile) -> Result<bool> {
+    let nodes = Surveyor::new(cluster)?.survey().nodes;
+    Ok(nodes.iter().flatten().flat_map(|node| &node.groups).any(|it| it.role() == Role::Held))
 }
 
 /// How to open the console.
