@@ -58,6 +58,8 @@ My first guess, the first item here, was reasonable and on its own helped not at
 Afterwards I took each fix out again. Without 4 or 5 a seed fails within 4,000. Without 1 or 3, 20,000 seeds
 pass, so those two rest on their arguments and on the traces above. I did not try it with 2.
 
+**Followers that pushed back too readily (50089, 57814)** starved transfers again later. See [review.md](review.md).
+
 ## Mistakes of the simulator itself
 - It held `Now` to 40 ms of width (seeds 0, 55, 71). The design returns the lower of two `earliest`, and a
   witness's is as old as its message. It now checks the upper end, and `docs/promises.md` says so.

@@ -32,6 +32,8 @@ pub const CLOCK_GRACE: Span = ms(300);
 pub const ORPHANED: Span = ms(2_000);
 /// A replica held by rule 4 this long asks to be re-admitted under a new id, which costs a copy.
 pub const HELD_TOO_LONG: Span = ms(5_000);
+/// A checkpoint that takes longer shows that the store is not keeping up.
+pub const SAVING_SLOW: Span = ms(1_000);
 
 /// A successor waits out the old lease, so a longer one than an election would slow failover.
 pub const LEASE: Span = ms(450);

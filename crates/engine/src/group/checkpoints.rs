@@ -29,6 +29,7 @@ struct Saving {
     state: Arc<[u8]>,
     index: u64,
     bytes: u64,
+    since: Monotonic,
 }
 
 fn read_checkpoint(book: &impl Book) -> Option<(Base, State)> {
@@ -71,18 +72,26 @@ impl<B: Book> Group<B> {
         saving.as_ref().map_or((*unsaved_bytes, 0), |saving| (0, saving.bytes + unsaved_bytes))
     }
 
-    pub fn checkpoint(&mut self) {
+    pub fn is_slow_to_save(&self, now: Monotonic) -> bool {
+        self.checkpoints.saving.as_ref().is_some_and(|it| now - it.since > timing::SAVING_SLOW)
+    }
+
+    pub fn checkpoint(&mut self, now: Monotonic) {
         let base = Base { applied: self.replica.applied, members: self.replica.members.clone() };
         let state: Arc<[u8]> =
             borsh::to_vec(&(&base, &self.ledger.state)).expect("it encodes").into();
         self.ledger.book.checkpoint(state.clone());
         let bytes = std::mem::take(&mut self.checkpoints.unsaved_bytes);
-        let earlier =
-            self.checkpoints.saving.replace(Saving { state, index: base.applied.index, bytes });
+        let earlier = self.checkpoints.saving.replace(Saving {
+            state,
+            index: base.applied.index,
+            bytes,
+            since: now,
+        });
         assert!(earlier.is_none(), "one checkpoint at a time");
     }
 
-    pub(super) fn follow_checkpoint(&mut self) {
+    pub(super) fn follow_checkpoint(&mut self, now: Monotonic) {
         let book = &self.ledger.book;
         let is_saved =
             |saving: &mut Saving| book.saved().is_some_and(|saved| saved == saving.state);
@@ -93,7 +102,7 @@ impl<B: Book> Group<B> {
         let log = self.replica.log();
         if log.checkpoint_wanted.take() && !log.has_checkpoint && self.checkpoints.saving.is_none()
         {
-            self.checkpoint();
+            self.checkpoint(now);
         }
     }
 

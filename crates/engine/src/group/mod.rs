@@ -18,9 +18,6 @@ pub use set::Groups;
 
 /// Further lanes that ask who leads find out by asking again.
 const ASKERS_MAX: usize = 1_024;
-/// A lane whose books have this many times their limit yet to save takes no more entries. It is
-/// above the point at which leaders refuse work, so a cluster that is merely busy stops there.
-const FOLLOWER_BACKLOG_MAX: u64 = 8;
 
 pub struct Group<B> {
     pub replica: Replica,
@@ -117,9 +114,7 @@ impl<B: Book> Group<B> {
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
-        if !message.entries.is_empty()
-            && lane.unsaved_bytes > FOLLOWER_BACKLOG_MAX * lane.config.limits.unsaved_bytes
-        {
+        if !message.entries.is_empty() && lane.store_is_stuck {
             lane.counters.appends_refused += 1;
             return;
         }
@@ -213,7 +208,7 @@ impl<B: Book> Group<B> {
 
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
-        self.follow_checkpoint();
+        self.follow_checkpoint(lane.now);
         if !self.replica.tick(lane) {
             return false;
         }

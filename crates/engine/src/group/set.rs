@@ -13,6 +13,9 @@ use crate::ports::{Disk, LogWrite, ReplicaState, Stored};
 use crate::replica::EntryReader;
 use crate::wire::{ReplicaId, ReplicaMessage};
 
+/// A slow store may have this many times its limit yet to save. Leaders refuse work well before.
+const BACKLOG_MAX: u64 = 8;
+
 pub struct Groups<D: Disk> {
     /// Shared only with the readers of this lane's own logs, so the lock is never contended.
     disk: Arc<Mutex<D>>,
@@ -211,6 +214,10 @@ impl<D: Disk> Groups<D> {
         let sum = |(a, b), (c, d)| (a + c, b + d);
         let (mut waiting, saving) = self.iter().map(Group::unsaved_bytes).fold((0, 0), sum);
         lane.unsaved_bytes = waiting + saving;
+        // Quick checkpoints bound the backlog by themselves. Refusing entries then would only delay
+        // commits, whose retries would feed the backlog.
+        lane.store_is_stuck = lane.unsaved_bytes > BACKLOG_MAX * limit
+            && self.iter().any(|group| group.is_slow_to_save(lane.now));
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;
         self.each(|group| {
             let (waiting, saving) = group.unsaved_bytes();
@@ -229,7 +236,7 @@ impl<D: Disk> Groups<D> {
             && let Some((bytes, id)) = fullest.pop()
         {
             lane.counters.checkpoints += 1;
-            self.groups[id as usize].as_mut().expect("it is hosted").checkpoint();
+            self.groups[id as usize].as_mut().expect("it is hosted").checkpoint(lane.now);
             waiting -= bytes;
         }
     }

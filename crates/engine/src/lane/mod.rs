@@ -37,9 +37,10 @@ pub struct Lane {
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
     pub clock_well_at: Monotonic,
-    /// What the books have yet to save. When it grows far past its limit, leaders take no new work,
-    /// and further on followers take no entries.
+    /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
     pub unsaved_bytes: u64,
+    /// Far more is unsaved still, and a checkpoint is overdue. Followers then take no entries.
+    pub store_is_stuck: bool,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -62,6 +63,7 @@ impl Lane {
             clock: Err(ClockRefusal::Unsynchronised),
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
+            store_is_stuck: false,
             links: Links::new(rng.random::<u64>() | 1, config.topology.sharding.regions),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
