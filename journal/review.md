@@ -1,0 +1,40 @@
+# A review by someone who wrote none of it
+
+I read all of the engine's logic, and of the store the code that orders a crash: `store.rs`, `book/shelf.rs`,
+`log/writer.rs` and `log/recover.rs`. I did not read the run files' code. I also judged the fault tests
+that their own authors had changed.
+
+## Mended
+**A write-off could lose confirmed commits after one lost disk.** Voters A and B promote the learner L. A
+logs that but never hears that it committed. B and L commit more, B loses its disk, and L is down for a
+while. To A only B was missing, so `release --write-off B`, a true statement, made it leader alone. Now A
+also waits for every learner whose promotion is in its log, until that one answers or is named as lost, and
+`status` shows it. No seed could find this, since the simulated operator acts only when every live node is
+up. I found it by reading, and the test drives one replica, not a cluster.
+
+**A follower whose checkpoints were stuck grew without bound.** It now drops appends, which the leader
+treats as lost. Ceasing to apply would only have moved the growth into the log's cache.
+
+My first rule was "more than eight times the limit is unsaved". It passed 12,000 seeds, so I landed it, and
+then 2 of the next 88,000 starved (50089, 57814). Their stores were healthy and their limits tiny: refusals
+delayed commits, and the retries kept the backlog up. A backlog can only grow while a checkpoint is slow, so
+the rule now also needs one that is over a second old. Seeds 0 to 100,000 pass, and 553 of them refuse appends.
+
+## Left open
+- A node with stuck checkpoints keeps the groups that it leads, and refuses their transfers. It does not
+  hand them over. That costs availability until it is stopped.
+- A suspicion that I did not reproduce. A replica that has applied its own removal does not set a
+  rejoining peer's bar. If it and that peer alone committed the removal, the leader crashed before its own
+  sync, and the peer came back on an old disk, those entries can be replaced. No transfer was confirmed on
+  them, as a leader applies only what it has synced, but a follower might have served a past read from them.
+
+## Changed fault tests
+| change | verdict |
+|---|---|
+| The simulator's check of `Now` (87f96d6) | **Sound.** The old limit on width was never promised. The new check holds the upper end between the request's true time and 20 ms after the reply, which the old did not, and the lower end is held between request and reply. It excuses the one wrong clock from the upper end, as the promises do. |
+| When a lost disk counts as repaired (87f96d6, 3bdf83d) | **As strict, taken together.** The first alone allowed fewer second losses. The second allows one again as soon as the first replica is voted out. An engine that claims too early to have caught up only earns more faults. |
+| The operator releases a replica on an old disk (c5d6bf5) and writes off (3bdf83d) | **Cannot hide a loss:** every reply is still held to the final books. **Could hide a stuck group:** a release might have rescued one that had a fit majority and failed to elect. The operator now leaves those alone, and 100,000 seeds still pass. It would still not notice a replica that waits needlessly for a lost peer in a group without such a majority. |
+| The audit waits for restarted masters (b339904) | **As strict.** The same processes are killed and started in the same order, under the same load, and no check changed. The harness's next order used to race with their start. The wait gives up after 10 s, and that order follows as before. |
+| The audit's release may find nothing to do (b9e10d2) | **Sound.** If the command fails, every group must then be led within 10 s without it. |
+| The freeze test (966e098) | **Stricter.** One assertion and nine readers more, and nothing removed. |
+| Porcupine's planted read | **Was too weak:** running out of time counted as catching it. Only a refutation does now. The read is planted early, where it overlaps no transfer, so it is surely illegal and the search is short. |
