@@ -79,9 +79,15 @@ impl Surveyor {
         mut watch: impl FnMut(&Survey) -> Result<()>,
     ) -> Result<()> {
         let deadline = Instant::now() + patience;
+        // Under load no follower is ever level with its leader. So it must reach where the leader
+        // was when all else first looked well.
+        let mut log_ends = None;
         loop {
             let survey = self.survey();
-            let Some(shortfall) = survey.shortfall(goal) else { return Ok(()) };
+            let laggard = || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()));
+            let shortfall =
+                survey.shortfall(goal).or_else(|| (goal >= Goal::Whole).then(laggard)?);
+            let Some(shortfall) = shortfall else { return Ok(()) };
             watch(&survey)?;
             if Instant::now() >= deadline {
                 bail!("after {} s, {shortfall}", patience.as_secs());
@@ -172,6 +178,21 @@ impl Survey<'_> {
                 self.cluster.groups
             ))
         })
+    }
+
+    /// How far each group's leader has committed.
+    fn log_ends(&self) -> Vec<u64> {
+        let end = |group| self.leader(group).map_or(0, |(_, leader)| leader.applied_index);
+        (0..self.cluster.groups).map(end).collect()
+    }
+
+    /// A group with a replica whose log is short of `log_ends`, in words.
+    fn laggard(&self, log_ends: &[u64]) -> Option<String> {
+        let (group, _) = (0..).zip(log_ends).find(|&(group, &end)| {
+            let mut wanted = self.topology.placement[group as usize].wanted.iter();
+            wanted.any(|&node| self.replica(node, group).is_none_or(|it| it.last_index < end))
+        })?;
+        Some(format!("a replica is behind in {}", self.describe(group)))
     }
 
     /// What each replica of `group` says of itself.

@@ -1,4 +1,6 @@
 //! What a group's log says. An entry is many records, back to back.
+//!
+//! These and the ledger's state are on disk: a change to either needs a new `FORMAT` in the store.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{Few, Identity, Invalid, Terms, Transfer, WalletId};

@@ -20,9 +20,9 @@ const CACHE_BYTES: u64 = 4 << 20;
 /// A follower that is catching up is read to in pieces this small, and only so many times faster
 /// than the log grows. Reading is done on the lane, so it would otherwise starve live traffic.
 const CATCH_UP_PIECE: u64 = 32 << 10;
-const CATCH_UP_SPEED: u64 = 3;
+const CATCH_UP_SPEED: u64 = 2;
 /// What a log that does not grow may read between two heartbeats.
-const CATCH_UP_ALLOWANCE: u64 = 512 << 10;
+const CATCH_UP_ALLOWANCE: u64 = 256 << 10;
 
 /// Reads persisted entries: group, low, high, most bytes.
 pub type EntryReader = Arc<dyn Fn(GroupId, u64, u64, u64) -> Vec<Entry> + Send + Sync>;
