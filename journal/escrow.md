@@ -29,6 +29,26 @@ present balance and subtracts what lies above t ([books.md](books.md)). And a st
 always finds Prepares below its timestamp, so it takes about as long as a transfer. On `peak`, with a read
 for each transfer, about 40 in 100 reads wait for one.
 
+## A busy wallet that is nearly empty
+`peak` declines only unaffordable amounts, so its debits never wait. We wrote traces in which they do: 30,000
+transfers a second over 100,000 wallets, both ends Zipf 1.0, with opening balances about the size of a transfer.
+p99 was 409 ms. On the hottest wallet some credit is always undecided, so no debit can be declined, and they
+queue for money that is yet to come.
+
+Declining at an earlier timestamp, where the balance is settled, looked right and does not work. Money is known
+a round after its timestamp and spent later still, so at every timestamp the wallet holds a round's worth of
+credits. No decline is justified until credits pause. There was already a rule that turns credits away from a
+starving debit, after 500 ms. It is now 8 ms, and a transfer that lost backs off only after eight tries.
+
+| trace, 5 s, on a shared machine | p99 before | p99 after |
+|---|---|---|
+| as above | 409 ms | 15, 15 and 16 ms, and 327 in a run in which reads stalled too |
+| every transfer pays or is paid by one wallet near zero | 24 ms | 9 ms |
+| up to four Zipf payers in each transfer, 84% declined | 184 ms | 71 ms |
+
+The last is still poor: a participant's leg may not wait behind an older one, so its attempt is aborted and
+tried again at the next sweep.
+
 ## Wrong guesses
 We thought that wait-die with a fixed age was enough against starvation. The simulator found five ways in
 which it was not: see [bugs-found-by-simulation.md](bugs-found-by-simulation.md).

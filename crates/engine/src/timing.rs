@@ -60,9 +60,11 @@ pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.
 pub const ATTEMPT: Span = ms(2_000);
 
-/// A debit that waits on undecided credits can be neither paid nor declined while more keep coming
-/// and aborting. Once it is this old, younger credits to its wallet are turned away.
-pub const STARVING: Span = ms(500);
+/// A debit that waits on undecided credits can be neither paid nor declined while more keep coming,
+/// and a queue builds behind it. Once it is this old, younger credits to its wallet are turned away.
+pub const STARVING: Span = ms(8);
+/// The same where a debit waits that long for one Prepare in another region.
+pub const STARVING_ACROSS_REGIONS: Span = ms(300);
 
 /// A request that has waited this long to be let in is refused, so that its client can go elsewhere.
 pub const QUEUE_DEADLINE: Span = ms(1_000);

@@ -29,6 +29,8 @@ const OVERLOADED: Failure =
     Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
+/// A transfer that lost to an older one soon wins, so backing off starts only after this many tries.
+const PROMPT_TRIES: u8 = 8;
 
 pub struct Front {
     calls: Calls,
@@ -175,8 +177,10 @@ impl Front {
                 return;
             }
             Answer::Again => {
-                part.tries = (part.tries + 1).min(10);
-                part.not_before = lane.now + lane.jitter(timing::SWEEP * i64::from(part.tries - 1));
+                part.tries = (part.tries + 1).min(PROMPT_TRIES + 9);
+                part.not_before = lane.now
+                    + lane
+                        .jitter(timing::SWEEP * i64::from(part.tries.saturating_sub(PROMPT_TRIES)));
                 part.sent = None;
                 return;
             }

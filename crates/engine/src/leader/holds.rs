@@ -10,7 +10,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Admission, Identity, scatter};
-use meridian_time::{Monotonic, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::ledger::Posting;
@@ -89,14 +89,16 @@ struct Hold {
 
 pub struct Holds {
     admission: Admission,
+    starving: Span,
     holds: FxHashMap<Slot, Hold>,
     /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
 }
 
 impl Holds {
-    pub fn new(admission: Admission) -> Self {
-        Self { admission, holds: FxHashMap::default(), woken: vec![] }
+    pub fn new(admission: Admission, regions: u32) -> Self {
+        let starving = if regions > 1 { timing::STARVING_ACROSS_REGIONS } else { timing::STARVING };
+        Self { admission, starving, holds: FxHashMap::default(), woken: vec![] }
     }
 
     pub fn shrink(&mut self) {
@@ -115,7 +117,7 @@ impl Holds {
             let behind_older = older.is_some();
             let starves_it = self.admission == Admission::Escrow
                 && change > 0
-                && older.is_some_and(|(Age(since, _), _)| now - *since > timing::STARVING);
+                && older.is_some_and(|(Age(since, _), _)| now - *since > self.starving);
             let must_wait = match self.admission {
                 Admission::Locks => behind_older || hold.is_some_and(|hold| hold.live_claims > 0),
                 Admission::Escrow => change < 0 && (behind_older || after - debits < lowest),
