@@ -3,6 +3,14 @@
 An entry for each decision or hard bug: the problem, what was tried, the figures and the wrong guesses.
 Entries tell how things stood when they were written. [`docs/`](../docs) tells how they stand now.
 
+**The ledger**
+- [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
+- [escrow](escrow.md): claims on a balance in place of locks.
+- [shared-groups](shared-groups.md): many shards in one Raft group.
+- [front-and-gate](front-and-gate.md): both clock rules in one place.
+- [hot-path](hot-path.md): where a lane's time goes.
+- [overload](overload.md): admission by Little's law.
+
 **The clock**
 - [reference-time](reference-time.md): where true time comes from.
 - [interval-agreement](interval-agreement.md): agreeing on an interval when masters lie.
