@@ -55,6 +55,7 @@ pub const RESEND: Span = ms(600);
 pub const READ_PATIENCE: Span = ms(400);
 /// A participant asks after a Prepare this old. A commit across regions takes less.
 pub const INQUIRY: Span = ms(300);
+const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());
 /// An attempt is aborted at this age if a participant has no known leader, to unblock readers...
 pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.

@@ -33,7 +33,7 @@ struct Link {
 
 pub struct Links {
     boot: BootId,
-    pub silence: Span,
+    silence: Span,
     sequence: u64,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
@@ -85,6 +85,11 @@ impl Links {
             link.newest_sequence = header.sequence;
         }
         fresh
+    }
+
+    /// For the frame that is being filled.
+    pub fn bypass_relays(&mut self, to: Endpoint) {
+        self.links.entry(to).and_modify(|link| link.urgent = true);
     }
 
     pub fn knows_boot(&self, peer: Endpoint) -> bool {

@@ -10,12 +10,17 @@ use super::Lane;
 use crate::timing;
 use crate::wire::{LedgerMessage, Message};
 
+/// More than any election takes. After so many it may be a relay that loses them.
+const RELAYED_PROBES: u32 = 30;
+
 #[derive(Clone, Copy)]
 struct Route {
     leader: Option<Endpoint>,
     /// Rises each time a leader is found, which tells waiting work to send itself again.
     version: u32,
     probe_after: Monotonic,
+    /// Since the leader was lost.
+    probes: u32,
 }
 
 pub struct Routes {
@@ -37,6 +42,7 @@ impl Routes {
             leader: Some(topology.endpoint(topology.placement[group as usize].wanted[0], group)),
             version: 0,
             probe_after: Monotonic::ZERO,
+            probes: 0,
         };
         Self { routes: (0..topology.sharding.groups).map(route).collect(), found: false }
     }
@@ -50,7 +56,8 @@ impl Routes {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {
             let version = route.version.wrapping_add(1);
-            *route = Route { leader: Some(leader), version, probe_after: Monotonic::ZERO };
+            *route =
+                Route { leader: Some(leader), version, probe_after: Monotonic::ZERO, probes: 0 };
             self.found = true;
         }
     }
@@ -88,7 +95,8 @@ impl Lane {
     /// Whether a question that is still unanswered should be sent now.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
-        if age > self.links.silence
+        // Not the link's own limit, which may be longer than `patience`: `age` would never reach it.
+        if age > timing::SILENCE
             && let Some(leader) = self.routes.leader(group)
             && self.links.is_silent(leader, self.now)
         {
@@ -114,8 +122,13 @@ impl Lane {
         let route = &mut self.routes.routes[group as usize];
         if self.now >= route.probe_after {
             route.probe_after = self.now + timing::PROBE;
+            route.probes = route.probes.saturating_add(1);
+            let overdue = route.probes > RELAYED_PROBES;
             for to in self.possible_replicas(group) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+                if overdue {
+                    self.links.bypass_relays(to);
+                }
             }
         }
     }
