@@ -26,6 +26,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [placement](placement.md): where groups live, with no coordinator.
 - [packets](packets.md): why a large cluster relays.
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
+- [region-cut-at-600](region-cut-at-600.md): losing a region at the full size, which is not solved.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 
 **Clients**

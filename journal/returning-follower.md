@@ -22,7 +22,8 @@ the follower has. `crates/sim/tests/returning_follower.rs` fails without that.
 **Why no test saw it.** No answer was wrong. It takes 4 MB of log during one outage, and then a second
 failure within 48 s.
 
-**Still open.** `whole` means that every replica votes, not that it is near the end of the log.
+**Afterwards.** On VMs again, the followers were level 3 s after the healing, and the same power cut cost
+1.0 s. `whole` had meant only that every replica votes. Since `1620fc6` it means caught up too.
 
 **Also met.** A replaced host was by mistake given a newer build, which panicked on the first checkpoint that it
 copied. The ledger's encoding had changed between the two, and nothing had refused the mix.
