@@ -35,3 +35,6 @@ It looks like retries feeding on themselves. These are suspects, and none is pro
 
 On one machine, 90 nodes with 600 groups at 120,000/s and a region paused for 11 s missed nothing with
 `c910cf4`. The longest wait was 5.5 s, with the machine overloaded. So it takes the size, or those hosts.
+
+The first two have since been changed: a read backs off from its first retry, and one that has been blocked for
+140 ms tells its front that the leader is alive. **That has not been tried at 600 nodes**, so this stays unsolved.

@@ -53,6 +53,10 @@ pub const GREETING: Span = ms(20);
 pub const RESEND: Span = ms(600);
 /// A blocked read goes back to its front before the front would send it a second time.
 pub const READ_PATIENCE: Span = ms(400);
+/// A read that is blocked this long tells its front so. A front that took us for dead would find us
+/// again, and send all its reads a second time.
+pub const READ_REASSURANCE: Span = ms(140);
+const _: () = assert!(READ_REASSURANCE.as_nanos() + TICK.as_nanos() < SILENCE.as_nanos());
 /// A participant asks after a Prepare this old. A commit across regions takes less.
 pub const INQUIRY: Span = ms(300);
 const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());

@@ -29,7 +29,8 @@ const OVERLOADED: Failure =
     Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
-/// A transfer that lost to an older one soon wins, so backing off starts only after this many tries.
+/// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
+/// A read that is turned away waits for a group that is down, and backs off at once.
 const PROMPT_TRIES: u8 = 8;
 
 pub struct Front {
@@ -177,10 +178,12 @@ impl Front {
                 return;
             }
             Answer::Again => {
-                part.tries = (part.tries + 1).min(PROMPT_TRIES + 9);
+                let is_transfer = matches!(call.request, Request::Transfer(_));
+                let prompt_tries = if is_transfer { PROMPT_TRIES } else { 0 };
+                part.tries = (part.tries + 1).min(prompt_tries + 10);
                 part.not_before = lane.now
                     + lane
-                        .jitter(timing::SWEEP * i64::from(part.tries.saturating_sub(PROMPT_TRIES)));
+                        .jitter(timing::SWEEP * i64::from(part.tries.saturating_sub(prompt_tries)));
                 part.sent = None;
                 return;
             }

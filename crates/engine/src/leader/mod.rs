@@ -308,7 +308,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// For one whose question must wait, and who would take our silence for our death.
     fn reassure(&mut self, waiting: Endpoint) {
-        self.lane.send(waiting, wire::Message::Leading { group: self.group() });
+        self.lane.send(waiting, wire::Message::Alive);
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is admitted because of it.

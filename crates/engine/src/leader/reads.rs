@@ -19,6 +19,7 @@ pub struct BlockedRead {
     since: Monotonic,
     /// The wallet that it last had to wait for. Looking at that alone is much cheaper than a retry.
     behind: Option<Slot>,
+    reassured: bool,
 }
 
 #[derive(Default)]
@@ -53,6 +54,7 @@ impl<B: Book> Leader<'_, B> {
                     query: Box::new(query),
                     since: self.lane.now,
                     behind,
+                    reassured: false,
                 });
             }
         }
@@ -90,6 +92,10 @@ impl<B: Book> Leader<'_, B> {
                 }
                 Err(Blocked { behind }) => {
                     read.behind = behind;
+                    if !read.reassured && self.lane.now - read.since > timing::READ_REASSURANCE {
+                        read.reassured = true;
+                        self.reassure(read.caller.front);
+                    }
                     return true;
                 }
             }

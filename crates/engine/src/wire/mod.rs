@@ -98,6 +98,8 @@ pub enum Message {
         group: GroupId,
         message: ReplicaMessage,
     },
+    /// Says nothing. Its frame shows that the sender is there.
+    Alive,
 }
 
 /// For a group's leader, though any replica may answer a read of the settled past.
@@ -233,7 +235,8 @@ impl Message {
             | Self::Answer { group, .. }
             | Self::Ledger { group, .. }
             | Self::Replica { group, .. } => group.max(other) < groups,
-            Self::Hello { .. }
+            Self::Alive
+            | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
