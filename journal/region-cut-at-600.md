@@ -9,7 +9,7 @@ missed until the region returned: 461,099 requests. The backlog of retries then 
 The cause, found by reading the code, was the fix for false alarms in [packets](packets.md). A participant
 asks after an open Prepare every 300 ms, and doubted the owner's leader only once a question was 400 ms
 old, so never. In a small cluster other traffic soon finds the new leader. Among 600 groups some are not
-found, and one open Prepare blocks every strong read of its wallet. That is fixed in `c910cf4`, but has no test of its own.
+found, and one open Prepare blocks every strong read of its wallet. That is fixed in `c910cf4`.
 
 **Second run**, with that fix, was worse: 2,735,465 missed, and it did not recover while the load lasted.
 
@@ -38,3 +38,5 @@ On one machine, 90 nodes with 600 groups at 120,000/s and a region paused for 11
 
 The first two have since been changed: a read backs off from its first retry, and one that has been blocked for
 140 ms tells its front that the leader is alive. **That has not been tried at 600 nodes**, so this stays unsolved.
+`crates/sim/tests/orphaned_prepare.rs` fails without that reassurance, so the second suspect was real. It also fails
+if a participant doubts its owner's leader as late as it did in the first run.
