@@ -81,6 +81,11 @@ var withinModel = []episode{
 	{"replace-dead", func(s *scene) { s.kill(s.a); s.replace(s.a) }},
 }
 
+// These need several regions, so they are played only when named.
+var acrossRegions = []episode{
+	{"region-cut", (*scene).cutRegion},
+}
+
 // These must fail the audit. They show that real damage gets through the recorder to the verdict.
 var beyondModel = []episode{
 	{"all-masters-lie", func(s *scene) { s.toAll(s.masters, "lie", "-50ms"); s.pause(3, 3); s.toAll(s.masters, "heal") }},
@@ -108,7 +113,7 @@ type Plan struct {
 func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.Bool) (err error) {
 	episodes := slices.Clone(withinModel)
 	if p.Episodes != "all" {
-		known := slices.Concat(withinModel, beyondModel)
+		known := slices.Concat(withinModel, acrossRegions, beyondModel)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -241,6 +246,21 @@ func (s *scene) tangle() {
 		}
 		s.pause(0.3, 1.5)
 	}
+	s.reconnect(s.nodes...)
+}
+
+// cutRegion leaves a's region its masters and witnesses, so its deposed leaders still know the time.
+func (s *scene) cutRegion() {
+	outside := slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return m.Region == s.a.Region })
+	if len(outside) == 0 {
+		must(fmt.Errorf("region-cut needs more than one region"))
+	}
+	for _, node := range s.nodes {
+		if node.Region == s.a.Region {
+			s.cut(node, outside, outside)
+		}
+	}
+	s.pause(4, 12)
 	s.reconnect(s.nodes...)
 }
 
