@@ -5,6 +5,7 @@ spots. [`checkers/audit`](../checkers/audit) was written in Go by someone who ha
 and the `.proto` files.
 
 It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
+It was [repeated on the final code](#the-repeat-on-the-final-code), on one machine only.
 
 ## Method
 
@@ -122,3 +123,50 @@ The documents now say both.
   again". The simulated operator may now also write off replicas and, since c5d6bf5, release more of them.
   The promises name both waits. That operator knows for certain which disks are bad, which a real one does not.
 - **`returning_follower.rs` (ef4805a) is new and replaces nothing.** Finding 1 confirms the bug and its fix.
+
+## The repeat on the final code
+
+A second outsider repeated the audit. The product's last change is fb3cee5. No run failed, none was started twice on
+one commit, and no episode took over 10 s to heal. The self-test passes there too.
+
+| product at | cluster | seed | rate | episodes | tries | wrong answers |
+|---|---|---|---|---|---|---|
+| e712f39 | 3 nodes | 12 | 10,000 | 28 | 4,622,906 | 0 |
+| e712f39 | 6 nodes, 3 regions, 20 ms | 2 | 5,000 | 28 | 2,464,074 | 0 |
+| fb3cee5 | 3 nodes | 12 | 10,000 | 28 | 4,682,544 | 0 |
+| fb3cee5 | 6 nodes, 3 regions, 20 ms | 2 | 5,000 | 28 | 2,454,990 | 0 |
+| fb3cee5 | 9 nodes, relays forced on | 13 | 4,000 | 28 | 1,781,061 | 0 |
+| fb3cee5 | 5 replicas, locks, fjall | 15 | 3,000 | 28 | 1,619,824 | 0 |
+| fb3cee5 | 12 nodes, 3 regions, 20 ms, relays forced on | 14 | 5,000 | 6 of `region-cut` | 827,129 | 0 |
+
+`region-cut` is new, and is played only when named. A node that is cut off alone loses its witness, but a region
+keeps its time, so its deposed leaders can still stamp.
+
+**The runs on separate machines were not repeated**, as none could be had. So real loss of power, separate counters and
+a real network were last audited at 56b224f. The engine has changed since, in catch-up, push-back, write-off,
+admission and retries.
+
+### Promises that the audit does not check
+
+Every sentence of P1 to P5 about an answer has a rule. Today's documents promise these too, beyond the list further up:
+
+- **That a majority keeps serving during a fault.** Progress is checked only after healing, and a refusal is never
+  wrong. So the blocked reads of [the region cut at 600 nodes](region-cut-at-600.md) would pass, and these runs say
+  nothing about that failure. Nor do they show that a failed relay is bypassed.
+- That leaders go home, except in `add-and-drain`. That no Prepare stays open is seen only in the closing journal's arrival.
+- That a stuck store pushes back, and that a waiting debit turns credits away. No episode slows or fills a disk.
+- P4 for readings that no `Now` shows.
+- `LEG_COUNT`, `TERMS`, `FUTURE_TIMESTAMP`, a batch whose columns disagree, a refusal's reason, `Routes`, and the empty
+  part that a long answer sends every half second.
+
+### More tests that their authors changed
+
+- **The simulator's operator (0868c9b) is at least as strict.** One more condition withholds help, and no check, limit or
+  fault changed. It is a tripwire that has not tripped: in seeds 0 to 20,000 at fb3cee5, which all pass, the operator acted
+  7,861 times and the condition never held it back. So nothing shows yet that it would catch a failure to elect.
+- **Porcupine's planted read (4ce0a07) is stricter.** Only a refutation passes, and a history with no read to spoil fails.
+  The longer limit of 60 s is for the planted search alone. The read is now early and so easier to refute, but the real
+  history is judged whole, as before. One run accepted that history and refuted the planted one.
+- **`returning_follower.rs` is sound, with one gap.** Its first test fails without the fix of ef4805a. Its second fails if a
+  stuck follower never refuses appends, and if it refuses for ever. Both pass if it drops heartbeats and votes too, so
+  that those still get through is not tested there.
