@@ -40,3 +40,8 @@ The first two have since been changed: a read backs off from its first retry, an
 140 ms tells its front that the leader is alive. **That has not been tried at 600 nodes**, so this stays unsolved.
 `crates/sim/tests/orphaned_prepare.rs` fails without that reassurance, so the second suspect was real. It also fails
 if a participant doubts its owner's leader as late as it did in the first run.
+
+**To repeat it.** A third run was prepared for `fb3cee5`, but no hosts could be had. Use the full-size set-up of
+[scale.md](../docs/scale.md), with `--rate 30000 --surge 5,50,4 --warmup 10 --seconds 45`. From second 14 to 34, cut
+region 2's nodes and masters off from everything, its own load hosts included. This is read back from the two
+runs' reports, since their commands were not kept, and the load hosts' side of the cut is inferred from the quick recovery.
