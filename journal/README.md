@@ -40,3 +40,4 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [load-generator](load-generator.md): a load that cannot hide a stall.
 - [checking-histories](checking-histories.md): checking every run, in memory.
 - [independent-audit](independent-audit.md): a client and checker that share no code with Meridian.
+- [final-checks](final-checks.md): what was run again after the last fix.

@@ -142,9 +142,10 @@ one commit, and no episode took over 10 s to heal. The self-test passes there to
 `region-cut` is new, and is played only when named. A node that is cut off alone loses its witness, but a region
 keeps its time, so its deposed leaders can still stamp.
 
-**The runs on separate machines were not repeated**, as none could be had. So real loss of power, separate counters and
-a real network were last audited at 56b224f. The engine has changed since, in catch-up, push-back, write-off,
-admission and retries.
+**On separate machines, at fb3cee5:** 0 violations in 5,614,612 tries at 15,000 a second, and no panic. The faults were
+power loss on one node and twice on all, partitions (one-way too), a pause, two lying masters beside a wrong clock, lossy
+links, an old disk and a replaced machine. Only five VMs could be had, so there were four nodes and not five. The client
+and checker were the audit's, unchanged, but this run was started by the engine's author.
 
 ### Promises that the audit does not check
 
