@@ -1,9 +1,36 @@
 //! Every timeout in one place. None is needed for safety: each only decides when to try again.
 
+use meridian_model::Topology;
 use meridian_time::{ERROR_BOUND_MAX, Span};
 
 const fn ms(millis: i64) -> Span {
     Span::from_millis(millis)
+}
+
+/// The timeouts that depend on how far apart the nodes are.
+#[derive(Clone, Copy, Debug)]
+pub struct Profile {
+    /// A peer that was asked something and has sent nothing at all for this long is presumed gone.
+    pub silence: Span,
+    /// A debit that waits on undecided credits can be neither paid nor declined while more keep
+    /// coming, and a queue builds behind it. Once it is this old, younger credits to its wallet are
+    /// turned away.
+    pub starving: Span,
+    /// The latency that admission aims for. It is well above a healthy commit, so that the window
+    /// grows whenever there is room, and well below every timeout.
+    pub admitted_latency: Span,
+}
+
+impl Profile {
+    pub const ONE_REGION: Self =
+        Self { silence: SILENCE, starving: ms(8), admitted_latency: ms(40) };
+    /// A live peer's only answer, or a debit, may wait three round trips for a Prepare's result.
+    pub const ACROSS_REGIONS: Self =
+        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
+
+    pub fn of(topology: &Topology) -> Self {
+        if topology.sharding.regions > 1 { Self::ACROSS_REGIONS } else { Self::ONE_REGION }
+    }
 }
 
 /// How often work under way is looked over for what must be sent again.
@@ -41,10 +68,8 @@ pub const LEASE_RENEWAL: Span = ms(250);
 const _: () = assert!(LEASE.as_nanos() > LEASE_RENEWAL.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos());
 const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
-/// A peer that was asked something and has sent nothing at all for this long is presumed gone.
+/// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
-/// Across regions a live peer's only answer may wait for three round trips, on a Prepare's result.
-pub const SILENCE_ACROSS_REGIONS: Span = ms(400);
 /// After this long it may be the relays between us that are gone, so they are bypassed.
 pub const RELAYS_SUSPECT: Span = ms(1_000);
 pub const PROBE: Span = ms(100);
@@ -64,12 +89,6 @@ const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos()
 pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.
 pub const ATTEMPT: Span = ms(2_000);
-
-/// A debit that waits on undecided credits can be neither paid nor declined while more keep coming,
-/// and a queue builds behind it. Once it is this old, younger credits to its wallet are turned away.
-pub const STARVING: Span = ms(8);
-/// The same where a debit waits that long for one Prepare in another region.
-pub const STARVING_ACROSS_REGIONS: Span = ms(300);
 
 /// A request that has waited this long to be let in is refused, so that its client can go elsewhere.
 pub const QUEUE_DEADLINE: Span = ms(1_000);

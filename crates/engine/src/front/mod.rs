@@ -46,7 +46,7 @@ impl Front {
         assert!(lane.config.limits.requests <= CALLS_MAX);
         Self {
             calls: Calls::new(lane.rng.random()),
-            window: Window::new(&lane.config.topology, lane.config.limits.requests),
+            window: Window::new(lane.profile.admitted_latency, lane.config.limits.requests),
             queue: VecDeque::new(),
             witnesses: Witnesses::new(lane),
         }

@@ -5,13 +5,8 @@
 //! another node, or a disk. So the window is what the lane has lately been able to finish in a
 //! target time. By Little's law that bounds the latency of admitted work, whatever is slow.
 
-use meridian_model::Topology;
 use meridian_time::{Monotonic, Span};
 
-/// Well above a healthy commit, so that the window grows whenever there is room, and well below
-/// every timeout.
-const TARGET_ONE_REGION: Span = Span::from_millis(40);
-const TARGET_ACROSS_REGIONS: Span = Span::from_millis(250);
 const WINDOW_MIN: usize = 1_024;
 /// A fall in the rate is believed slowly, so that a failover does not leave the window shut.
 const DECAY: usize = 16;
@@ -28,9 +23,7 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(topology: &Topology, requests_max: usize) -> Self {
-        let target =
-            if topology.sharding.regions > 1 { TARGET_ACROSS_REGIONS } else { TARGET_ONE_REGION };
+    pub fn new(target: Span, requests_max: usize) -> Self {
         // Under a small limit some of it is left for the queue, which the simulator then reaches.
         let size_min = WINDOW_MIN.min(requests_max.div_ceil(2));
         Self {
@@ -81,15 +74,7 @@ mod tests {
 
     #[test]
     fn the_window_follows_capacity_up_and_down() {
-        let (target, period_ends, mut now) = (TARGET_ONE_REGION, Monotonic::ZERO, Monotonic::ZERO);
-        let mut window = Window {
-            target,
-            size: WINDOW_MIN,
-            size_min: WINDOW_MIN,
-            finished: 0,
-            period_ends,
-            stalled: 0,
-        };
+        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
         assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
         assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
         assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);

@@ -41,8 +41,7 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(boot: BootId, regions: u32) -> Self {
-        let silence = if regions > 1 { timing::SILENCE_ACROSS_REGIONS } else { timing::SILENCE };
+    pub fn new(boot: BootId, silence: Span) -> Self {
         Self {
             boot,
             silence,

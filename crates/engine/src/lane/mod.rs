@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::ports::{Config, Effect, LogBatch, LogWrite, Note, Reading, Safeguard};
-use crate::timing;
+use crate::timing::{self, Profile};
 use crate::wire::{Answer, CallId, LedgerMessage, Message, ReplicaMessage};
 use counters::Counters;
 use gate::Gate;
@@ -31,6 +31,7 @@ pub struct Caller {
 
 pub struct Lane {
     pub config: Config,
+    pub profile: Profile,
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
@@ -57,14 +58,16 @@ pub struct Lane {
 impl Lane {
     pub fn new(config: Config) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed);
+        let profile = Profile::of(&config.topology);
         Self {
+            profile,
             now: Monotonic::ZERO,
             last_counter: None,
             clock: Err(ClockRefusal::Unsynchronised),
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
             store_is_stuck: false,
-            links: Links::new(rng.random::<u64>() | 1, config.topology.sharding.regions),
+            links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             inbox: VecDeque::new(),

@@ -70,7 +70,7 @@ pub enum Waiter {
 pub enum Ruling {
     Admit,
     Wait,
-    /// Try again later: see [`timing::STARVING`].
+    /// Try again later: see [`timing::Profile::starving`].
     Yield,
     Decline(Slot),
     Overflow(Slot),
@@ -96,8 +96,7 @@ pub struct Holds {
 }
 
 impl Holds {
-    pub fn new(admission: Admission, regions: u32) -> Self {
-        let starving = if regions > 1 { timing::STARVING_ACROSS_REGIONS } else { timing::STARVING };
+    pub fn new(admission: Admission, starving: Span) -> Self {
         Self { admission, starving, holds: FxHashMap::default(), woken: vec![] }
     }
 

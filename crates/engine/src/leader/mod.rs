@@ -103,7 +103,7 @@ impl Tenure {
             next_prepare: state.prepared.next_number(),
             watermark: ledger.watermark(),
             is_saved_enough: true,
-            holds: Holds::new(lane.config.admission, lane.config.topology.sharding.regions),
+            holds: Holds::new(lane.config.admission, lane.profile.starving),
             seniority: Seniority::default(),
             transfers: FxHashMap::default(),
             attempts: FxHashMap::default(),
