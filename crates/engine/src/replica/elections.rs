@@ -170,6 +170,7 @@ impl Replica {
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 self.heard.retain(|(id, _)| id.node() != from.node());
                 self.heard.push((from, lane.now));
+                self.mark_found(from);
             }
             _ => {}
         }

@@ -3,11 +3,15 @@
 //!
 //! A replica always joins as a learner under a new id. So a node that has forgotten everything can
 //! never vote or acknowledge in the name of the replica that it once held.
+//!
+//! Whatever is committed is on a majority of the voters, after a removal as before it. Raft does not
+//! see to that: one of three voters can commit its own removal with the leader alone, and take away
+//! the second copy of all that the third lacks. So such a *leaver* is never sent its removal.
 
 use meridian_model::NodeId;
 use protobuf::Message as _;
-use raft::eraftpb::{ConfChange, ConfChangeType, Entry};
-use raft::{Progress, ProgressState};
+use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
+use raft::{GetEntriesContext, Progress, ProgressState, StateRole};
 
 use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
@@ -27,11 +31,44 @@ pub struct Roster {
     invited: Vec<ReplicaId>,
 }
 
-pub fn change_in(entry: &Entry) -> ConfChange {
+fn change_in(entry: &Entry) -> ConfChange {
     ConfChange::parse_from_bytes(&entry.data).expect("an entry that passed its checksum decodes")
 }
 
 impl Replica {
+    /// The changes that are in our log but not applied, each with its index.
+    pub(super) fn pending(&self, kind: ConfChangeType) -> Vec<(u64, ReplicaId)> {
+        let log = &self.raft.raft.raft_log;
+        let tail = log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
+        let tail = tail.expect("unapplied entries are never compacted");
+        let changes = tail.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChange);
+        changes
+            .map(|entry| (entry.index, change_in(entry)))
+            .filter(|(_, change)| change.change_type == kind)
+            .map(|(index, change)| (index, ReplicaId(change.node_id)))
+            .collect()
+    }
+
+    /// Due whenever our role or the electorate changes. A follower asks nothing of anyone, and a
+    /// majority of an even number of voters is a majority of the rest without any one of them.
+    pub(super) fn find_leaver(&mut self) {
+        self.leaver = None;
+        if self.raft.raft.state != StateRole::Follower && self.electorate().count() % 2 == 1 {
+            let removed = self.pending(ConfChangeType::RemoveNode).into_iter();
+            self.leaver = removed.map(|it| it.1).find(|&it| self.electorate().any(|v| v == it));
+        }
+    }
+
+    /// The leaver's vote is not asked for either: it could only elect a leader that cannot commit.
+    pub(super) fn is_withheld(&self, message: &Message) -> bool {
+        use MessageType::*;
+        self.leaver == Some(ReplicaId(message.to))
+            && matches!(
+                message.msg_type,
+                MsgAppend | MsgSnapshot | MsgHeartbeat | MsgRequestPreVote | MsgRequestVote
+            )
+    }
+
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
@@ -54,12 +91,18 @@ impl Replica {
             self.raft.ping();
             self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
         }
+        self.find_leaver();
     }
 
     pub(super) fn mark_lost(&mut self, replica: ReplicaId) {
         if self.leads() && !self.roster.lost.contains(&replica) {
             self.roster.lost.push(replica);
         }
+    }
+
+    /// It has answered as a replica, so it is neither gone nor held any longer.
+    pub(super) fn mark_found(&mut self, replica: ReplicaId) {
+        self.roster.lost.retain(|&lost| lost != replica);
     }
 
     pub fn vacant(&mut self, lane: &mut Lane, replica: ReplicaId) {
@@ -72,7 +115,7 @@ impl Replica {
 
     /// Forgets what the node's earlier life acknowledged, and what we were about to tell it.
     pub fn peer_restarted(&mut self, node: NodeId) {
-        let elsewhere = |message: &raft::eraftpb::Message| ReplicaId(message.to).node() != node;
+        let elsewhere = |message: &Message| ReplicaId(message.to).node() != node;
         self.raft.raft.msgs.retain(elsewhere);
         self.unpersisted.iter_mut().for_each(|ready| ready.messages.retain(elsewhere));
         self.roster.invited.retain(|replica| replica.node() != node);
@@ -167,6 +210,7 @@ impl Replica {
         lane.note(self.group, self.term(), what);
         let change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
         self.raft.propose_conf_change(vec![], change).expect("a serving leader may propose");
+        self.find_leaver();
     }
 
     /// Who should lead in our place, if anyone should and can.

@@ -60,6 +60,8 @@ pub struct Replica {
     unpersisted: VecDeque<Unpersisted>,
     rejoin: Option<Rejoin>,
     roster: Roster,
+    /// A voter whose removal is in our log, and must be committed without it.
+    leaver: Option<ReplicaId>,
     salvage: Salvage,
     started_at: Monotonic,
     beat_at: Monotonic,
@@ -128,6 +130,7 @@ impl Replica {
             unpersisted: VecDeque::new(),
             rejoin: restarted.then(Rejoin::default),
             roster: Roster::default(),
+            leaver: None,
             salvage: Salvage::default(),
             started_at: lane.now,
             beat_at: lane.now,
@@ -150,6 +153,7 @@ impl Replica {
         (self.applied, self.members) = (base.applied, base.members);
         self.unpersisted.clear();
         self.salvage.written_off.clear();
+        self.leaver = None;
         self.rewrite(lane);
         self.await_leader(lane);
     }
@@ -255,6 +259,9 @@ impl Replica {
     /// Writes and sends what Raft has ready. Returns newly committed entries for [`Replica::apply`].
     pub fn advance(&mut self, lane: &mut Lane) -> Vec<Entry> {
         let mut ready = self.raft.ready();
+        if ready.ss().is_some() {
+            self.find_leaver();
+        }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
             (self.led_since, self.roster) = (lane.now, Roster::default());
             lane.note(self.group, self.term(), "elected");
@@ -313,7 +320,7 @@ impl Replica {
     }
 
     fn send(&self, lane: &mut Lane, messages: Vec<Message>) {
-        for mut message in messages {
+        for mut message in messages.into_iter().filter(|message| !self.is_withheld(message)) {
             if let Some(offer) = message.snapshot.take() {
                 (message.index, message.log_term) =
                     (offer.get_metadata().index, offer.get_metadata().term);

@@ -7,12 +7,11 @@
 
 use meridian_model::NodeId;
 use meridian_time::Monotonic;
-use raft::eraftpb::{ConfChangeType, EntryType};
-use raft::{GetEntriesContext, INVALID_ID};
+use raft::INVALID_ID;
+use raft::eraftpb::ConfChangeType;
 use rustc_hash::FxHashMap;
 
 use super::Replica;
-use super::members::change_in;
 use crate::lane::Lane;
 use crate::timing;
 use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
@@ -40,6 +39,7 @@ impl Rejoin {
 
     /// The reports that set the bar: those of replicas that can be elected. A learner may hold
     /// entries that no voter has, which were therefore never committed, and no one could reach them.
+    /// So may a removed voter. What it helped to commit, a majority of the others hold: see `members`.
     fn binding<'a>(&'a self, own: &'a Members) -> impl Iterator<Item = &'a Report> {
         let reported = self.reports.iter().map(|report| &report.members);
         let newest = reported.fold(own, |a, b| if b.changed_at > a.changed_at { b } else { a });
@@ -76,19 +76,12 @@ impl Replica {
         if log.committed - self.applied.index > REPLAY_LAG_MAX {
             return None;
         }
-        let tail = log.entries(self.applied.index + 1, None, GetEntriesContext::empty(false));
-        let tail = tail.expect("unapplied entries are never compacted");
-        let changes = tail.iter().filter(|entry| entry.entry_type == EntryType::EntryConfChange);
-        let promotions = changes
-            .map(|entry| (entry.index, change_in(entry)))
-            .filter(|(_, change)| change.change_type == ConfChangeType::AddNode)
-            .map(|(index, change)| (index, ReplicaId(change.node_id)));
         Some(Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
             members: self.members.clone(),
-            promotions: promotions.collect(),
+            promotions: self.pending(ConfChangeType::AddNode),
         })
     }
 

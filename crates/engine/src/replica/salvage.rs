@@ -49,7 +49,9 @@ impl Replica {
             return vec![];
         }
         let missing: Vec<_> = self.electorate().filter(|&it| self.is_silent(lane, it)).collect();
-        if 2 * missing.len() >= self.electorate().count() { missing } else { vec![] }
+        let left_out = self.leaver.filter(|leaver| !missing.contains(leaver));
+        let uncounted = missing.len() + usize::from(left_out.is_some());
+        if 2 * uncounted >= self.electorate().count() { missing } else { vec![] }
     }
 
     fn is_silent(&self, lane: &Lane, peer: ReplicaId) -> bool {
@@ -86,6 +88,7 @@ impl Replica {
         lane.note(self.group, self.term(), "told by an operator to do without a lost majority");
         missing.iter().for_each(|&voter| self.tell_raft(ConfChangeType::RemoveNode, voter));
         self.salvage.written_off.extend(missing);
+        self.find_leaver();
     }
 
     /// Another leads, so it is for that one to remove them.

@@ -138,6 +138,26 @@ impl Scene {
         assert!(self.replica.is_established());
     }
 
+    /// B, as leader, sends a change and never says that it is committed.
+    fn log_change(&mut self, change_type: ConfChangeType, replica: ReplicaId) {
+        let change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
+        let entry = Entry {
+            entry_type: EntryType::EntryConfChange,
+            term: BASE.term,
+            index: BASE.index + 1,
+            data: change.write_to_bytes().unwrap().into(),
+            ..Entry::default()
+        };
+        let append = Message { entries: vec![entry].into(), ..at(BASE) };
+        self.step(B, MessageType::MsgAppend, BASE.term, append);
+        self.sent();
+    }
+
+    fn canvasses(&mut self, voter: ReplicaId) -> bool {
+        self.replica.raft.campaign().unwrap();
+        self.said(|it| matches!(it, ReplicaMessage::Raft(RaftMessage(it)) if it.to == voter.0))
+    }
+
     fn creates(&mut self, learner: ReplicaId) -> bool {
         self.replica.vacant(&mut self.lane, learner);
         self.said(|message| matches!(message, ReplicaMessage::Create(_)))
@@ -212,18 +232,7 @@ fn a_write_off_waits_for_a_silent_learner_that_may_have_become_a_voter() {
     let bereft = || {
         let mut scene = Scene::new(&[ME, B], &[LEARNER]);
         scene.rejoin();
-        let change_type = ConfChangeType::AddNode;
-        let change = ConfChange { change_type, node_id: LEARNER.0, ..ConfChange::default() };
-        let promotion = Entry {
-            entry_type: EntryType::EntryConfChange,
-            term: BASE.term,
-            index: BASE.index + 1,
-            data: change.write_to_bytes().unwrap().into(),
-            ..Entry::default()
-        };
-        let append = Message { entries: vec![promotion].into(), ..at(BASE) };
-        scene.step(B, MessageType::MsgAppend, BASE.term, append);
-        scene.sent();
+        scene.log_change(ConfChangeType::AddNode, LEARNER);
         scene.lane.now += timing::HELD_TOO_LONG + Span::from_secs(1);
         scene
     };
@@ -238,4 +247,25 @@ fn a_write_off_waits_for_a_silent_learner_that_may_have_become_a_voter() {
     scene.hear(scene.report(LEARNER, BASE.term, BASE));
     assert!(scene.write_off(&[B.node()]));
     assert!(bereft().write_off(&[B.node(), LEARNER.node()]));
+}
+
+/// With C's vote we would lead, and with its acknowledgement commit what B lacks.
+#[test]
+fn a_voter_that_is_being_removed_counts_only_where_the_rest_are_a_majority_anyway() {
+    let mut scene = Scene::new(&[ME, B, C, LEARNER], &[]);
+    scene.rejoin();
+    scene.log_change(ConfChangeType::RemoveNode, C);
+    assert!(scene.canvasses(C));
+
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.rejoin();
+    scene.log_change(ConfChangeType::RemoveNode, C);
+    assert!(!scene.canvasses(C));
+    assert!(scene.canvasses(B));
+
+    scene.lane.now += timing::HELD_TOO_LONG + Span::from_secs(1);
+    scene.hear(scene.report(C, BASE.term, BASE));
+    assert_eq!(scene.replica.waiting_for(&scene.lane), [B.node()]);
+    assert!(scene.write_off(&[B.node()]));
+    assert!(scene.canvasses(C));
 }
