@@ -181,6 +181,7 @@ impl<D: Disk> Engine<D> {
             Message::Witness { round, asker } => {
                 lane.send(from, Message::Witnessed { round, asker, reading: lane.clock.ok() });
             }
+            Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {
                 self.front.witnessed(lane, from, round, asker, reading);

@@ -10,7 +10,8 @@ const fn ms(millis: i64) -> Span {
 /// The timeouts that depend on how far apart the nodes are.
 #[derive(Clone, Copy, Debug)]
 pub struct Profile {
-    /// A peer that was asked something and has sent nothing at all for this long is presumed gone.
+    /// A peer that we wait for and hear nothing from is pinged after half of this, and presumed
+    /// gone after all of it.
     pub silence: Span,
     /// A debit that waits on undecided credits can be neither paid nor declined while more keep
     /// coming, and a queue builds behind it. Once it is this old, younger credits to its wallet are
@@ -24,7 +25,7 @@ pub struct Profile {
 impl Profile {
     pub const ONE_REGION: Self =
         Self { silence: SILENCE, starving: ms(8), admitted_latency: ms(40) };
-    /// A live peer's only answer, or a debit, may wait three round trips for a Prepare's result.
+    /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
     pub const ACROSS_REGIONS: Self =
         Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
 
@@ -70,18 +71,14 @@ const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos()
 
 /// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
-/// After this long it may be the relays between us that are gone, so they are bypassed.
-pub const RELAYS_SUSPECT: Span = ms(1_000);
+/// The first gap between two probes for a lost leader. It doubles up to the most.
 pub const PROBE: Span = ms(100);
+pub const PROBE_MAX: Span = ms(800);
+/// A lane goes round the relays at most this often, because each time may cost new connections.
+pub const BYPASS: Span = ms(500);
 pub const GREETING: Span = ms(20);
 /// A question to a live peer is presumed lost after this long.
 pub const RESEND: Span = ms(600);
-/// A blocked read goes back to its front before the front would send it a second time.
-pub const READ_PATIENCE: Span = ms(400);
-/// A read that is blocked this long tells its front so. A front that took us for dead would find us
-/// again, and send all its reads a second time.
-pub const READ_REASSURANCE: Span = ms(140);
-const _: () = assert!(READ_REASSURANCE.as_nanos() + TICK.as_nanos() < SILENCE.as_nanos());
 /// A participant asks after a Prepare this old. A commit across regions takes less.
 pub const INQUIRY: Span = ms(300);
 const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());

@@ -40,6 +40,10 @@ fn story(shape: Shape) -> Result<(), Violation> {
     world.ask(lane(coordinator), Request::Transfer(transfer));
     world.run_for(Span::from_millis(20))?;
     world.inject(Fault::Pause { node: coordinator, length });
+    // The successor's announcement is lost, or the participant would have nothing to find.
+    let (from, to) = (replicas(payer)[1..].to_vec(), vec![replicas(payee)[0]]);
+    let cut = Cut { from, to, holds: false };
+    world.inject(Fault::Cut { cut, length: Span::from_millis(1_200) });
     world.run_for(Span::from_millis(40))?;
 
     let searched = searches(&world);

@@ -30,7 +30,6 @@ const OVERLOADED: Failure =
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
 /// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
-/// A read that is turned away waits for a group that is down, and backs off at once.
 const PROMPT_TRIES: u8 = 8;
 
 pub struct Front {
@@ -178,12 +177,8 @@ impl Front {
                 return;
             }
             Answer::Again => {
-                let is_transfer = matches!(call.request, Request::Transfer(_));
-                let prompt_tries = if is_transfer { PROMPT_TRIES } else { 0 };
-                part.tries = (part.tries + 1).min(prompt_tries + 10);
-                part.not_before = lane.now
-                    + lane
-                        .jitter(timing::SWEEP * i64::from(part.tries.saturating_sub(prompt_tries)));
+                part.tries = part.tries.saturating_add(1);
+                part.not_before = lane.now + lane.jitter(backoff(&call.request, part.tries));
                 part.sent = None;
                 return;
             }
@@ -349,15 +344,29 @@ fn send(lane: &mut Lane, call: &mut Call, at: usize) {
 fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
     let Stage::Asking(asking) = &mut call.stage else { return false };
     let part = &mut asking.parts[at];
-    let patience = if part.nearby { timing::SILENCE } else { timing::RESEND };
+    // The gaps double, so a request that is stuck for its whole life is repeated four times.
+    let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - call.arrived);
+    let patience = if part.nearby { timing::SILENCE } else { timing::RESEND.max(waited) };
     let due = !part.answered
         && lane.now >= part.not_before
         && lane.should_resend(part.group, part.sent, patience);
     if due {
-        part.nearby = false;
+        lane.counters.resends += 1;
+        if std::mem::take(&mut part.nearby) {
+            lane.watch_nearby_replica(part.group);
+        }
         send(lane, call, at);
     }
     due
+}
+
+/// The most to wait after being told `tries` times to ask again.
+fn backoff(request: &Request, tries: u8) -> Span {
+    match request {
+        Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
+        // The leader is full, which more asking would only make worse.
+        _ => timing::SWEEP * (1 << tries.min(7)),
+    }
 }
 
 fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {

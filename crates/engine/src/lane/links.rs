@@ -25,7 +25,8 @@ struct Link {
     adoptions: u64,
     newest_sequence: u64,
     greet_after: Monotonic,
-    unanswered_since: Option<Monotonic>,
+    /// The first and the last ping since it was last heard.
+    pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
     /// Since when its frames have come without a gap, from a clock that tells the time.
     well_since: Option<Monotonic>,
@@ -53,7 +54,7 @@ impl Links {
     }
 
     #[inline]
-    pub fn send(&mut self, to: Endpoint, message: &Message, awaited_from: Option<Monotonic>) {
+    pub fn send(&mut self, to: Endpoint, message: &Message) {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_SOFT {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -63,7 +64,6 @@ impl Links {
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
         }
-        link.unanswered_since = link.unanswered_since.or(awaited_from);
         link.urgent |= message.is_urgent();
         wire::encode(message, &mut link.frame);
     }
@@ -77,7 +77,7 @@ impl Links {
             link.well_since = Some(now);
         }
         link.heard_at = now;
-        link.unanswered_since = None;
+        link.pinged = None;
         let current = header.from_boot == link.boot && header.to_boot == self.boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {
@@ -100,7 +100,7 @@ impl Links {
         if now >= link.greet_after {
             link.greet_after = now + timing::GREETING;
             let challenge = self.boot.wrapping_add(link.adoptions);
-            self.send(peer, &Message::Hello { challenge }, None);
+            self.send(peer, &Message::Hello { challenge });
         }
     }
 
@@ -116,9 +116,33 @@ impl Links {
         std::mem::replace(&mut link.boot, header.from_boot) != 0
     }
 
-    pub fn is_silent(&self, peer: Endpoint, now: Monotonic) -> bool {
-        let since = self.links.get(&peer).and_then(|link| link.unanswered_since);
-        since.is_some_and(|since| now - since > self.silence)
+    /// For work that has waited on `peer` for a while. Returns whether it is presumed gone.
+    ///
+    /// Only an ignored ping counts. A live peer may sit on a question for long, and in a large
+    /// cluster the two may have nothing else to say to each other.
+    pub fn watch(&mut self, peer: Endpoint, now: Monotonic) -> bool {
+        let patience = self.patience();
+        let link = self.links.entry(peer).or_default();
+        if now - link.heard_at <= patience {
+            return false;
+        }
+        // A ping from long ago tells of an old fault.
+        let recent = link.pinged.filter(|&(_, last)| now - last < self.silence * 2);
+        let first = recent.map_or(now, |(first, _)| first);
+        if recent.is_none_or(|(_, last)| now - last > patience) {
+            link.pinged = Some((first, now));
+            self.send(peer, &Message::Ping);
+        }
+        now - first >= patience
+    }
+
+    /// How long a question, and then a ping, may go unanswered.
+    pub fn patience(&self) -> Span {
+        Span::from_nanos(self.silence.as_nanos() / 2)
+    }
+
+    pub fn was_pinged(&self, peer: Endpoint) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.pinged.is_some())
     }
 
     pub fn well_for(&self, peer: Endpoint, now: Monotonic) -> Option<Span> {
@@ -127,17 +151,11 @@ impl Links {
     }
 
     /// Returns how many frames, and bytes, it sent.
-    pub fn flush(
-        &mut self,
-        now: Monotonic,
-        earliest: Timestamp,
-        effects: &mut Vec<Effect>,
-    ) -> (u64, u64) {
+    pub fn flush(&mut self, earliest: Timestamp, effects: &mut Vec<Effect>) -> (u64, u64) {
         for to in self.filling.drain(..) {
             let link = self.links.get_mut(&to).expect("it has a frame");
-            let lost = link.unanswered_since.is_some_and(|at| now - at > timing::RELAYS_SUSPECT);
             if !link.frame.is_empty() {
-                let direct = std::mem::take(&mut link.urgent) || lost;
+                let direct = std::mem::take(&mut link.urgent);
                 self.closed.push((to, std::mem::take(&mut link.frame), direct));
             }
         }

@@ -23,7 +23,7 @@ use routes::Routes;
 pub use routes::Sent;
 
 /// Where an answer goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Caller {
     pub front: Endpoint,
     pub call: CallId,
@@ -98,7 +98,7 @@ impl Lane {
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
-        let (frames, bytes) = self.links.flush(self.now, earliest, effects);
+        let (frames, bytes) = self.links.flush(earliest, effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);
@@ -132,17 +132,12 @@ impl Lane {
     }
 
     #[inline]
-    fn post(&mut self, to: Endpoint, message: Message, awaited_from: Option<Monotonic>) {
+    pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
             self.inbox.push_back((to, message));
         } else {
-            self.links.send(to, &message, awaited_from);
+            self.links.send(to, &message);
         }
-    }
-
-    #[inline]
-    pub fn send(&mut self, to: Endpoint, message: Message) {
-        self.post(to, message, None);
     }
 
     #[inline]

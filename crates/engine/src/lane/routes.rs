@@ -2,6 +2,9 @@
 //!
 //! When a leader is lost, the work that needs it waits and one probe goes out for the whole group.
 //! Tens of thousands of requests retrying on their own would swamp the survivors of a failure.
+//!
+//! So would every lane finding every new leader by a timeout of its own. A new leader therefore
+//! tells all lanes, once, and searching is left for those that missed it.
 
 use meridian_model::{Endpoint, GroupId, Topology};
 use meridian_time::{Monotonic, Span};
@@ -10,13 +13,16 @@ use super::Lane;
 use crate::timing;
 use crate::wire::{LedgerMessage, Message};
 
-/// More than any election takes. After so many it may be a relay that loses them.
-const RELAYED_PROBES: u32 = 30;
+/// These last longer than an election. After so many it may be a relay that loses them.
+const RELAYED_PROBES: u32 = 3;
 
 #[derive(Clone, Copy)]
 struct Route {
     leader: Option<Endpoint>,
-    /// Rises each time a leader is found, which tells waiting work to send itself again.
+    /// The last leader, if it was given up only for its silence. Should it answer after all, it was
+    /// slow and still has our questions, and sending them again would slow it further.
+    silent: Option<Endpoint>,
+    /// Rises each time a new leader is found, which tells waiting work to send itself again.
     version: u32,
     probe_after: Monotonic,
     /// Since the leader was lost.
@@ -27,6 +33,7 @@ pub struct Routes {
     routes: Vec<Route>,
     /// A leader was found since the last sweep.
     pub found: bool,
+    bypass_after: Monotonic,
 }
 
 /// When, and by which route, a question was last sent.
@@ -36,15 +43,23 @@ pub struct Sent {
     version: u32,
 }
 
+impl Sent {
+    pub fn at(self) -> Monotonic {
+        self.at
+    }
+}
+
 impl Routes {
     pub fn new(topology: &Topology) -> Self {
         let route = |group| Route {
             leader: Some(topology.endpoint(topology.placement[group as usize].wanted[0], group)),
+            silent: None,
             version: 0,
             probe_after: Monotonic::ZERO,
             probes: 0,
         };
-        Self { routes: (0..topology.sharding.groups).map(route).collect(), found: false }
+        let routes = (0..topology.sharding.groups).map(route).collect();
+        Self { routes, found: false, bypass_after: Monotonic::ZERO }
     }
 
     #[inline]
@@ -55,9 +70,9 @@ impl Routes {
     pub fn learn(&mut self, group: GroupId, leader: Endpoint) {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {
-            let version = route.version.wrapping_add(1);
-            *route =
-                Route { leader: Some(leader), version, probe_after: Monotonic::ZERO, probes: 0 };
+            let version = route.version.wrapping_add(u32::from(route.silent != Some(leader)));
+            let (leader, probe_after) = (Some(leader), Monotonic::ZERO);
+            *route = Route { leader, silent: None, version, probe_after, probes: 0 };
             self.found = true;
         }
     }
@@ -83,7 +98,7 @@ impl Lane {
 
     #[inline]
     pub fn ask(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) -> Sent {
-        self.post(to, Message::Ledger { group, message }, Some(self.now));
+        self.tell(to, group, message);
         self.sent_now(group)
     }
 
@@ -95,12 +110,13 @@ impl Lane {
     /// Whether a question that is still unanswered should be sent now.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
-        // Not the link's own limit, which may be longer than `patience`: `age` would never reach it.
-        if age > timing::SILENCE
+        if age > self.links.patience()
             && let Some(leader) = self.routes.leader(group)
-            && self.links.is_silent(leader, self.now)
+            && leader != self.config.me
+            && self.links.watch(leader, self.now)
         {
             self.doubt(group, leader);
+            self.routes.routes[group as usize].silent = Some(leader);
         }
         let version = self.routes.routes[group as usize].version;
         self.route(group).is_some()
@@ -110,6 +126,7 @@ impl Lane {
     /// `peer` turned out not to lead the group.
     pub fn doubt(&mut self, group: GroupId, peer: Endpoint) {
         let route = &mut self.routes.routes[group as usize];
+        route.silent.take_if(|silent| *silent == peer);
         if route.leader == Some(peer) {
             route.leader = None;
             self.counters.leader_searches += 1;
@@ -117,16 +134,32 @@ impl Lane {
         }
     }
 
+    /// Tells every lane of the cluster that we have begun to lead the group.
+    pub fn announce(&mut self, group: GroupId) {
+        let topology = self.config.topology.clone();
+        for (node, info) in (0..).zip(&topology.nodes).filter(|(_, info)| !info.retired) {
+            for lane in 0..info.lanes {
+                self.send(Endpoint { node, lane }, Message::Leading { group });
+            }
+        }
+    }
+
     #[cold]
     fn probe(&mut self, group: GroupId) {
         let route = &mut self.routes.routes[group as usize];
         if self.now >= route.probe_after {
-            route.probe_after = self.now + timing::PROBE;
+            let gap = (timing::PROBE * (1 << route.probes.min(16))).min(timing::PROBE_MAX);
+            route.probe_after = self.now + gap;
             route.probes = route.probes.saturating_add(1);
-            let overdue = route.probes > RELAYED_PROBES;
+            let bypass = route.probes > RELAYED_PROBES && self.now >= self.routes.bypass_after;
+            if bypass {
+                self.counters.bypasses += 1;
+                // The jitter keeps one search from always coming just ahead of another.
+                self.routes.bypass_after = self.now + timing::BYPASS + self.jitter(timing::BYPASS);
+            }
             for to in self.possible_replicas(group) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
-                if overdue {
+                if bypass {
                     self.links.bypass_relays(to);
                 }
             }
@@ -142,13 +175,22 @@ impl Lane {
     }
 
     /// The replica that a read of the past is cheapest from: on this node, or else in this region.
-    pub fn nearby_replica(&self, group: GroupId) -> Option<Endpoint> {
+    pub fn nearby_replica(&mut self, group: GroupId) -> Option<Endpoint> {
         let (topology, me) = (&self.config.topology, self.config.me.node);
         let region = |node| topology.nodes[usize::from(node)].region;
         let nodes = topology.placement[group as usize].wanted.iter().copied();
         // Reversed, so that among equals a follower is chosen and the leader is spared.
         let node =
             nodes.rev().filter(|&node| region(node) == region(me)).min_by_key(|&n| n != me)?;
-        Some(topology.endpoint(node, group)).filter(|&peer| !self.links.is_silent(peer, self.now))
+        let peer = topology.endpoint(node, group);
+        let is_gone = self.links.was_pinged(peer) && self.links.watch(peer, self.now);
+        (!is_gone).then_some(peer)
+    }
+
+    /// The nearby replica has left a read unanswered.
+    pub fn watch_nearby_replica(&mut self, group: GroupId) {
+        if let Some(peer) = self.nearby_replica(group).filter(|&peer| peer != self.config.me) {
+            self.links.watch(peer, self.now);
+        }
     }
 }

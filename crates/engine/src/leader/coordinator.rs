@@ -160,7 +160,6 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Wait => {
                 self.lane.counters.debits_parked += 1;
-                underway.fronts().for_each(|front| self.reassure(front));
                 self.tenure.holds.park(&underway.postings, age, Waiter::Own(identity));
             }
             Ruling::Yield => {

@@ -27,7 +27,7 @@ use coordinator::{Attempt, Underway};
 use holds::{Age, Holds, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
-use reads::BlockedRead;
+use reads::BlockedReads;
 use tables::shrink_after_burst;
 
 /// A batch this large is proposed without waiting for the end of the turn.
@@ -67,7 +67,7 @@ pub struct Tenure {
     attempts: FxHashMap<Serial, Box<Attempt>>,
     guests: FxHashMap<AttemptId, Guest>,
     openings: Openings,
-    reads: Vec<BlockedRead>,
+    reads: BlockedReads,
     /// Something has happened that a blocked read may have been waiting for.
     reads_stirred: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
@@ -109,7 +109,7 @@ impl Tenure {
             attempts: FxHashMap::default(),
             guests: FxHashMap::default(),
             openings: Openings::default(),
-            reads: vec![],
+            reads: BlockedReads::default(),
             reads_stirred: false,
             batch: vec![],
             batch_awaited: false,
@@ -290,7 +290,7 @@ impl<B: Book> Leader<'_, B> {
     /// entry, which cuts the lease back so that a chosen successor need not wait it out.
     pub fn resign(mut self) -> Vec<u8> {
         self.tenure.log(&Record::CutLease { end: self.tenure.floor });
-        let mut fronts: Vec<Endpoint> = self.tenure.reads.iter().map(BlockedRead::front).collect();
+        let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
         fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
         fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
         fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| match then {
@@ -304,11 +304,6 @@ impl<B: Book> Leader<'_, B> {
             self.tell_not_leading(front);
         }
         std::mem::take(&mut self.tenure.batch)
-    }
-
-    /// For one whose question must wait, and who would take our silence for our death.
-    fn reassure(&mut self, waiting: Endpoint) {
-        self.lane.send(waiting, wire::Message::Alive);
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is admitted because of it.

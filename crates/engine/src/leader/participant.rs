@@ -103,7 +103,6 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
                 self.lane.counters.legs_parked += 1;
-                self.reassure(from);
                 self.tenure.holds.park(&postings, age, Waiter::Guest(attempt));
                 let stage = Stage::Parked(Box::new((prepare, postings)));
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });

@@ -1,35 +1,78 @@
 //! Reads at the leader (rule 3). It raises its floor to t, so that nothing new lands at or below t,
 //! and answers once it holds a lease that reaches t and no Prepare at or below t is open on the
 //! wallets read. The lease is a range of timestamps in the log: no clock is asked whether it holds.
+//!
+//! One open Prepare on a popular wallet can hold up tens of thousands of reads. They wait in order
+//! of timestamp behind their obstacle, and cost nothing until it moves.
+
+use std::collections::BTreeMap;
 
 use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_time::{Monotonic, Timestamp};
+use rustc_hash::FxHashMap;
 
-use super::{Leader, Then};
+use super::{Leader, Tenure, Then};
 use crate::lane::Caller;
 use crate::ledger::Record;
 use crate::ports::{Book, Safeguard, Slot};
 use crate::timing;
 use crate::wire::{Answer, Query};
 
-pub struct BlockedRead {
-    caller: Caller,
-    at: Timestamp,
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Obstacle {
+    Lease,
+    Claim(Slot),
+    /// Something rare, which is tried again after every event.
+    Other,
+}
+
+/// A read's timestamp and caller. A read that is sent again takes no second place.
+type Place = (Timestamp, Caller);
+
+struct BlockedRead {
     query: Box<Query>,
     since: Monotonic,
-    /// The wallet that it last had to wait for. Looking at that alone is much cheaper than a retry.
-    behind: Option<Slot>,
-    reassured: bool,
 }
 
 #[derive(Default)]
-struct Blocked {
-    behind: Option<Slot>,
+pub struct BlockedReads {
+    queues: FxHashMap<Obstacle, BTreeMap<Place, BlockedRead>>,
+    len: usize,
 }
 
-impl BlockedRead {
-    pub fn front(&self) -> Endpoint {
-        self.caller.front
+impl BlockedReads {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        self.queues.values().flat_map(BTreeMap::keys).map(|(_, caller)| caller.front)
+    }
+
+    /// Returns whether it is new.
+    fn insert(&mut self, obstacle: Obstacle, place: Place, read: BlockedRead) -> bool {
+        let is_new = self.queues.entry(obstacle).or_default().insert(place, read).is_none();
+        self.len += usize::from(is_new);
+        is_new
+    }
+
+    /// Takes reads from the front of each queue for as long as they are `due`.
+    fn take_due(
+        &mut self,
+        due: impl Fn(Obstacle, Timestamp, &BlockedRead) -> bool,
+    ) -> Vec<(Place, BlockedRead)> {
+        let mut taken = vec![];
+        self.queues.retain(|&obstacle, queue| {
+            while let Some(first) = queue.first_entry()
+                && due(obstacle, first.key().0, first.get())
+            {
+                taken.push(first.remove_entry());
+            }
+            !queue.is_empty()
+        });
+        super::tables::shrink_after_burst(&mut self.queues);
+        self.len -= taken.len();
+        taken
     }
 }
 
@@ -46,16 +89,10 @@ impl<B: Book> Leader<'_, B> {
             Err(_) if self.tenure.reads.len() >= self.lane.config.limits.requests => {
                 self.answer(caller, at, Answer::Again);
             }
-            Err(Blocked { behind }) => {
-                self.lane.counters.reads_blocked += 1;
-                self.tenure.reads.push(BlockedRead {
-                    caller,
-                    at,
-                    query: Box::new(query),
-                    since: self.lane.now,
-                    behind,
-                    reassured: false,
-                });
+            Err(obstacle) => {
+                let read = BlockedRead { query: Box::new(query), since: self.lane.now };
+                let is_new = self.tenure.reads.insert(obstacle, (at, caller), read);
+                self.lane.counters.reads_blocked += u64::from(is_new);
             }
         }
     }
@@ -79,33 +116,25 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn retry_reads(&mut self) {
-        let mut reads = std::mem::take(&mut self.tenure.reads);
-        reads.retain_mut(|read| {
-            let tried = match read.behind.and_then(|slot| self.tenure.holds.oldest_claim(slot)) {
-                Some(stamp) if stamp <= read.at => Err(Blocked { behind: read.behind }),
-                _ => self.try_read(read.at, &read.query),
-            };
-            match tried {
-                Ok((after, answer)) => self.answer(read.caller, after, answer),
-                Err(_) if self.lane.now - read.since > timing::READ_PATIENCE => {
-                    self.answer(read.caller, read.at, Answer::Again);
-                }
-                Err(Blocked { behind }) => {
-                    read.behind = behind;
-                    if !read.reassured && self.lane.now - read.since > timing::READ_REASSURANCE {
-                        read.reassured = true;
-                        self.reassure(read.caller.front);
-                    }
-                    return true;
-                }
-            }
-            false
+        let (now, Tenure { reads, holds, lease_end, .. }) = (self.lane.now, &mut *self.tenure);
+        let expired = |read: &BlockedRead| now - read.since > timing::REQUEST_DEADLINE;
+        let due = reads.take_due(|obstacle, at, read| match obstacle {
+            _ if expired(read) => true,
+            Obstacle::Lease => at <= *lease_end,
+            Obstacle::Claim(slot) => holds.oldest_claim(slot).is_none_or(|stamp| stamp > at),
+            Obstacle::Other => true,
         });
-        self.tenure.reads = reads;
+        for ((at, caller), read) in due {
+            match self.try_read(at, &read.query) {
+                Ok((after, answer)) => self.answer(caller, after, answer),
+                Err(_) if expired(&read) => self.answer(caller, at, Answer::Again),
+                Err(obstacle) => drop(self.tenure.reads.insert(obstacle, (at, caller), read)),
+            }
+        }
     }
 
     /// The answer, and the timestamp that it depends on.
-    fn try_read(&self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Blocked> {
+    fn try_read(&self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Obstacle> {
         let leased = at <= self.tenure.lease_end || !self.lane.keeps(Safeguard::Lease);
         match query {
             // A scan reads every wallet, so it waits until the log itself has settled.
@@ -121,23 +150,29 @@ impl<B: Book> Leader<'_, B> {
                     .final_outcome(*identity)
                     .unwrap_or((at, Answer::Found(Found::Nothing)))),
                 // An earlier leader may have confirmed it, so "pending" could be stale.
-                Some(underway) if underway.is_inherited() => Err(Blocked::default()),
+                Some(underway) if underway.is_inherited() => Err(Obstacle::Other),
                 Some(_) => Ok((at, Answer::Found(Found::Pending))),
             },
-            _ => Err(Blocked::default()),
+            Query::Balances { .. } | Query::Lookup(_) => Err(Obstacle::Lease),
+            _ => Err(Obstacle::Other),
         }
     }
 
-    fn balances(&self, wallets: &[WalletId], at: Timestamp, wait: bool) -> Result<Answer, Blocked> {
+    fn balances(
+        &self,
+        wallets: &[WalletId],
+        at: Timestamp,
+        wait: bool,
+    ) -> Result<Answer, Obstacle> {
         let mut balances = Few::default();
         for &wallet in wallets {
             let slot = match self.ledger.find_at(wallet, at) {
                 Ok((slot, _)) => slot,
-                Err(_) if self.tenure.openings.any_by(at) => return Err(Blocked::default()),
+                Err(_) if self.tenure.openings.any_by(at) => return Err(Obstacle::Other),
                 Err(unknown) => return Ok(Answer::Invalid(unknown)),
             };
             match self.tenure.holds.oldest_claim(slot) {
-                Some(stamp) if stamp <= at && wait => return Err(Blocked { behind: Some(slot) }),
+                Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
                 Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
                 _ => balances.push(self.ledger.book.balance_at(slot, at)),
             }

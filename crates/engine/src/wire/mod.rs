@@ -98,8 +98,9 @@ pub enum Message {
         group: GroupId,
         message: ReplicaMessage,
     },
-    /// Says nothing. Its frame shows that the sender is there.
+    /// Answers a ping, and says nothing. Its frame shows that the sender is there.
     Alive,
+    Ping,
 }
 
 /// For a group's leader, though any replica may answer a read of the settled past.
@@ -212,6 +213,8 @@ impl Message {
                 | Self::NotLeading { .. }
                 | Self::Answer { .. }
                 | Self::Ledger { .. }
+                | Self::Ping
+                | Self::Alive
         )
     }
 
@@ -236,6 +239,7 @@ impl Message {
             | Self::Ledger { group, .. }
             | Self::Replica { group, .. } => group.max(other) < groups,
             Self::Alive
+            | Self::Ping
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::Witness { .. }

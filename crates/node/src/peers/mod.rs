@@ -44,7 +44,7 @@ const HANDSHAKES_MAX: usize = 1_024;
 /// The longest way through the grid has two relays, and one more when a neighbour is failing.
 const RELAYS_MAX: u8 = 3;
 /// For this long after a direct frame between two nodes, none between them is relayed.
-const DIRECT_FOR_MS: u64 = 2_000;
+const DIRECT_FOR_MS: u64 = 10_000;
 const RELAY_CHECK: Duration = Duration::from_secs(5);
 
 /// What the cluster file says of another node.

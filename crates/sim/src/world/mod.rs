@@ -19,7 +19,7 @@ use meridian_cluster::ClusterFile;
 use meridian_engine::{Engine, Input, Role};
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_time::{Span, Timestamp};
-use rustc_hash::FxHasher;
+use rustc_hash::{FxHashSet, FxHasher};
 
 use crate::dice::{Dice, micros};
 use crate::disk::{MemoryBook, MemoryDisk};
@@ -102,6 +102,7 @@ pub struct World {
     /// By region.
     masters: Vec<Vec<TimeMaster>>,
     network: Network,
+    direct_links: FxHashSet<(NodeId, NodeId)>,
     calls: Vec<Call>,
     /// Calls that have ended, and have not been passed on by [`World::next_reply`].
     ended: VecDeque<CallId>,
@@ -134,6 +135,7 @@ impl World {
             nodes: Vec::new(),
             machines: Vec::new(),
             network: Network::default(),
+            direct_links: FxHashSet::default(),
             calls: Vec::new(),
             ended: VecDeque::new(),
             violation: None,
@@ -305,6 +307,11 @@ impl World {
         }
         coverage.insert("turns", self.turns);
         coverage
+    }
+
+    /// How many pairs of nodes would have needed a connection of their own, in a cluster with relays.
+    pub fn direct_links(&self) -> usize {
+        self.direct_links.len()
     }
 
     /// A hash of every message and of when each reply left. Two runs that share it were the same.

@@ -164,7 +164,12 @@ impl World {
         self.keep_specimens_of(&effect);
         match effect {
             Effect::Reply { ticket, reply } => self.take_reply(me, ticket as usize, reply),
-            Effect::Send { to, frame, .. } => self.send(me, to, frame),
+            Effect::Send { to, frame, direct } => {
+                if direct {
+                    self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
+                }
+                self.send(me, to, frame)
+            }
             Effect::Persist(batch) => self.persist(me, batch),
             Effect::Fetch { group, from } => {
                 self.narrate(format_args!("node {} fetches group {group} from {from}", me.node));
