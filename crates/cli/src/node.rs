@@ -20,15 +20,15 @@ pub struct Args {
     /// Listen beyond loopback although the cluster has no keys.
     #[arg(long)]
     insecure: bool,
-    /// Under load, let work gather this long between a lane's turns. More saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_LANE_PACE_US", default_value_t = 350, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    lane_pace_us: u32,
-    /// The same for the thread that talks to other nodes.
-    #[arg(long, env = "MERIDIAN_PEER_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    peer_pace_us: u32,
-    /// The same for the threads that talk to clients.
-    #[arg(long, env = "MERIDIAN_API_PACE_US", default_value_t = 500, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    api_pace_us: u32,
+    /// Under load, let requests in together this often. More saves CPU and adds latency.
+    #[arg(long, env = "MERIDIAN_WAVE_US", default_value_t = 4_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    wave_us: u32,
+    /// Under load, let a wave's records gather this long, so that they share an entry and a sync.
+    #[arg(long, env = "MERIDIAN_LINGER_US", default_value_t = 800, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    linger_us: u32,
+    /// A busy thread wakes at most this often.
+    #[arg(long, env = "MERIDIAN_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    pace_us: u32,
     /// Threads for clients' connections [default: one for every four lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
     api_threads: Option<usize>,
@@ -53,9 +53,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }));
     let options = Options {
         insecure: args.insecure,
-        lane_pace: Duration::from_micros(args.lane_pace_us.into()),
-        peer_pace: Duration::from_micros(args.peer_pace_us.into()),
-        api_pace: Duration::from_micros(args.api_pace_us.into()),
+        wave: Duration::from_micros(args.wave_us.into()),
+        linger: Duration::from_micros(args.linger_us.into()),
+        pace: Duration::from_micros(args.pace_us.into()),
         api_threads: args.api_threads,
         direct_peers: args.direct_peers,
         peer_writes_per_s: args.peer_writes_per_s,

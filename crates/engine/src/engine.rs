@@ -77,7 +77,8 @@ impl<D: Disk> Engine<D> {
             return Span::ZERO;
         }
         let timer = if self.busy { self.sweep_at.min(self.tick_at) } else { self.tick_at };
-        front_wait.min(timer - self.lane.now).max(Span::ZERO)
+        let linger = self.lane.linger.wait(self.lane.now);
+        front_wait.min(linger).min(timer - self.lane.now).max(Span::ZERO)
     }
 
     pub fn status(&self) -> Status {
@@ -193,6 +194,7 @@ impl<D: Disk> Engine<D> {
             }
             Message::Ledger { group: id, message } => {
                 self.busy = true;
+                lane.linger.count_message();
                 match self.groups.stir(id) {
                     Some(group) => group.receive(lane, from, message),
                     None => group::turn_away(lane, from, id, &message),
@@ -240,14 +242,23 @@ impl<D: Disk> Engine<D> {
                 break;
             }
         }
+        let lane = &mut self.lane;
+        let proposes = lane.linger.is_over(lane.now, &lane.config.limits);
+        if proposes {
+            self.groups.stir_lingering();
+            self.groups.each_stirred(|group| group.propose(lane));
+        }
         self.groups.each_stirred(|group| {
-            group.propose(&mut self.lane);
-            group.advance(&mut self.lane);
+            group.advance(lane);
             // What that applied may have left more to do, and there may be no input to prompt it.
-            group.wake(&mut self.lane);
-            group.propose(&mut self.lane);
+            group.wake(lane);
+            if proposes {
+                group.propose(lane);
+            }
         });
-        self.groups.calm();
+        if self.groups.calm() {
+            lane.linger.begin(lane.now, &lane.config.limits);
+        }
     }
 
     /// With tens of millions of wallets, most of a look-up is waiting for memory. So messages are

@@ -1,15 +1,17 @@
 //! The daemon: everything that the engine leaves to the world.
 //!
 //! ```text
-//!  clients ── service (api-N threads) ──┐                ┌── store (log and book threads)
-//!                                       ├─ lane (lane-N) ┤
-//!  nodes ──── peers (one thread) ───────┘                └── timekeeper (its own thread)
+//!  clients ── service ── wave (api-N threads) ──┐        ┌── store (log and book threads)
+//!                                               ├─ lane ─┤
+//!  nodes ──── peers (the `peers` thread) ───────┘        └── timekeeper (its own thread)
 //! ```
 //!
-//! Work crosses threads in batches, and a busy thread wakes at a fixed `pace`, so the cost of
-//! wake-ups and system calls is set by the number of threads and not by the number of requests.
+//! Under load, requests enter in a `wave` every few milliseconds, and the `crew` turns the lanes on
+//! as few threads as will do. So the cost of wake-ups, packets and syncs is set by the clock and
+//! not by the number of requests.
 //! There is no orderly shutdown: stopping a node is the same as its crashing, which must be safe.
 
+mod crew;
 mod lane;
 mod observe;
 mod pace;
@@ -18,6 +20,7 @@ mod reload;
 mod service;
 mod socket;
 mod start;
+mod wave;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,13 +38,12 @@ pub use start::{create, run};
 pub struct Options {
     /// Listen beyond loopback even though the cluster has no keys.
     pub insecure: bool,
-    /// The least time between two turns of a busy lane. Longer saves CPU and adds latency.
-    pub lane_pace: Duration,
-    /// The same for the thread that talks to other nodes. A request waits for it a dozen times,
-    /// so it should be the shortest.
-    pub peer_pace: Duration,
-    /// The same for the threads that talk to clients.
-    pub api_pace: Duration,
+    /// Under load, requests are let in this often. Longer saves CPU and adds latency.
+    pub wave: Duration,
+    /// A busy lane lets records gather this long before it proposes them.
+    pub linger: Duration,
+    /// The least time between two wake-ups of a busy thread.
+    pub pace: Duration,
     /// Threads for clients' connections. By default, one for every four lanes.
     pub api_threads: Option<usize>,
     /// A node with more peers than this reaches most of them through relays.

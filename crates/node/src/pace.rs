@@ -39,10 +39,15 @@ impl Pacer {
 /// Starts a thread that runs tasks, and polls its sockets at most once a `period` when busy.
 pub fn spawn_runtime(name: String, period: Duration) -> std::io::Result<Handle> {
     let pacer = Mutex::new(Pacer::new(period));
-    let runtime = Builder::new_current_thread()
-        .enable_all()
-        .on_thread_park(move || pacer.lock().rest())
-        .build()?;
+    spawn_resting_runtime(name, move || pacer.lock().rest())
+}
+
+/// The thread calls `rest` whenever it has run out of tasks, before it polls its sockets.
+pub fn spawn_resting_runtime(
+    name: String,
+    rest: impl Fn() + Send + Sync + 'static,
+) -> std::io::Result<Handle> {
+    let runtime = Builder::new_current_thread().enable_all().on_thread_park(rest).build()?;
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name).spawn(move || {
         tighten_timers();

@@ -16,10 +16,12 @@ use meridian_store::{Book, Disk, Kind, Label, Store};
 use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::lane::{Driver, Lanes};
+use crate::crew::Crew;
+use crate::lane::{Driver, Lanes, Surroundings};
 use crate::pace::spawn_runtime;
 use crate::peers::{Credentials, Receiver, Transport};
 use crate::service::Access;
+use crate::wave::Waves;
 use crate::{Node, Options, observe, reload, service, socket};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
@@ -73,9 +75,11 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
 
     let topology = Arc::new(cluster.topology());
-    let lanes = Arc::new(Lanes::new(id, topology.clone()));
+    let peers_thread = spawn_runtime("peers".into(), options.pace)?;
+    let crew = Crew::start(entry.lanes.into(), &peers_thread, options.pace)?;
+    let lanes = Arc::new(Lanes::new(id, topology.clone(), crew.clone()));
     let transport = Transport::start(
-        spawn_runtime("peers".into(), options.peer_pace)?,
+        peers_thread,
         peer,
         Credentials::new(&cluster.id, id, peer_tls),
         reload::peers(&cluster, id, options.direct_peers),
@@ -95,12 +99,12 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         access,
         last_survey,
     });
-    start_lanes(&node, &topology, stored, options.lane_pace)?;
-
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);
-    let api_threads = (0..api_threads).map(|n| spawn_runtime(format!("api-{n}"), options.api_pace));
+    let (waves, api_threads) = Waves::start(api_threads, &node.lanes, &node.clock, &options)?;
+    start_lanes(&node, &topology, stored, &crew, waves)?;
+
     let side = spawn_runtime("http".into(), Duration::ZERO)?;
-    service::start(&node, api, api_tls.clone(), &side, api_threads.collect::<Result<_, _>>()?)?;
+    service::start(&node, api, api_tls.clone(), &side, api_threads)?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), socket::adopt(http)?, api_tls));
     node.follow_cluster_file()
@@ -119,9 +123,17 @@ fn start_lanes(
     node: &Node,
     topology: &Arc<Topology>,
     mut stored: Vec<Stored<Book>>,
-    pace: Duration,
+    crew: &Crew,
+    waves: Arc<Waves>,
 ) -> anyhow::Result<()> {
     let (settings, lanes) = (node.cluster.load().settings, node.lanes.count() as u16);
+    let surroundings = Surroundings {
+        lanes: node.lanes.clone(),
+        transport: node.transport.clone(),
+        store: node.store.clone(),
+        clock: node.clock.clone(),
+        waves,
+    };
     for lane in 0..lanes {
         let me = Endpoint { node: node.id, lane };
         let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
@@ -131,18 +143,10 @@ fn start_lanes(
             topology: topology.clone(),
             commit_wait: settings.commit_wait,
             admission: settings.admission,
-            limits: limits(lanes),
+            limits: Limits { linger: node.options.linger.into(), ..limits(lanes) },
             seed: u64::from_le_bytes(seed.expose()),
         };
-        let driver = Driver {
-            me,
-            lanes: node.lanes.clone(),
-            transport: node.transport.clone(),
-            store: node.store.clone(),
-            clock: node.clock.clone(),
-            pace,
-        };
-        driver.spawn(config, own.collect())?;
+        crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
     }
     Ok(())
 }

@@ -117,6 +117,9 @@ impl Shape {
                 requests: dice.pick(&[8, 1_000, 1_000, 1_000]),
                 unsaved_bytes,
                 retained_bytes: unsaved_bytes * dice.pick(&[1, 2, 8]),
+                // These follow from other draws, so that a seed keeps its faults and its requests.
+                linger: micros(400) * i64::from(nodes % 3),
+                busy_messages: regions.into(),
             },
             liars: dice.pick(&[1, 2, 2]),
             clock_width: dice.scaled(micros(50), millis(16)),

@@ -63,6 +63,7 @@ impl<B: Book> Group<B> {
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },
             askers: vec![],
             stirred: false,
+            lingering: false,
         })
     }
 

@@ -28,6 +28,8 @@ pub struct Group<B> {
     askers: Vec<Endpoint>,
     /// Whether it is in the engine's list for this turn.
     pub stirred: bool,
+    /// Whether it is in the list of those that propose when the lane has lingered.
+    lingering: bool,
 }
 
 impl<B: Book> Group<B> {

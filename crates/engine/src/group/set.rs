@@ -24,6 +24,7 @@ pub struct Groups<D: Disk> {
     groups: Vec<Option<Box<Group<D::Book>>>>,
     hosted: Vec<GroupId>,
     stirred: Vec<GroupId>,
+    lingering: Vec<GroupId>,
     /// The groups that wait for each log batch.
     writing: VecDeque<(u64, GroupId)>,
     /// The newest replica of each group that has been dropped here. It must never start again.
@@ -42,6 +43,7 @@ impl<D: Disk> Groups<D> {
             groups: (0..lane.config.topology.sharding.groups).map(|_| None).collect(),
             hosted: vec![],
             stirred: vec![],
+            lingering: vec![],
             writing: VecDeque::new(),
             dropped: FxHashMap::default(),
         };
@@ -109,14 +111,27 @@ impl<D: Disk> Groups<D> {
         }
     }
 
-    /// Keeps in the list only those that Raft has more for.
-    pub fn calm(&mut self) {
+    /// Keeps in the list only those that Raft has more for. Returns whether any have yet to propose.
+    pub fn calm(&mut self) -> bool {
         self.stirred.retain(|&id| {
             self.groups[id as usize].as_mut().is_some_and(|group| {
+                let has_proposal = group.tenure.as_ref().is_some_and(|it| it.has_proposal());
+                if has_proposal && !std::mem::replace(&mut group.lingering, true) {
+                    self.lingering.push(id);
+                }
                 group.stirred = group.replica.has_ready();
                 group.stirred
             })
         });
+        !self.lingering.is_empty()
+    }
+
+    pub fn stir_lingering(&mut self) {
+        while let Some(id) = self.lingering.pop() {
+            if let Some(group) = self.stir(id) {
+                group.lingering = false;
+            }
+        }
     }
 
     /// Stirs each group for which `act` returns true.

@@ -2,6 +2,7 @@
 
 mod counters;
 mod gate;
+mod linger;
 mod links;
 mod routes;
 
@@ -18,6 +19,7 @@ use crate::wire::{Answer, CallId, LedgerMessage, Message, ReplicaMessage};
 use counters::Counters;
 use gate::Gate;
 pub use gate::Passenger;
+use linger::Linger;
 use links::Links;
 use routes::Routes;
 pub use routes::Sent;
@@ -46,6 +48,7 @@ pub struct Lane {
     pub links: Links,
     pub routes: Routes,
     pub gate: Gate,
+    pub linger: Linger,
     /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
     pub inbox: VecDeque<(Endpoint, Message)>,
     pub batch: LogBatch,
@@ -70,6 +73,7 @@ impl Lane {
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
+            linger: Linger::default(),
             inbox: VecDeque::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],

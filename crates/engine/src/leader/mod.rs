@@ -75,6 +75,7 @@ pub struct Tenure {
     batch_awaited: bool,
     batches_proposed: u64,
     batches_applied: u64,
+    batches_at_sweep: u64,
     then: VecDeque<(u64, Then)>,
 }
 
@@ -115,6 +116,7 @@ impl Tenure {
             batch_awaited: false,
             batches_proposed: 0,
             batches_applied: 0,
+            batches_at_sweep: 0,
             then: VecDeque::new(),
         });
         Leader { tenure: &mut tenure, ledger, lane }.inherit();
@@ -134,9 +136,13 @@ impl Tenure {
         self.batch.len() >= ENTRY_BYTES_SOFT
     }
 
+    pub fn has_proposal(&self) -> bool {
+        !self.batch.is_empty() && (self.batch_awaited || self.batch_is_full())
+    }
+
     /// The next entry. It must be proposed, or the tenure ended.
     pub fn take_batch(&mut self) -> Option<Vec<u8>> {
-        if self.batch.is_empty() || !(self.batch_awaited || self.batch_is_full()) {
+        if !self.has_proposal() {
             return None;
         }
         self.batch_awaited = false;
@@ -283,7 +289,10 @@ impl<B: Book> Leader<'_, B> {
             shrink_after_burst(&mut self.tenure.guests);
             self.tenure.holds.shrink();
         }
-        self.tenure.batch_awaited |= !self.tenure.batch.is_empty();
+        // In a busy group the next entry is about to come anyway.
+        let tenure = &mut self.tenure;
+        let earlier = std::mem::replace(&mut tenure.batches_at_sweep, tenure.batches_proposed);
+        tenure.batch_awaited |= earlier == tenure.batches_proposed && !tenure.batch.is_empty();
     }
 
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last

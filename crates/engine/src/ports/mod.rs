@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{Admission, CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
-use meridian_time::{ClockRefusal, Interval, Monotonic};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 
 pub use disk::*;
 pub use status::*;
@@ -50,11 +50,21 @@ pub struct Limits {
     pub unsaved_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,
+    /// How long a busy lane lets records gather before its groups propose them.
+    pub linger: Span,
+    /// A lane is busy if its groups get this many messages from one sweep to the next.
+    pub busy_messages: u32,
 }
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { requests: 32_768, unsaved_bytes: 128 << 20, retained_bytes: 1 << 30 }
+        Self {
+            requests: 32_768,
+            unsaved_bytes: 128 << 20,
+            retained_bytes: 1 << 30,
+            linger: Span::ZERO,
+            busy_messages: 64,
+        }
     }
 }
 

@@ -68,6 +68,10 @@ impl Submission {
         }
     }
 
+    pub fn requests(&self) -> usize {
+        self.requests.len()
+    }
+
     /// Gives every request the same reply, and returns how many there were.
     pub fn answer_all(self, reply: Reply) -> usize {
         // Here and below, a caller who has gone away needs no reply.
@@ -149,6 +153,7 @@ impl Callers {
         }
     }
 
+    /// Hands over the turn's replies.
     pub fn end_turn(&mut self) {
         for slot in self.answered.drain(..) {
             let stream = &mut self.streams[slot];

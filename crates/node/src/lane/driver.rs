@@ -1,18 +1,18 @@
-//! A lane's thread: collect, read the clock, turn the engine, carry out its effects, rest.
+//! A lane's turn: collect, read the clock, turn the engine, and carry out its effects.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, Reading, Stored};
+use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Reading, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId};
-use meridian_store::{Book, Log, Store};
+use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::Clock;
-use meridian_timekeeper::precise::tighten_timers;
 
 use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
-use crate::pace::Pacer;
+use crate::crew::Work;
 use crate::peers::Transport;
+use crate::wave::Waves;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
@@ -20,74 +20,107 @@ const WAIT_MAX: Duration = Duration::from_millis(100);
 const SLOW_TURN: Duration = Duration::from_millis(100);
 
 /// What a lane needs from its node.
-pub struct Driver {
-    pub me: Endpoint,
+#[derive(Clone)]
+pub struct Surroundings {
     pub lanes: Arc<Lanes>,
     pub transport: Arc<Transport>,
     pub store: Store,
     pub clock: Clock,
-    pub pace: Duration,
+    pub waves: Arc<Waves>,
+}
+
+pub struct Driver {
+    me: Endpoint,
+    node: Surroundings,
+    engine: Engine<Disk>,
+    log: Log,
+    mail: Mail<Book>,
+    effects: Vec<Effect>,
+    callers: Callers,
+    /// What waits for the end of the crew's round.
+    batches: Vec<LogBatch>,
+    has_replied: bool,
+    turns: u64,
+    busy: Duration,
+}
+
+impl Work for Driver {
+    fn turn(&mut self, began: Instant) -> Instant {
+        let lanes = self.node.lanes.clone();
+        let lane = &lanes.lanes[usize::from(self.me.lane)];
+        let has_more = lane.inbox.collect(&mut self.mail);
+        // Rule 1 needs a reading taken after these requests and frames arrived.
+        let clock = self.node.clock.read();
+        let reading = Reading { counter: clock.counter, interval: clock.interval };
+        let requests = self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch));
+        let mut effects = std::mem::take(&mut self.effects);
+        let inputs = self.mail.inputs.drain(..).chain(requests);
+        let wait = self.engine.turn(reading, inputs, &mut effects);
+
+        let turned = Instant::now();
+        effects.drain(..).for_each(|effect| self.perform(effect, turned));
+        self.effects = effects;
+        if self.mail.status_wanted || self.turns == 0 {
+            let (status, latencies) = (self.engine.status(), self.callers.latencies);
+            let report = Report { status, latencies, turns: self.turns, busy: self.busy };
+            lane.report.send_replace(Some(Arc::new(report)));
+        }
+
+        let took = began.elapsed();
+        if took > SLOW_TURN {
+            tracing::warn!(lane = self.me.lane, ?took, "a slow turn");
+        }
+        self.turns += 1;
+        self.busy += took;
+        if has_more { began } else { began + wait.to_duration().min(WAIT_MAX) }
+    }
+
+    /// The log and the clients' threads start on what they are given at once. So they are given all
+    /// the round's work together, which then shares a sync and a packet.
+    fn flush(&mut self) {
+        self.batches.drain(..).for_each(|batch| self.log.persist(batch));
+        if std::mem::take(&mut self.has_replied) {
+            self.callers.end_turn();
+            self.node.waves.replies_are_ready();
+        }
+    }
 }
 
 impl Driver {
-    pub fn spawn(self, config: Config, stored: Vec<Stored<Book>>) -> std::io::Result<()> {
-        let thread = std::thread::Builder::new().name(format!("lane-{}", self.me.lane));
-        thread.spawn(move || self.run(config, stored)).map(drop)
-    }
-
-    fn run(self, config: Config, stored: Vec<Stored<Book>>) {
-        tighten_timers();
-        let index = usize::from(self.me.lane);
-        let (lane, lanes) = (&self.lanes.lanes[index], self.lanes.clone());
-        let log = self.store.log(move |batch| lanes.tell(index, Input::Persisted { batch }));
-        let mut engine = Engine::new(config, self.store.disk(), stored);
-        let (mut mail, mut effects) = (Mail::default(), Vec::new());
-        let mut callers = Callers::default();
-        let mut pacer = Pacer::new(self.pace);
-        let (mut turns, mut busy) = (0, Duration::ZERO);
-        let mut deadline = Instant::now();
-        loop {
-            lane.inbox.collect(deadline, &mut mail);
-            let began = Instant::now();
-            // Rule 1 needs a reading taken after these requests and frames arrived.
-            let clock = self.clock.read();
-            let reading = Reading { counter: clock.counter, interval: clock.interval };
-            let requests = mail.submissions.drain(..).flat_map(|batch| callers.admit(batch));
-            let wait = engine.turn(reading, mail.inputs.drain(..).chain(requests), &mut effects);
-            deadline = began + wait.to_duration().min(WAIT_MAX);
-
-            let turned = Instant::now();
-            for effect in effects.drain(..) {
-                self.perform(effect, &log, &mut callers, turned);
-            }
-            callers.end_turn();
-            if mail.status_wanted || turns == 0 {
-                let (status, latencies) = (engine.status(), callers.latencies);
-                lane.report.send_replace(Some(Arc::new(Report { status, latencies, turns, busy })));
-            }
-
-            let took = began.elapsed();
-            if took > SLOW_TURN {
-                tracing::warn!(lane = index, ?took, "a slow turn");
-            }
-            turns += 1;
-            busy += took;
-            pacer.rest();
+    pub fn new(node: Surroundings, config: Config, stored: Vec<Stored<Book>>) -> Self {
+        let (me, lanes) = (config.me, node.lanes.clone());
+        Self {
+            me,
+            log: node
+                .store
+                .log(move |batch| lanes.tell(me.lane.into(), Input::Persisted { batch })),
+            engine: Engine::new(config, node.store.disk(), stored),
+            node,
+            mail: Mail::default(),
+            effects: Vec::new(),
+            callers: Callers::default(),
+            batches: Vec::new(),
+            has_replied: false,
+            turns: 0,
+            busy: Duration::ZERO,
         }
     }
 
-    fn perform(&self, effect: Effect, log: &Log, callers: &mut Callers, now: Instant) {
+    fn perform(&mut self, effect: Effect, now: Instant) {
         match effect {
-            Effect::Reply { ticket, reply } => callers.reply(ticket, reply, now),
+            Effect::Reply { ticket, reply } => {
+                self.has_replied = true;
+                self.callers.reply(ticket, reply, now);
+            }
             Effect::Send { to, frame, .. } if to.node == self.me.node => {
-                self.lanes.frame(self.me, to.lane, frame.into());
+                self.node.lanes.frame(self.me, to.lane, frame.into());
             }
             Effect::Send { to, frame, direct } => {
-                self.transport.send(self.me.lane, to, frame.into(), direct)
+                self.node.transport.send(self.me.lane, to, frame.into(), direct)
             }
-            Effect::Persist(batch) => log.persist(batch),
+            Effect::Persist(batch) => self.batches.push(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),
-            Effect::Resync => self.clock.resync(),
+            Effect::Resync => self.node.clock.resync(),
             Effect::Note(note) => {
                 tracing::info!(group = note.group, term = note.term, "{}", note.what)
             }
@@ -95,9 +128,9 @@ impl Driver {
     }
 
     fn fetch(&self, group: GroupId, from: NodeId) {
-        let (store, lanes, lane) = (self.store.clone(), self.lanes.clone(), self.me.lane);
+        let (store, lanes, lane) = (self.node.store.clone(), self.node.lanes.clone(), self.me.lane);
         let import = move |stream: &mut dyn std::io::Read| store.receive_copy(group, stream);
-        self.transport.fetch(group, from, import, move |copied| {
+        self.node.transport.fetch(group, from, import, move |copied| {
             if let Err(error) = &copied {
                 tracing::warn!(group, from, %error, "could not copy a checkpoint");
             }

@@ -1,16 +1,14 @@
 //! What waits for a lane's next turn.
 //!
 //! Requests and frames are bounded separately, and a turn takes every frame but only so many
-//! requests, so clients can never crowd out replication. Adding to an inbox makes a system call
-//! only if its lane is parked, which under load it hardly ever is.
+//! requests, so clients can never crowd out replication.
 
 use std::collections::VecDeque;
-use std::time::Instant;
 
 use bytes::Bytes;
 use meridian_engine::Input;
 use meridian_model::Endpoint;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::Mutex;
 
 use super::callers::Submission;
 
@@ -22,7 +20,6 @@ const FRAME_BYTES_MAX: usize = 128 << 20;
 
 pub struct Inbox<B> {
     state: Mutex<State<B>>,
-    filled: Condvar,
 }
 
 struct State<B> {
@@ -31,7 +28,6 @@ struct State<B> {
     submissions: VecDeque<Submission>,
     weight: usize,
     status_wanted: bool,
-    parked: bool,
 }
 
 /// One turn's worth. The lane keeps it, so that its vectors are reused.
@@ -55,9 +51,8 @@ impl<B> Default for Inbox<B> {
             submissions: VecDeque::new(),
             weight: 0,
             status_wanted: false,
-            parked: false,
         };
-        Self { state: Mutex::new(state), filled: Condvar::new() }
+        Self { state: Mutex::new(state) }
     }
 }
 
@@ -70,7 +65,6 @@ impl<B> Inbox<B> {
         }
         state.weight += submission.weight;
         state.submissions.push_back(submission);
-        self.wake(state);
         Ok(())
     }
 
@@ -82,7 +76,6 @@ impl<B> Inbox<B> {
         }
         state.frame_bytes += frame.len() + size_of::<Input<B>>();
         state.inputs.push(Input::Frame { from, frame });
-        self.wake(state);
         true
     }
 
@@ -90,32 +83,16 @@ impl<B> Inbox<B> {
     pub fn tell(&self, input: Input<B>) {
         let mut state = self.state.lock();
         state.inputs.push(input);
-        self.wake(state);
     }
 
     pub fn want_status(&self) {
         let mut state = self.state.lock();
         state.status_wanted = true;
-        self.wake(state);
     }
 
-    fn wake(&self, mut state: MutexGuard<State<B>>) {
-        let parked = std::mem::take(&mut state.parked);
-        drop(state);
-        if parked {
-            self.filled.notify_one();
-        }
-    }
-
-    /// Fills the emptied `mail`, after waiting until there is some or `deadline` has come.
-    pub fn collect(&self, deadline: Instant, mail: &mut Mail<B>) {
+    /// Fills the emptied `mail`. Returns whether requests are left for another turn.
+    pub fn collect(&self, mail: &mut Mail<B>) -> bool {
         let mut state = self.state.lock();
-        let empty = state.inputs.is_empty() && state.submissions.is_empty() && !state.status_wanted;
-        if empty && Instant::now() < deadline {
-            state.parked = true;
-            self.filled.wait_until(&mut state, deadline);
-            state.parked = false;
-        }
         std::mem::swap(&mut state.inputs, &mut mail.inputs);
         state.frame_bytes = 0;
         mail.status_wanted = std::mem::take(&mut state.status_wanted);
@@ -127,13 +104,12 @@ impl<B> Inbox<B> {
             mail.submissions.push(submission);
         }
         state.weight -= taken;
+        !state.submissions.is_empty()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use meridian_model::Request;
 
     use super::*;
@@ -150,7 +126,7 @@ mod tests {
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
-        inbox.collect(Instant::now(), &mut mail);
+        inbox.collect(&mut mail);
         assert_eq!((mail.inputs.len(), mail.submissions.len()), (2, WEIGHT_PER_TURN));
         assert!(inbox.submit(Submission::one(Request::Now).0).is_ok());
     }
@@ -163,30 +139,8 @@ mod tests {
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
-        inbox.collect(Instant::now(), &mut mail);
+        inbox.collect(&mut mail);
         assert!(matches!(mail.inputs.last(), Some(Input::Persisted { batch: 1 })));
         assert!(inbox.frame(PEER, frame));
-    }
-
-    #[test]
-    fn no_wake_up_is_lost() {
-        let (here, there) = (Inbox::<()>::default(), Inbox::<()>::default());
-        let never = Instant::now() + Duration::from_secs(3_600);
-        let rally = |own: &Inbox<()>, other: &Inbox<()>| {
-            for batch in 0..2_000 {
-                let mut mail = Mail::default();
-                own.collect(never, &mut mail);
-                if mail.inputs.is_empty() {
-                    own.collect(never, &mut mail);
-                }
-                assert_eq!(mail.inputs.len(), 1);
-                other.tell(Input::Persisted { batch });
-            }
-        };
-        here.tell(Input::Persisted { batch: 0 });
-        std::thread::scope(|scope| {
-            scope.spawn(|| rally(&here, &there));
-            rally(&there, &here);
-        });
     }
 }

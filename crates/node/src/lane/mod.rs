@@ -1,4 +1,4 @@
-//! Lanes: the threads that drive the engines, and the way to them.
+//! Lanes: each is an engine with its inbox, and is turned by one thread at a time.
 //!
 //! A lane shares nothing with the others. Requests, frames and the log's reports go into its
 //! [`inbox`]; [`driver`] turns its engine over them; [`callers`] carries the replies back.
@@ -20,9 +20,10 @@ use meridian_store::Book;
 use meridian_time::Span;
 use tokio::sync::watch;
 
+use crate::crew::Crew;
 use callers::Callers;
 pub use callers::{Outlet, Submission, Tagged};
-pub use driver::Driver;
+pub use driver::{Driver, Surroundings};
 use inbox::Inbox;
 pub use latency::{BOUNDS_MICROS, Histogram, Latencies};
 
@@ -51,14 +52,15 @@ pub struct Lanes {
     /// As it was at the start: nothing that picks one of our own lanes ever changes.
     topology: Arc<Topology>,
     lanes: Vec<Lane>,
+    crew: Arc<Crew>,
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
 }
 
 impl Lanes {
-    pub fn new(me: NodeId, topology: Arc<Topology>) -> Self {
+    pub fn new(me: NodeId, topology: Arc<Topology>, crew: Arc<Crew>) -> Self {
         let lanes = (0..topology.nodes[usize::from(me)].lanes).map(|_| Lane::default()).collect();
-        Self { me, topology, lanes, shed: AtomicU64::new(0) }
+        Self { me, topology, lanes, crew, shed: AtomicU64::new(0) }
     }
 
     pub fn count(&self) -> usize {
@@ -88,6 +90,20 @@ impl Lanes {
 
     /// Every request gets a reply, which is a refusal at once if the lane is full.
     pub fn submit(&self, lane: usize, submission: Submission) {
+        self.submit_all([(lane, submission)]);
+    }
+
+    /// No lane is woken before all are handed over, so that they share a turn.
+    pub fn submit_all(&self, submissions: impl IntoIterator<Item = (usize, Submission)>) {
+        let mut given = vec![false; self.count()];
+        for (lane, submission) in submissions {
+            given[lane] = true;
+            self.give(lane, submission);
+        }
+        self.crew.summon((0..self.count()).filter(|&lane| given[lane]));
+    }
+
+    fn give(&self, lane: usize, submission: Submission) {
         if let Err(submission) = self.lanes[lane].inbox.submit(submission) {
             let shed = submission.answer_all(Reply::Failed(OVERLOADED.into()));
             self.shed.fetch_add(shed as u64, Relaxed);
@@ -103,11 +119,15 @@ impl Lanes {
 
     /// Returns false if the frame was dropped.
     pub fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
-        self.lanes.get(usize::from(lane)).is_some_and(|lane| lane.inbox.frame(from, frame))
+        let lane = usize::from(lane);
+        let taken = self.lanes.get(lane).is_some_and(|lane| lane.inbox.frame(from, frame));
+        self.crew.summon(taken.then_some(lane));
+        taken
     }
 
     pub fn tell(&self, lane: usize, input: Input<Book>) {
         self.lanes[lane].inbox.tell(input);
+        self.crew.summon([lane]);
     }
 
     /// A lane that does not answer in time gives its previous report, if it has one.
@@ -118,8 +138,9 @@ impl Lanes {
             lane.inbox.want_status();
             report
         });
-        let mut reports = Vec::new();
-        for mut report in asked.collect::<Vec<_>>() {
+        let (asked, mut reports): (Vec<_>, _) = (asked.collect(), Vec::new());
+        self.crew.summon(0..self.count());
+        for mut report in asked {
             let _ = tokio::time::timeout_at(deadline, report.changed()).await;
             reports.push(report.borrow().clone());
         }

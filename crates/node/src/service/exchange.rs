@@ -17,6 +17,7 @@ use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
 use crate::lane::{Lanes, OVERLOADED, Outlet, Submission, Tagged};
+use crate::wave;
 
 /// Bounds the replies that can pile up for one stream.
 const UNANSWERED_MAX: usize = 1 << 18;
@@ -65,7 +66,7 @@ impl Exchange {
         let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
         let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
         let submit = |lane, (tags, requests)| {
-            self.lanes.submit(lane, Submission::batch(self.outlet.clone(), tags, requests));
+            wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
         };
         let mut failed = Tagged::new();
         batch.for_each_request(|tag, request| match request {

@@ -1,0 +1,262 @@
+//! The threads that turn the lanes: as few as the load allows.
+//!
+//! Waking a thread costs as much as several transfers, and a thread for each lane wakes at every
+//! hop of every request. So while one core can carry the node, the thread that owns the peers'
+//! sockets turns all the lanes itself, and a hop wakes nobody else. As the load grows the lanes
+//! move to hands, up to one each, and they move back when it falls. [`plan`] decides.
+//!
+//! A lane is turned by one thread at a time, under its seat's lock. A summons is never lost: it
+//! raises the seat's flag and then rings its worker, and a move does the same for the new worker.
+
+mod alarm;
+mod plan;
+
+use std::io;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+use meridian_timekeeper::precise::tighten_timers;
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::pace::Pacer;
+use alarm::Alarm;
+use plan::{Planner, SOCKETS, Worker};
+
+/// How often the load is weighed.
+const WEIGHING: Duration = Duration::from_millis(20);
+/// The second pass takes what the first one's lanes sent each other, before any packet leaves.
+const PASSES: usize = 2;
+/// For a worker with no lane.
+const FOR_EVER: Duration = Duration::from_secs(3_600);
+
+/// What sits in a seat.
+pub trait Work: Send + 'static {
+    /// Returns when it wants its next turn if nothing summons it before.
+    fn turn(&mut self, now: Instant) -> Instant;
+    /// Called after each round in which it had a turn.
+    fn flush(&mut self);
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Seat {
+    occupant: Mutex<Option<Occupant>>,
+    worker: AtomicUsize,
+    summoned: AtomicBool,
+    /// Since the last weighing.
+    busy_nanos: AtomicU64,
+}
+
+struct Occupant {
+    work: Box<dyn Work>,
+    due: Instant,
+}
+
+pub struct Crew {
+    seats: Vec<Seat>,
+    sockets_bell: Notify,
+    /// Worker `n` is hand `n - 1`.
+    hands: OnceLock<Vec<Thread>>,
+}
+
+impl Crew {
+    /// `sockets` is the runtime of the thread that turns the lanes while the load is light.
+    pub fn start(lanes: usize, sockets: &Handle, pace: Duration) -> io::Result<Arc<Self>> {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, pace)
+    }
+
+    fn with_hands(
+        lanes: usize,
+        hands: usize,
+        sockets: &Handle,
+        pace: Duration,
+    ) -> io::Result<Arc<Self>> {
+        let seats = (0..lanes).map(|_| Seat::default()).collect();
+        let crew = Arc::new(Self { seats, sockets_bell: Notify::new(), hands: OnceLock::new() });
+        let spawn = |worker: Worker| {
+            let (crew, thread) = (crew.clone(), std::thread::Builder::new());
+            let thread = thread.name(format!("lanes-{worker}"));
+            thread.spawn(move || crew.work_as_hand(worker, pace)).map(|it| it.thread().clone())
+        };
+        let threads = (1..=hands).map(spawn).collect::<io::Result<_>>()?;
+        crew.hands.set(threads).expect("it is set once");
+        let _context = sockets.enter();
+        sockets.spawn(crew.clone().work_beside_sockets(Alarm::new()?, Planner::new(lanes, hands)));
+        Ok(crew)
+    }
+
+    pub fn seat(&self, lane: usize, work: impl Work) {
+        let occupant = Occupant { work: Box::new(work), due: Instant::now() };
+        *self.seats[lane].occupant.lock() = Some(occupant);
+        self.call(&self.seats[lane]);
+    }
+
+    /// Each of these lanes will have a turn that begins after this call did.
+    #[inline]
+    pub fn summon(&self, lanes: impl IntoIterator<Item = usize>) {
+        for lane in lanes {
+            let seat = &self.seats[lane];
+            if !seat.summoned.swap(true, SeqCst) {
+                self.ring(seat.worker.load(SeqCst));
+            }
+        }
+    }
+
+    /// Rings even if the flag is up, since whoever raised it may have rung someone else.
+    fn call(&self, seat: &Seat) {
+        seat.summoned.store(true, SeqCst);
+        self.ring(seat.worker.load(SeqCst));
+    }
+
+    fn ring(&self, worker: Worker) {
+        match worker {
+            SOCKETS => self.sockets_bell.notify_one(),
+            hand => self.hands.wait()[hand - 1].unpark(),
+        }
+    }
+
+    /// Turns those of the worker's lanes that need it. Returns when the next one is due, and the
+    /// time that the turns took.
+    fn round(&self, worker: Worker) -> (Instant, Duration) {
+        let is_ours = |seat: &&Seat| seat.worker.load(SeqCst) == worker;
+        let locked = self.seats.iter().filter(is_ours).map(|seat| (seat, seat.occupant.lock()));
+        // A lane may have moved while we waited for it, and only its own worker minds its timer.
+        let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
+        let began = Instant::now();
+        let mut now = began;
+        for _ in 0..PASSES {
+            for (seat, occupant) in &mut ours {
+                let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
+                if seat.summoned.swap(false, SeqCst) || *due <= now {
+                    *due = work.turn(now);
+                    let turn_began = std::mem::replace(&mut now, Instant::now());
+                    seat.busy_nanos.fetch_add((now - turn_began).as_nanos() as u64, Relaxed);
+                }
+            }
+        }
+        let mut next = now + FOR_EVER;
+        for occupant in ours.iter_mut().filter_map(|(_, occupant)| occupant.as_mut()) {
+            occupant.work.flush();
+            next = next.min(occupant.due);
+        }
+        (next, now - began)
+    }
+
+    fn is_summoned(&self, worker: Worker) -> bool {
+        self.seats.iter().any(|it| it.summoned.load(SeqCst) && it.worker.load(SeqCst) == worker)
+    }
+
+    fn work_as_hand(&self, worker: Worker, pace: Duration) {
+        tighten_timers();
+        let mut pacer = Pacer::new(pace);
+        loop {
+            let (due, _) = self.round(worker);
+            pacer.rest();
+            while !self.is_summoned(worker)
+                && let Some(wait) = due.checked_duration_since(Instant::now())
+            {
+                std::thread::park_timeout(wait);
+            }
+        }
+    }
+
+    async fn work_beside_sockets(self: Arc<Self>, mut alarm: Alarm, mut planner: Planner) {
+        let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
+        let mut in_lanes = Duration::ZERO;
+        loop {
+            let (mut due, took) = self.round(SOCKETS);
+            in_lanes += took;
+            let now = Instant::now();
+            if now - weighed_at >= WEIGHING {
+                let cpu = thread_cpu();
+                let in_sockets = (cpu - weighed_cpu).saturating_sub(in_lanes);
+                self.weigh(&mut planner, now - weighed_at, in_sockets);
+                (weighed_at, weighed_cpu, in_lanes) = (now, cpu, Duration::ZERO);
+            }
+            if planner.uses_hands() {
+                due = due.min(weighed_at + WEIGHING);
+            }
+            if due <= now || self.is_summoned(SOCKETS) {
+                // The sockets get their turn between any two rounds.
+                tokio::task::yield_now().await;
+            }
+            while !self.is_summoned(SOCKETS) && Instant::now() < due {
+                tokio::select! {
+                    biased;
+                    () = self.sockets_bell.notified() => {}
+                    () = alarm.ring_by(due) => {}
+                }
+            }
+        }
+    }
+
+    fn weigh(&self, planner: &mut Planner, period: Duration, in_sockets: Duration) {
+        let busy = |seat: &Seat| Duration::from_nanos(seat.busy_nanos.swap(0, Relaxed));
+        let loads = self.seats.iter().map(|seat| busy(seat).div_duration_f64(period));
+        let plan = planner.weigh(loads, in_sockets.div_duration_f64(period), period);
+        for (seat, &worker) in self.seats.iter().zip(plan) {
+            if seat.worker.swap(worker, SeqCst) != worker {
+                self.call(seat);
+            }
+        }
+    }
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::mpsc;
+
+    use super::*;
+    use crate::pace::spawn_runtime;
+
+    /// Tells which thread turns it, and takes as long as it is told to.
+    struct Probe(mpsc::Sender<String>, Arc<AtomicU64>);
+
+    impl Work for Probe {
+        fn turn(&mut self, now: Instant) -> Instant {
+            std::thread::sleep(Duration::from_micros(self.1.load(Relaxed)));
+            let _ = self.0.send(std::thread::current().name().unwrap().into());
+            now + FOR_EVER
+        }
+
+        fn flush(&mut self) {}
+    }
+
+    #[test]
+    fn lanes_spread_under_load_and_gather_again_and_no_summons_is_lost_on_the_way() {
+        let sockets = spawn_runtime("sockets".into(), Duration::ZERO).unwrap();
+        let crew = Crew::with_hands(2, 2, &sockets, Duration::ZERO).unwrap();
+        let micros = Arc::new(AtomicU64::new(0));
+        let turns = [0, 1].map(|lane| {
+            let (turned, turns) = mpsc::channel();
+            crew.seat(lane, Probe(turned, micros.clone()));
+            turns
+        });
+        // Only a summons gets a turn, so one that is lost hangs the test.
+        let threads = || -> BTreeSet<String> {
+            turns.iter().for_each(|turns| turns.try_iter().for_each(drop));
+            crew.summon([0, 1]);
+            turns.iter().map(|turns| turns.recv().unwrap()).collect()
+        };
+        for _ in 0..2 {
+            micros.store(5_000, Relaxed);
+            while threads().len() < 2 {}
+            micros.store(0, Relaxed);
+            while threads() != BTreeSet::from(["sockets".into()]) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        }
+    }
+}

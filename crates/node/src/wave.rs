@@ -1,0 +1,166 @@
+//! Under load, requests are let in together: on every node at the same instants of true time.
+//!
+//! A transfer takes some eight hops, and each costs about the same whether it carries one request
+//! or a thousand. Waiting for company at every hop would add up. So requests wait once, at the
+//! door, and then cross the cluster as a wave that never waits again. The clocks agree, so the
+//! nodes' waves meet, and a group logs all that they bring in one entry.
+//!
+//! Only cost depends on this. A node whose waves are out of step gives the same answers.
+
+use std::cell::RefCell;
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
+
+use meridian_timekeeper::Clock;
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+
+use crate::Options;
+use crate::lane::{Lanes, Submission};
+use crate::pace::{Pacer, spawn_resting_runtime};
+
+/// With fewer requests in a period, they would wait and find no company.
+const REQUESTS_MIN: usize = 6;
+/// A wave this large gains nothing by growing, and goes at once. That also bounds what is held.
+const REQUESTS_MAX: usize = 16_384;
+/// For each client in a period.
+const REPLY_PACKETS_MAX: u32 = 4;
+
+/// The door of one of the clients' threads.
+struct Door {
+    period: Duration,
+    /// The requests since this moment, while they go straight in.
+    counted_from: Instant,
+    requests: usize,
+    /// When the next wave leaves, while requests are held for one.
+    opens_at: Option<Instant>,
+    held: Vec<(usize, Submission)>,
+    keeper: Arc<Notify>,
+}
+
+thread_local!(static DOOR: RefCell<Option<Door>> = const { RefCell::new(None) });
+
+fn with_door<T>(act: impl FnOnce(&mut Door) -> T) -> Option<T> {
+    DOOR.with_borrow_mut(|door| door.as_mut().map(act))
+}
+
+/// Gives the requests to their lane, now or with the next wave.
+pub fn submit(lanes: &Lanes, lane: usize, submission: Submission) {
+    DOOR.with_borrow_mut(|door| match door {
+        Some(door) if door.opens_at.is_some() => {
+            door.requests += submission.requests();
+            door.held.push((lane, submission));
+            if door.requests >= REQUESTS_MAX {
+                lanes.submit_all(door.held.drain(..));
+            }
+        }
+        Some(door) => {
+            door.count(submission.requests(), Instant::now());
+            lanes.submit(lane, submission);
+        }
+        None => lanes.submit(lane, submission),
+    })
+}
+
+impl Door {
+    fn count(&mut self, requests: usize, now: Instant) {
+        if now - self.counted_from >= self.period {
+            (self.counted_from, self.requests) = (now, 0);
+        }
+        self.requests += requests;
+        // Twice what keeps the waves going, so that they do not come and go.
+        if self.requests >= 2 * REQUESTS_MIN && !self.period.is_zero() {
+            self.keeper.notify_one();
+        }
+    }
+}
+
+/// The threads that talk to clients.
+pub struct Waves {
+    threads: Vec<Arc<OnceLock<Thread>>>,
+}
+
+impl Waves {
+    pub fn start(
+        threads: usize,
+        lanes: &Arc<Lanes>,
+        clock: &Clock,
+        options: &Options,
+    ) -> std::io::Result<(Arc<Self>, Vec<Handle>)> {
+        let (mut waves, mut runtimes) = (Self { threads: Vec::new() }, Vec::new());
+        for number in 0..threads {
+            let pacer = Mutex::new(Pacer::new(2 * options.pace));
+            let runtime = spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer))?;
+            let thread = Arc::new(OnceLock::new());
+            runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), options.wave));
+            waves.threads.push(thread);
+            runtimes.push(runtime);
+        }
+        Ok((Arc::new(waves), runtimes))
+    }
+
+    pub fn replies_are_ready(&self) {
+        self.threads.iter().filter_map(|thread| thread.get()).for_each(Thread::unpark);
+    }
+}
+
+/// Between waves, clients' packets are left in their sockets and wake nobody.
+fn rest(pacer: &Mutex<Pacer>) {
+    let Some((Some(opens_at), period)) = with_door(|door| (door.opens_at, door.period)) else {
+        return pacer.lock().rest();
+    };
+    let left = || opens_at.saturating_duration_since(Instant::now());
+    // Replies that come while it sleeps share a packet.
+    std::thread::sleep(left().min(period / REPLY_PACKETS_MAX));
+    if !left().is_zero() {
+        std::thread::park_timeout(left());
+    }
+    if left().is_zero() {
+        with_door(|door| door.keeper.notify_one());
+    }
+}
+
+async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, period: Duration) {
+    me.get_or_init(std::thread::current);
+    let keeper = Arc::new(Notify::new());
+    DOOR.set(Some(Door {
+        period,
+        counted_from: Instant::now(),
+        requests: 0,
+        opens_at: None,
+        held: Vec::new(),
+        keeper: keeper.clone(),
+    }));
+    loop {
+        keeper.notified().await;
+        loop {
+            let opens_at = next_wave(&clock, period);
+            with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
+            // The coarse timer is for a thread that is too busy ever to rest.
+            while Instant::now() < opens_at {
+                let _ = tokio::time::timeout_at(opens_at.into(), keeper.notified()).await;
+            }
+            // Once for the sockets to be polled, and once for what they held to reach the door.
+            tokio::task::yield_now().await;
+            tokio::task::yield_now().await;
+            let is_quiet = with_door(|door| {
+                lanes.submit_all(door.held.drain(..));
+                door.opens_at = None;
+                door.requests < REQUESTS_MIN
+            });
+            if is_quiet != Some(false) {
+                break;
+            }
+        }
+    }
+}
+
+/// The next multiple of `period` in true time, as near as this node can tell.
+fn next_wave(clock: &Clock, period: Duration) -> Instant {
+    let middle =
+        clock.read().interval.map_or(0, |now| (now.earliest + now.error_bound()).as_nanos());
+    let elapsed = middle.rem_euclid(period.as_nanos() as i64);
+    Instant::now() + period - Duration::from_nanos(elapsed as u64)
+}
