@@ -50,7 +50,7 @@ pub(crate) fn stop(folder: &Path, error: &io::Error) -> ! {
     unsafe { libc::_exit(EXIT_DISK_FAILED) }
 }
 
-/// The storage libraries panic on some kinds of damage, on threads of their own. This makes such a
+/// fjall panics on some kinds of damage, on threads of its own. This makes such a
 /// panic a stop with advice. The advice names the first folder opened, which in a node is the only one.
 pub(crate) fn explain_library_panics(folder: &Path) {
     static ONCE: Once = Once::new();
@@ -59,7 +59,7 @@ pub(crate) fn explain_library_panics(folder: &Path) {
         panic::set_hook(Box::new(move |panic| {
             report(panic);
             let file = panic.location().map_or("", |location| location.file());
-            if ["/raft-engine", "/fjall", "/lsm-tree"].iter().any(|name| file.contains(name)) {
+            if ["/fjall", "/lsm-tree"].iter().any(|name| file.contains(name)) {
                 stop(&folder, &damaged(panic.payload_as_str().unwrap_or("a check failed")));
             }
         }));

@@ -122,7 +122,7 @@ impl Store {
         archives.sweep(background);
 
         let (services, log) = (self.0.services.clone(), self.0.log.clone());
-        let job = move || services.finish(log.keep_up(&services.counters, &services.closing));
+        let job = move || services.finish(log.keep_up(&services.log, &services.closing));
         background.upkeep.run(job);
 
         let Archives::Runs(runs) = archives else { return };

@@ -3,10 +3,16 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
 
 use crate::EXIT_DISK_FAILED;
+use crate::background::Closing;
+
+const DELETION_STEP_BYTES: u64 = 2 << 20;
+const DELETION_STEP_PAUSE: Duration = Duration::from_millis(2);
 
 /// Turns the two signals that a disk can raise into clear stops, and lifts the limit on open files
 /// as far as is allowed. Returns that limit.
@@ -61,6 +67,25 @@ pub fn write_back(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
         error if error.kind() == io::ErrorKind::Unsupported => Ok(()),
         error => Err(error),
     }
+}
+
+/// A file system that discards freed blocks does so at once, and holds up the log's syncs for tens
+/// of milliseconds if a large file goes in one step.
+pub fn delete_gently(path: &Path, closing: &Closing) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    std::fs::remove_file(path)?;
+    let metadata = file.metadata()?;
+    // Another link means that a backup shares the data.
+    let steps = if metadata.nlink() == 0 { metadata.len() / DELETION_STEP_BYTES } else { 0 };
+    if let Some(folder) = path.parent().filter(|_| steps > 0) {
+        // So that no power cut brings the name back on a file that is cut short.
+        sync_folder(folder)?;
+    }
+    for step in (0..steps).rev() {
+        file.set_len(step * DELETION_STEP_BYTES)?;
+        closing.pause(DELETION_STEP_PAUSE)?;
+    }
+    Ok(())
 }
 
 pub fn sync_folder(folder: &Path) -> io::Result<()> {

@@ -1,174 +1,119 @@
-//! The log's files, as raft-engine sees them. This layer adds two things.
+//! The log's files, which are numbered without gaps.
 //!
 //! A sync that only overwrites blocks needs no change to the file system's own records, which
-//! halves its time. raft-engine recycles files once the log has reached its full size; until then
-//! new files start as a spare that was filled with zeros beforehand.
-//!
-//! And a failed write or sync stops the process with advice, where raft-engine would panic.
+//! halves its time. So a new file starts as the *spare*, if there is one: an old file that is no
+//! longer needed, or else one that was filled with zeros.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
 
-use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
-
+use super::index::Place;
 use crate::background::Closing;
 use crate::failure::Outcome;
 use crate::folder::LOG;
-use crate::system::write_back;
+use crate::system::{delete_gently, sync_folder, write_back};
+
+pub type FileNumber = u32;
 
 const SPARE: &str = "spare";
 const DRAFT_SPARE: &str = "spare.draft";
 const ZEROS_BYTES: usize = 256 << 10;
 
+pub struct LogFile {
+    pub number: FileNumber,
+    pub path: PathBuf,
+    pub file: File,
+}
+
+impl LogFile {
+    pub fn read(&self, place: Place) -> io::Result<Vec<u8>> {
+        let mut spelled = vec![0; place.bytes as usize];
+        self.file.read_exact_at(&mut spelled, place.offset.into()).in_file(&self.path)?;
+        Ok(spelled)
+    }
+
+    pub fn bytes(&self) -> io::Result<u64> {
+        Ok(self.file.metadata().in_file(&self.path)?.len())
+    }
+}
+
 pub struct Files {
-    folder: Arc<Path>,
-    /// Whether the newest file was an old one reused. If so the next will be too.
-    recycling: AtomicBool,
+    folder: PathBuf,
+    /// Only the upkeep sets it, and only the writer clears it.
+    has_spare: AtomicBool,
 }
 
 impl Files {
-    pub fn new(folder: &Path) -> Self {
-        Self { folder: folder.into(), recycling: AtomicBool::new(false) }
+    pub fn new(data_folder: &Path) -> Self {
+        let folder = data_folder.join(LOG);
+        Self { has_spare: AtomicBool::new(folder.join(SPARE).exists()), folder }
     }
 
-    fn path(&self, name: &str) -> PathBuf {
-        self.folder.join(LOG).join(name)
-    }
-
-    pub fn prepare_spare(&self, bytes: u64, closing: &Closing) -> io::Result<()> {
-        if self.recycling.load(Relaxed) || self.path(SPARE).try_exists()? {
-            return Ok(());
+    pub fn numbers(&self) -> io::Result<Vec<FileNumber>> {
+        let mut numbers = Vec::new();
+        for file in fs::read_dir(&self.folder).in_file(&self.folder)? {
+            let parse = |name: &str| name.strip_suffix(".raftlog")?.parse::<FileNumber>().ok();
+            numbers.extend(file?.file_name().to_str().and_then(parse));
         }
-        let (draft, zeros) = (File::create(self.path(DRAFT_SPARE))?, vec![0; ZEROS_BYTES]);
-        for offset in (0..bytes).step_by(ZEROS_BYTES) {
+        numbers.sort_unstable();
+        Ok(numbers)
+    }
+
+    pub fn path(&self, number: FileNumber) -> PathBuf {
+        self.folder.join(format!("{number:010}.raftlog"))
+    }
+
+    pub fn open(&self, number: FileNumber) -> io::Result<LogFile> {
+        let path = self.path(number);
+        let file = File::options().read(true).write(true).open(&path).in_file(&path)?;
+        Ok(LogFile { number, path, file })
+    }
+
+    /// The name is durable before anything is written, so no frame lands under a file's old name.
+    pub fn create(&self, number: FileNumber) -> io::Result<LogFile> {
+        let path = self.path(number);
+        // Without a spare the file starts empty, which is only slower.
+        if self.has_spare() {
+            fs::rename(self.folder.join(SPARE), &path).in_file(&path)?;
+            self.has_spare.store(false, SeqCst);
+        } else {
+            File::create_new(&path).and_then(|file| file.sync_all()).in_file(&path)?;
+        }
+        sync_folder(&self.folder)?;
+        self.open(number)
+    }
+
+    pub fn has_spare(&self) -> bool {
+        self.has_spare.load(SeqCst)
+    }
+
+    pub fn make_spare(&self, bytes: u64, closing: &Closing) -> io::Result<()> {
+        let path = self.folder.join(DRAFT_SPARE);
+        let (draft, zeros) = (File::create(&path)?, vec![0; ZEROS_BYTES.min(bytes as usize)]);
+        for offset in (0..bytes).step_by(zeros.len()) {
             closing.check()?;
             draft.write_all_at(&zeros, offset)?;
-            write_back(&draft, offset, ZEROS_BYTES)?;
+            write_back(&draft, offset, zeros.len())?;
         }
         draft.sync_all()?;
-        fs::rename(self.path(DRAFT_SPARE), self.path(SPARE))
+        self.keep_as_spare(&path)
     }
 
-    fn handle(&self, path: &Path, create: bool) -> io::Result<LogFile> {
-        let file = File::options().read(true).write(true).create(create).truncate(false).open(path);
-        Ok(LogFile { file: file.in_file(path)?, folder: self.folder.clone() })
+    fn keep_as_spare(&self, path: &Path) -> io::Result<()> {
+        fs::rename(path, self.folder.join(SPARE)).in_file(path)?;
+        self.has_spare.store(true, SeqCst);
+        Ok(())
     }
-}
 
-fn is_append_file(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == "raftlog")
-}
-
-impl FileSystem for Files {
-    type Handle = LogFile;
-    type Reader = Place;
-    type Writer = Place;
-
-    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
-        if is_append_file(path.as_ref()) {
-            self.recycling.store(false, Relaxed);
-            // Without a spare the file starts empty, which is only slower.
-            let _ = fs::rename(self.path(SPARE), &path);
+    /// Takes a file that the log no longer needs. One of `full_bytes` can become the spare.
+    pub fn recycle(&self, old: LogFile, full_bytes: u64, closing: &Closing) -> io::Result<()> {
+        if !self.has_spare() && old.bytes()? >= full_bytes {
+            return self.keep_as_spare(&old.path);
         }
-        self.handle(path.as_ref(), true)
-    }
-
-    fn open<P: AsRef<Path>>(&self, path: P, _: Permission) -> io::Result<LogFile> {
-        self.handle(path.as_ref(), false)
-    }
-
-    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        fs::remove_file(path)
-    }
-
-    fn rename<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        fs::rename(from, to)
-    }
-
-    fn reuse<P: AsRef<Path>>(&self, from: P, to: P) -> io::Result<()> {
-        self.recycling.store(true, Relaxed);
-        fs::rename(from, to)
-    }
-
-    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Place> {
-        Ok(Place { file, offset: 0 })
-    }
-
-    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Place> {
-        Ok(Place { file, offset: 0 })
-    }
-}
-
-pub struct LogFile {
-    file: File,
-    folder: Arc<Path>,
-}
-
-impl Handle for LogFile {
-    fn truncate(&self, bytes: usize) -> io::Result<()> {
-        self.file.set_len(bytes as u64)
-    }
-
-    fn file_size(&self) -> io::Result<usize> {
-        Ok(self.file.metadata()?.len() as usize)
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        self.file.sync_data().or_stop(&self.folder);
-        Ok(())
-    }
-}
-
-/// An offset in a file that several threads share.
-pub struct Place {
-    file: Arc<LogFile>,
-    offset: u64,
-}
-
-impl Read for Place {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.file.file.read_at(buffer, self.offset)?;
-        self.offset += count as u64;
-        Ok(count)
-    }
-}
-
-impl Write for Place {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.file.file.write_all_at(bytes, self.offset).or_stop(&self.file.folder);
-        self.offset += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Seek for Place {
-    fn seek(&mut self, to: SeekFrom) -> io::Result<u64> {
-        self.offset = match to {
-            SeekFrom::Start(offset) => offset,
-            SeekFrom::Current(by) => self.offset.saturating_add_signed(by),
-            SeekFrom::End(by) => (self.file.file_size()? as u64).saturating_add_signed(by),
-        };
-        Ok(self.offset)
-    }
-}
-
-impl WriteExt for Place {
-    fn truncate(&mut self, bytes: usize) -> io::Result<()> {
-        self.offset = bytes as u64;
-        self.file.truncate(bytes)
-    }
-
-    /// Reserving blocks without writing them gains little, so a file with no spare just grows.
-    fn allocate(&mut self, _offset: usize, _bytes: usize) -> io::Result<()> {
-        Ok(())
+        delete_gently(&old.path, closing)
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -22,8 +22,6 @@ use crate::system;
 /// The most that one writer ever has in the device's queue ahead of the log.
 pub const PIECE_BYTES: usize = 256 << 10;
 const DELETION_PERIOD: Duration = Duration::from_millis(200);
-const DELETION_STEP_BYTES: u64 = 2 << 20;
-const DELETION_STEP_PAUSE: Duration = Duration::from_millis(2);
 
 /// Open runs of every store in the process. They may take a quarter of its descriptors.
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
@@ -86,24 +84,9 @@ impl RunFolder {
             let paths = std::mem::take(&mut *self.unwanted.lock());
             for path in paths {
                 // A file that stays only wastes room.
-                let _ = self.delete_gently(&path);
+                let _ = system::delete_gently(&path, &self.closing);
             }
         }
-    }
-
-    /// A file system that discards freed blocks does so at once, and holds up the log's syncs for
-    /// tens of milliseconds if a whole run goes in one step.
-    fn delete_gently(&self, path: &Path) -> io::Result<()> {
-        let file = File::options().write(true).open(path)?;
-        fs::remove_file(path)?;
-        let metadata = file.metadata()?;
-        // Another link means that a backup shares the data.
-        let steps = if metadata.nlink() == 0 { metadata.len() / DELETION_STEP_BYTES } else { 0 };
-        for step in (0..steps).rev() {
-            file.set_len(step * DELETION_STEP_BYTES)?;
-            self.closing.pause(DELETION_STEP_PAUSE)?;
-        }
-        Ok(())
     }
 
     pub fn take_unclaimed(&self) -> Vec<RunFile> {

@@ -208,8 +208,8 @@ fn damage_to_the_label_a_run_or_an_older_log_file_stops_the_node() {
     let node = (folder.path(), Kind::Runs);
     assert_eq!(run("check", node.0, node.1), (ROUNDS, None));
     let logs = files(node.0, ".raftlog");
-    assert!(logs.len() > 1);
-    for file in [&node.0.join("label"), &files(node.0, ".run")[2], &logs[0]] {
+    assert!(logs.len() > 2);
+    for file in [&node.0.join("label"), &files(node.0, ".run")[2], &logs[0], &logs[1]] {
         let stops = |damage: &dyn Fn(Vec<u8>) -> Option<Vec<u8>>, how: &str| {
             assert!(run_damaged("check", node, file, damage).1.is_some(), "{file:?} {how}");
         };
@@ -219,6 +219,15 @@ fn damage_to_the_label_a_run_or_an_older_log_file_stops_the_node() {
             stops(&|bytes| flip(bytes, part, 12), &format!("changed at {part}/12"));
         }
     }
+}
+
+#[test]
+fn damage_to_the_newest_log_file_is_not_taken_for_a_torn_write_if_more_follows() {
+    let folder = create(Kind::Runs);
+    write_rounds(folder.path(), Kind::Runs, 2, 100, |_| {});
+    let newest = files(folder.path(), ".raftlog").pop().unwrap();
+    let early = |bytes| flip(bytes, 1, 10);
+    assert!(run_damaged("check", (folder.path(), Kind::Runs), &newest, early).1.is_some());
 }
 
 #[test]

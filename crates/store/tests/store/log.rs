@@ -70,6 +70,7 @@ fn the_log_agrees_with_the_model() {
     let folder = tempfile::tempdir().unwrap();
     let mut random = SmallRng::seed_from_u64(1);
     let mut replicas = BTreeMap::<GroupId, Replica>::new();
+    let mut before_the_rest = Vec::new();
     for life in 0..8 {
         let (mut node, stored) = Node::try_open(folder.path(), Kind::Runs).unwrap();
         assert!(stored.iter().map(|stored| &stored.group).eq(replicas.keys()));
@@ -94,14 +95,12 @@ fn the_log_agrees_with_the_model() {
             }
         }
         node.write(Vec::new());
-        if life % 3 == 2 {
-            let rewritten = || {
-                let bytes =
-                    |file: &std::path::PathBuf| file.metadata().map_or(0, |meta| meta.len());
-                files(folder.path(), ".rewrite").iter().map(bytes).sum::<u64>()
-            };
-            let before = rewritten();
-            wait_until("a purge copies entries forward", || rewritten() != before);
+        if life % 3 == 0 {
+            before_the_rest = files(folder.path(), ".raftlog");
+        } else if life % 3 == 2 {
+            assert!(replicas.range(6..).any(|(_, resting)| !resting.entries.is_empty()));
+            let gone = || before_the_rest.iter().all(|file| !file.exists());
+            wait_until("a purge copies entries forward", gone);
         }
         replicas.iter().for_each(|(group, replica)| replica.check(*group, &node));
     }

@@ -1,0 +1,143 @@
+//! A power cut in the middle of every kind of write: each sector that it touched holds the old
+//! bytes or the new. The log must come back as it was before the write or after it, and go on.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::channel;
+
+use meridian_engine::{Entry, LogBatch, LogWrite, ReplicaState};
+use meridian_model::GroupId;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::{FILE_BYTES_MIN, LogFiles, Writer};
+use crate::background::Closing;
+use crate::folder::LOG;
+
+const SECTOR_BYTES: usize = 512;
+const GROUPS: GroupId = 4;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Replica {
+    state: ReplicaState,
+    manifest: Vec<u8>,
+    entries: Vec<Entry>,
+}
+
+type Replicas = BTreeMap<GroupId, Replica>;
+
+struct Life {
+    log: Arc<LogFiles>,
+    writer: Writer,
+    replicas: Replicas,
+}
+
+impl Life {
+    fn start(folder: &Path) -> Self {
+        let (log, writer, found) =
+            LogFiles::recover(folder, 3 * FILE_BYTES_MIN, &Arc::default()).unwrap();
+        let read = |(group, found): (GroupId, super::Recovered)| {
+            let entries = found.entries.iter().map(|it| log.entry(group, it.index).unwrap());
+            let entries = entries.collect();
+            (group, Replica { state: found.state, manifest: found.manifest, entries })
+        };
+        Self { replicas: found.into_iter().map(read).collect(), log, writer }
+    }
+
+    /// Writes one frame. Group 0 mostly rests, so that what it holds has to be carried.
+    fn write(&mut self, random: &mut SmallRng) {
+        if self.log.excess_files() > 0 && random.random() {
+            let oldest = self.log.index.lock().files.values().next().cloned().unwrap();
+            if self.log.index.lock().oldest == oldest.number {
+                return self.writer.carry(self.log.next_carry(&oldest).unwrap());
+            }
+            drop(oldest);
+            let (log, closing) = (&self.log, Closing::default());
+            let emptied = log.empty_oldest(&self.writer, &closing).unwrap();
+            log.files.recycle(emptied, log.file_bytes, &closing).unwrap();
+        }
+        let lowest = u32::from(random.random_ratio(9, 10));
+        let group = random.random_range(lowest..GROUPS);
+        let replica = self.replicas.get_mut(&group).unwrap();
+        if random.random_ratio(1, 8) {
+            replica.manifest = vec![random.random(); 900];
+            return self.writer.set_manifest(group, replica.manifest.clone());
+        }
+        replica.state.term += 1;
+        let end = replica.entries.last().map_or(1, |last| last.index + 1);
+        let replaced = random.random_range(0..=replica.entries.len().min(1));
+        let entry = |index| {
+            let data = vec![random.random_range(1..=255); random.random_range(0..6_000)].into();
+            Entry { index, term: replica.state.term, data, ..Entry::default() }
+        };
+        let new: Vec<_> = (end - replaced as u64..).take(3).map(entry).collect();
+        replica.entries.truncate(replica.entries.len() - replaced);
+        replica.entries.extend(new.clone());
+        replica.entries.drain(..replica.entries.len().saturating_sub(6));
+        let first = replica.entries[0].index;
+        let writes =
+            [LogWrite::Append(new), LogWrite::State(replica.state), LogWrite::Compact(first)];
+        let batch = LogBatch { number: 0, writes: writes.map(|it| (group, it)).into(), sync: true };
+        let (written, wait) = channel();
+        self.writer.persist(batch, Arc::new(move |_| written.send(()).unwrap()));
+        wait.recv().unwrap();
+    }
+}
+
+/// By inode, since files are renamed. Each is held open, so that its inode is not used again.
+fn contents(folder: &Path) -> BTreeMap<u64, (PathBuf, Vec<u8>, fs::File)> {
+    let paths = fs::read_dir(folder.join(LOG)).unwrap().map(|file| file.unwrap().path());
+    let read = |path: PathBuf| {
+        let (bytes, file) = (fs::read(&path).unwrap(), fs::File::open(&path).unwrap());
+        (file.metadata().unwrap().ino(), (path, bytes, file))
+    };
+    paths.map(read).collect()
+}
+
+fn tear(old: &[u8], new: &[u8], random: &mut SmallRng) -> Vec<u8> {
+    let (mut torn, lost) = (new.to_vec(), [0.02, 0.5, 1.0][random.random_range(0..3)]);
+    for (sector, bytes) in torn.chunks_mut(SECTOR_BYTES).enumerate() {
+        if random.random_bool(lost) {
+            let old = old.iter().skip(sector * SECTOR_BYTES).chain(std::iter::repeat(&0));
+            bytes.iter_mut().zip(old).for_each(|(byte, old)| *byte = *old);
+        }
+    }
+    if random.random_ratio(1, 3) {
+        torn.truncate(random.random_range(old.len()..=new.len()));
+    }
+    torn
+}
+
+#[test]
+fn a_torn_write_is_found_whole_or_not_at_all() {
+    let (folder, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(1));
+    let folder = folder.path();
+    fs::create_dir(folder.join(LOG)).unwrap();
+    let writes = (0..GROUPS).map(|group| (group, LogWrite::State(ReplicaState::default())));
+    LogFiles::format(folder, LogBatch { number: 0, writes: writes.collect(), sync: true }).unwrap();
+    let (mut life, mut undone, mut kept) = (Life::start(folder), 0, 0);
+    for _ in 0..150 {
+        (0..random.random_range(0..30)).for_each(|_| life.write(&mut random));
+        if !life.log.files.has_spare() && random.random() {
+            life.log.files.make_spare(FILE_BYTES_MIN, &Closing::default()).unwrap();
+        }
+        let (before, old_files) = (life.replicas.clone(), contents(folder));
+        life.write(&mut random);
+        life.writer.close();
+        for (inode, (path, new, _)) in contents(folder) {
+            let old = old_files.get(&inode).map_or(&[][..], |old| &old.1);
+            if *old != new {
+                fs::write(path, tear(old, &new, &mut random)).unwrap();
+            }
+        }
+        let after = std::mem::replace(&mut life, Life::start(folder)).replicas;
+        assert!(life.replicas == before || life.replicas == after);
+        undone += u32::from(life.replicas != after);
+        kept += u32::from(life.replicas != before);
+    }
+    assert!(undone > 20 && kept > 5, "{undone} writes were undone and {kept} kept");
+    assert!(life.log.index.lock().oldest > 150, "old files were not given up");
+}

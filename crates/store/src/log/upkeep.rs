@@ -1,0 +1,121 @@
+//! Keeping the log at its size. The oldest file goes once whatever is still held in it has been
+//! carried to the end of the log. A busy group has dropped such entries by itself long before, so
+//! that is little: the entries, states and manifests of groups that rest.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use meridian_model::GroupId;
+
+use super::files::{FileNumber, LogFile};
+use super::index::{Index, Place};
+use super::record::{self, Frame};
+use super::{LogFiles, Writer};
+use crate::background::Closing;
+use crate::failure::Outcome;
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// The most that carrying adds to one write, besides a single larger entry or manifest.
+const CARRY_BYTES: usize = 128 << 10;
+/// A reader is done with a file within a read's time.
+const READER_PAUSE: Duration = Duration::from_millis(1);
+
+/// One step in emptying the oldest file.
+pub struct Carry {
+    from: FileNumber,
+    entries: Vec<(GroupId, u64, Place, Vec<u8>)>,
+}
+
+impl Carry {
+    /// Adds to the frame what is still held, and gives the file up if there is no such thing.
+    pub fn spell(self, index: &mut Index, frame: &mut Frame) {
+        for (group, at, place, spelled) in &self.entries {
+            if index.groups[group].entries.get(*at) == Some(*place) {
+                frame.carry(spelled);
+            }
+        }
+        if !self.entries.is_empty() {
+            return;
+        }
+        for (&group, held) in &mut index.groups {
+            if frame.len() >= CARRY_BYTES {
+                return;
+            }
+            let left = held.entries.in_oldest(self.from).next();
+            assert_eq!(left, None, "group {group} has an entry in a file that is given up");
+            if let Some((_, state)) = held.state.filter(|it| it.0 <= self.from) {
+                frame.state(group, state);
+            }
+            if let Some((_, manifest)) = held.manifest.as_ref().filter(|it| it.0 <= self.from) {
+                frame.manifest(group, manifest);
+            }
+        }
+        frame.oldest(self.from + 1);
+    }
+}
+
+impl LogFiles {
+    /// Keeps a spare file ready and gives up old ones, until the store closes.
+    pub fn keep_up(&self, writer: &Writer, closing: &Closing) -> io::Result<()> {
+        loop {
+            let (excess, wants_spare) = (self.excess_files(), !self.files.has_spare());
+            // While there is a spare, one file too many waits to become the next.
+            if excess > u64::from(!wants_spare) {
+                let oldest = self.empty_oldest(writer, closing)?;
+                self.files.recycle(oldest, self.file_bytes, closing)?;
+            } else if wants_spare && self.counters.log_bytes_written.get() > self.file_bytes / 16 {
+                // A node that writes less never needs a second file.
+                self.files.make_spare(self.file_bytes, closing)?;
+            } else {
+                closing.pause(PERIOD)?;
+            }
+        }
+    }
+
+    /// Groups that cannot save their books hold more than they should, and carrying that around
+    /// would gain nothing. So the log may always be half as large again as what is held.
+    pub(super) fn excess_files(&self) -> u64 {
+        let index = self.index.lock();
+        let allowed = self.wanted_bytes.max(index.live_bytes() * 3 / 2).div_ceil(self.file_bytes);
+        (index.files.len() as u64).saturating_sub(allowed.max(1))
+    }
+
+    pub(super) fn empty_oldest(&self, writer: &Writer, closing: &Closing) -> io::Result<LogFile> {
+        let oldest = self.index.lock().files.values().next().cloned();
+        let mut oldest = oldest.expect("the log has a file");
+        while self.index.lock().oldest <= oldest.number {
+            closing.check()?;
+            writer.carry(self.next_carry(&oldest)?);
+        }
+        self.index.lock().files.remove(&oldest.number);
+        loop {
+            match Arc::try_unwrap(oldest) {
+                Ok(unread) => return Ok(unread),
+                Err(shared) => oldest = shared,
+            }
+            closing.pause(READER_PAUSE)?;
+        }
+    }
+
+    pub(super) fn next_carry(&self, from: &LogFile) -> io::Result<Carry> {
+        let (mut index, mut bytes) = (self.index.lock(), 0);
+        let held = index.groups.iter_mut().flat_map(|(&group, held)| {
+            held.entries.in_oldest(from.number).map(move |(at, place)| (group, at, place))
+        });
+        let fits = |(.., place): &(_, _, Place)| {
+            let before = bytes;
+            bytes += place.bytes as usize;
+            before < CARRY_BYTES
+        };
+        let places: Vec<_> = held.take_while(fits).collect();
+        drop(index);
+        let read = |(group, at, place)| {
+            let spelled = from.read(place)?;
+            record::entry(group, at, &spelled).in_file(&from.path)?;
+            Ok((group, at, place, spelled))
+        };
+        let entries = places.into_iter().map(read).collect::<io::Result<_>>()?;
+        Ok(Carry { from: from.number, entries })
+    }
+}
