@@ -14,8 +14,8 @@ pub struct Profile {
     /// gone after all of it.
     pub silence: Span,
     /// A debit that waits on undecided credits can be neither paid nor declined while more keep
-    /// coming, and a queue builds behind it. Once it is this old, younger credits to its wallet are
-    /// turned away.
+    /// coming, and a queue builds behind it. Once it has waited this long, its wallet is drained.
+    /// A shorter time keeps less money moving, so more is declined.
     pub starving: Span,
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
     /// grows whenever there is room, and well below every timeout.
@@ -24,7 +24,7 @@ pub struct Profile {
 
 impl Profile {
     pub const ONE_REGION: Self =
-        Self { silence: SILENCE, starving: ms(8), admitted_latency: ms(40) };
+        Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40) };
     /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
     pub const ACROSS_REGIONS: Self =
         Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
