@@ -6,6 +6,7 @@
 #
 # Cases (faults that come and go start a third of the way in):
 #   peak uniform hot-credit hot-debit merchant   that workload alone
+#   trace          the file given with --trace FILE, in place of a workload, its rate and its length
 #   audit          peak, with one full audit
 #   wide           peak, with ten 1,000-leg transfers a second
 #   kill           peak; a node is killed, and restarted at two thirds
@@ -29,12 +30,13 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 [[ $# -ge 1 ]] || usage
 name=$1; shift
 case $name in
-    peak | uniform | hot-credit | hot-debit | merchant) workload=$name ;;
+    peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
     audit | wide | kill | pause | overload | restart | idle) workload=peak ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
 rate=10000 seconds=30 warmup=2 wallets=1000000 shards=2000 bench_flags=()
+[[ $name != trace ]] || warmup=0
 while [[ $# -gt 0 && $1 != -- ]]; do
     case $1 in
         --rate | --seconds | --warmup | --wallets | --shards | --workload)
@@ -125,12 +127,16 @@ after_load() {
 mapfile -t masters < <(listed masters name)
 mapfile -t node_pids < <(listed nodes pid)
 note case "\"$name\""; note label "\"${LABEL:-$MERIDIAN}\""; note workload "\"$workload\""
-note rate "$rate"; note wallets "$wallets"; note shards "$shards"; note warmup_s "$warmup"
+note shards "$shards"; note warmup_s "$warmup"
 note up_flags "\"${up_flags[*]}\""; note host_cores "$(nproc)"
+if [[ $name != trace ]]; then
+    note rate "$rate"; note wallets "$wallets"
+    bench_flags+=(--workload "$workload" --wallets "$wallets" --rate "$rate" --seconds "$seconds")
+fi
 
 before_load
-"$MERIDIAN" bench --workload "$workload" --wallets "$wallets" --rate "$rate" --seconds "$seconds" \
-    --warmup "$warmup" --json "${bench_flags[@]}" >"$dir/report" 2> >(tee "$dir/progress" >&2) &
+"$MERIDIAN" bench --warmup "$warmup" --json "${bench_flags[@]}" >"$dir/report" \
+    2> >(tee "$dir/progress" >&2) &
 bench=$!
 until grep -qs '^load started' "$dir/progress" || ! kill -0 $bench 2>/dev/null; do sleep 0.05; done
 ! kill -0 $bench 2>/dev/null || during_load
