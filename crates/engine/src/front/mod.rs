@@ -270,7 +270,7 @@ impl Front {
         {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         }
-        self.window.adapt(lane.now);
+        self.window.adapt(lane.now, !self.queue.is_empty());
         self.window.stalled = 0;
         let (mut failed, mut resent) = (vec![], 0);
         for call in self.calls.iter_mut() {

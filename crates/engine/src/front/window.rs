@@ -4,10 +4,15 @@
 //! throughput collapses. No fixed limit fits: the bottleneck may be this lane, a hot group on
 //! another node, or a disk. So the window is what the lane has lately been able to finish in a
 //! target time. By Little's law that bounds the latency of admitted work, whatever is slow.
+//!
+//! A lane that was offered little has learned nothing of what it could finish. So the window closes
+//! only while requests queue for it, and otherwise stands open for a burst.
 
 use meridian_time::{Monotonic, Span};
 
 const WINDOW_MIN: usize = 1_024;
+/// About what the slowest lane finishes in the target time, so a burst of this size is safe.
+const WINDOW_RESTED: usize = 8_192;
 /// A fall in the rate is believed slowly, so that a failover does not leave the window shut.
 const DECAY: usize = 16;
 
@@ -15,6 +20,9 @@ pub struct Window {
     target: Span,
     size: usize,
     size_min: usize,
+    size_rested: usize,
+    /// Whether requests were seen waiting in this period.
+    pressed: bool,
     finished: usize,
     period_ends: Monotonic,
     /// Requests that have long been waiting for something that is down. They do not fill the
@@ -26,10 +34,13 @@ impl Window {
     pub fn new(target: Span, requests_max: usize) -> Self {
         // Under a small limit some of it is left for the queue, which the simulator then reaches.
         let size_min = WINDOW_MIN.min(requests_max.div_ceil(2));
+        let size_rested = WINDOW_RESTED.min(requests_max.div_ceil(2));
         Self {
             target,
-            size: size_min,
+            size: size_rested,
             size_min,
+            size_rested,
+            pressed: false,
             finished: 0,
             period_ends: Monotonic::ZERO,
             stalled: 0,
@@ -48,12 +59,15 @@ impl Window {
         self.finished += 1;
     }
 
-    pub fn adapt(&mut self, now: Monotonic) {
+    pub fn adapt(&mut self, now: Monotonic, any_queued: bool) {
+        self.pressed |= any_queued;
         if now >= self.period_ends {
             let period = self.target + (now - self.period_ends);
             let per_target = self.finished as i64 * self.target.as_nanos() / period.as_nanos();
-            self.size = (self.size - self.size / DECAY).max(per_target as usize).max(self.size_min);
-            (self.finished, self.period_ends) = (0, now + self.target);
+            let least =
+                if self.pressed { self.size_min } else { self.size_rested.min(2 * self.size) };
+            self.size = (self.size - self.size / DECAY).max(per_target as usize).max(least);
+            (self.finished, self.pressed, self.period_ends) = (0, false, now + self.target);
         }
     }
 }
@@ -67,7 +81,7 @@ mod tests {
         for _ in 0..5_000 {
             *now += Span::from_millis(1);
             (0..capacity.min(window.size / 5)).for_each(|_| window.finish());
-            window.adapt(*now);
+            window.adapt(*now, true);
         }
         window.size
     }
@@ -78,5 +92,17 @@ mod tests {
         assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
         assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
         assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);
+    }
+
+    #[test]
+    fn a_lane_with_nothing_queued_makes_room_for_a_burst() {
+        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        settle(&mut window, &mut now, 0);
+        assert!(!window.has_room(WINDOW_MIN));
+        for _ in 0..5 {
+            now += Span::from_millis(40);
+            window.adapt(now, false);
+        }
+        assert!(window.has_room(WINDOW_RESTED - 1) && !window.has_room(WINDOW_RESTED));
     }
 }

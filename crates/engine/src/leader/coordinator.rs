@@ -23,6 +23,9 @@ use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
 
 /// Further requests for an identity that is under way are told to come back.
 const JOINERS_MAX: usize = 16;
+/// A transfer that loses to an older one is tried again here, a round of replication later. After
+/// this many losses it goes back to its front, which knows whether anyone still waits for it.
+const LOSSES_MAX: u8 = 32;
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
 pub struct Underway {
@@ -31,6 +34,7 @@ pub struct Underway {
     stamp: Timestamp,
     /// The stamp of the first request for this identity, which gives it its age.
     since: Timestamp,
+    losses: u8,
     transfer: Transfer,
     currency: Option<Currency>,
     postings: Few<Posting>,
@@ -80,6 +84,7 @@ enum Ending {
     /// Waiting for commit-wait with its locks held.
     Committed,
     Retry,
+    Lost,
     Declined(Outcome),
     Invalid(Invalid),
 }
@@ -120,6 +125,7 @@ impl<B: Book> Leader<'_, B> {
                     caller,
                     stamp,
                     since,
+                    losses: 0,
                     transfer,
                     currency,
                     postings,
@@ -138,8 +144,11 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn retry_own(&mut self, identity: Identity, age: Age) {
         let postings = &self.tenure.transfers[&identity].postings;
         if self.rule(postings, age) != Ruling::Wait {
-            self.tenure.holds.unpark(postings, age, Waiter::Own(identity));
-            let underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+            let mut underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+            if super::holds::knob("INHERIT", 1) == 1 {
+            underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);
+            }
+            self.tenure.holds.unpark(&underway.postings, age, Waiter::Own(identity));
             self.admit(underway);
         }
     }
@@ -160,11 +169,11 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Wait => {
                 self.lane.counters.debits_parked += 1;
-                self.tenure.holds.park(&underway.postings, age, Waiter::Own(identity));
+                self.tenure.holds.park(&underway.postings, age, Waiter::Own(identity), self.lane.now);
             }
             Ruling::Yield => {
                 self.lane.counters.credits_yielded += 1;
-                return self.reply(underway, stamp, Answer::Again);
+                self.tenure.log_then(&Record::Close(underway.stamp), Then::Yielded(identity, super::holds::knob("ROUNDS", 0) as u8));
             }
             Ruling::Decline(slot) => {
                 let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
@@ -226,6 +235,7 @@ impl<B: Book> Leader<'_, B> {
             caller: None,
             stamp,
             since: stamp,
+            losses: 0,
             transfer,
             currency: None,
             postings,
@@ -266,6 +276,10 @@ impl<B: Book> Leader<'_, B> {
             Vote::Busy => {
                 self.lane.counters.busy_votes += 1;
                 self.abort(serial, Ending::Retry);
+            }
+            Vote::Contended => {
+                self.lane.counters.contended_votes += 1;
+                self.abort(serial, Ending::Lost);
             }
             Vote::Declined { wallet, at } => {
                 self.lane.counters.remote_declines += 1;
@@ -316,7 +330,7 @@ impl<B: Book> Leader<'_, B> {
                 Some(Record::Decline(Decision { transfer, outcome, attempt: serial }))
             }
             Ending::Invalid(why) => Some(underway.rejection(serial, why)),
-            Ending::Retry | Ending::Committed => None,
+            Ending::Retry | Ending::Lost | Ending::Committed => None,
         };
         // Both go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
@@ -332,9 +346,34 @@ impl<B: Book> Leader<'_, B> {
         let (after, answer) = match attempt.ending {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
+            Some(Ending::Lost) => {
+                let identity = attempt.identity;
+                let rounds = super::holds::knob("ROUNDS", 0) + super::holds::knob("GROW", 0) * i64::from(underway.losses);
+                self.tenure.transfers.insert(identity, underway);
+                return self.yielded(identity, rounds as u8);
+            }
             _ => (attempt.stamp, Answer::Again),
         };
         self.reply(underway, after, answer);
+    }
+
+    pub(super) fn yielded(&mut self, identity: Identity, rounds: u8) {
+        if rounds > 0 {
+            let stamp = self.tenure.transfers[&identity].stamp;
+            return self.tenure.log_then(&Record::Close(stamp), Then::Yielded(identity, rounds - 1));
+        }
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays while it yields");
+        self.try_again(underway);
+    }
+
+    fn try_again(&mut self, mut underway: Box<Underway>) {
+        underway.losses += 1;
+        if underway.losses > LOSSES_MAX || self.lane.clock.is_err() || self.is_full() {
+            let stamp = underway.stamp;
+            return self.reply(underway, stamp, Answer::Again);
+        }
+        if super::holds::knob("FORGET", 0) == 1 { underway.since = underway.stamp; }
+        self.admit(underway);
     }
 
     pub(super) fn declined(&mut self, identity: Identity) {

@@ -7,7 +7,7 @@
 //! see [`Holds::may_park`].
 
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use meridian_model::{Admission, Identity, scatter};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -83,8 +83,24 @@ struct Hold {
     /// In order of stamp. A released claim loses its age, and the first is never a released one.
     claims: VecDeque<(Timestamp, Option<Age>)>,
     live_claims: usize,
-    queue: BTreeSet<(Age, Waiter)>,
+    /// With the time at which each came.
+    queue: BTreeMap<(Age, Waiter), Monotonic>,
+    wanted: i128,
     guests_queued: usize,
+    drain: Option<Drain>,
+}
+
+/// A pause in a wallet's credits, which lasts until all who were queued at its start are decided.
+#[derive(Clone, Copy)]
+struct Drain {
+    /// The age of the waiter that starved. Younger credits yield.
+    since: Timestamp,
+    began: Timestamp,
+}
+
+pub fn knob(name: &'static str, default: i64) -> i64 {
+    static ALL: std::sync::LazyLock<Vec<(String, i64)>> = std::sync::LazyLock::new(|| std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("K_")?.to_string(), v.parse().ok()?))).collect());
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
 }
 
 pub struct Holds {
@@ -97,6 +113,7 @@ pub struct Holds {
 
 impl Holds {
     pub fn new(admission: Admission, starving: Span) -> Self {
+        let starving = Span::from_millis(knob("STARVE", starving.as_micros() / 1000));
         Self { admission, starving, holds: FxHashMap::default(), woken: vec![] }
     }
 
@@ -104,7 +121,7 @@ impl Holds {
         super::tables::shrink_after_burst(&mut self.holds);
     }
 
-    pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age, now: Timestamp) -> Ruling {
+    pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age) -> Ruling {
         let mut ruling = Ruling::Admit;
         for &Posting { slot, change } in postings {
             let account = book.account(slot);
@@ -112,11 +129,8 @@ impl Holds {
             let (debits, credits) = hold.map_or((0, 0), |hold| (hold.debits, hold.credits));
             let after = i128::from(account.balance) + i128::from(change);
             let lowest = -i128::from(account.terms.overdraft_limit);
-            let older = hold.and_then(|h| h.queue.first()).filter(|first| first.0 < age);
-            let behind_older = older.is_some();
-            let starves_it = self.admission == Admission::Escrow
-                && change > 0
-                && older.is_some_and(|(Age(since, _), _)| now - *since > self.starving);
+            let behind_older = hold.and_then(Hold::first).is_some_and(|first| first.0 < age);
+            let starves_it = change > 0 && hold.is_some_and(|hold| hold.pauses_credits_of(age));
             let must_wait = match self.admission {
                 Admission::Locks => behind_older || hold.is_some_and(|hold| hold.live_claims > 0),
                 Admission::Escrow => change < 0 && (behind_older || after - debits < lowest),
@@ -180,18 +194,20 @@ impl Holds {
         self.contested(postings).all(|slot| self.holds.get(&slot).is_none_or(|h| h.lets_wait(age)))
     }
 
-    pub fn park(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+    pub fn park(&mut self, postings: &[Posting], age: Age, waiter: Waiter, now: Monotonic) {
+        for posting in postings.iter().filter(|p| p.change < 0) { self.holds.entry(posting.slot).or_default().wanted -= i128::from(posting.change); }
         for slot in self.contested(postings) {
             let hold = self.holds.entry(slot).or_default();
             if hold.guests_queued > 0 {
                 self.woken.push(slot);
             }
-            hold.queue.insert((age, waiter));
+            hold.queue.insert((age, waiter), now);
             hold.guests_queued += usize::from(matches!(waiter, Waiter::Guest(_)));
         }
     }
 
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+        for posting in postings.iter().filter(|p| p.change < 0) { self.holds.entry(posting.slot).or_default().wanted += i128::from(posting.change); }
         for slot in self.contested(postings) {
             let hold = self.holds.get_mut(&slot).expect("it was parked");
             hold.queue.remove(&(age, waiter));
@@ -200,18 +216,39 @@ impl Holds {
                 self.woken.push(slot);
             } else if hold.live_claims == 0 {
                 self.holds.remove(&slot);
+            } else {
+                hold.drain = None;
             }
         }
     }
 
+    /// Starts or ends the wallet's drain.
+    pub fn review(&mut self, book: &impl Book, slot: Slot, now: Monotonic, time: Timestamp) {
+        let Some(hold) = self.holds.get_mut(&slot) else { return };
+        let Some((&(Age(since, _), _), &came)) = hold.queue.first_key_value() else { return };
+        let waited = if knob("PARKED", 1) == 1 { now - came } else { time - since };
+        let account = book.account(slot);
+        let in_sight = i128::from(account.balance) + i128::from(account.terms.overdraft_limit) + hold.credits - hold.debits;
+        let patience = if hold.wanted <= in_sight { self.starving * knob("SIGHT", 1) } else { self.starving };
+        let starves = self.admission == Admission::Escrow && waited > patience;
+        let begun = hold.drain.filter(|drain| since <= drain.began);
+        hold.drain = begun.or(starves.then_some(Drain { since, began: time }));
+    }
+
+    /// A debit that drains a wallet is as old as the drain.
+    pub fn lend_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
+        let drains = self.contested(postings).filter_map(|slot| self.holds.get(&slot)?.drain);
+        drains.fold(since, |since, drain| since.min(drain.since))
+    }
+
     pub fn first_waiter(&self, slot: Slot) -> Option<(Age, Waiter)> {
-        self.holds.get(&slot)?.queue.first().copied()
+        self.holds.get(&slot)?.first()
     }
 
     /// A parked guest that an older attempt has since got in front of.
     pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
         let hold = self.holds.get(&slot)?;
-        let guests = hold.queue.iter().filter_map(|&(age, waiter)| match waiter {
+        let guests = hold.queue.keys().filter_map(|&(age, waiter)| match waiter {
             Waiter::Guest(attempt) => Some((age, attempt)),
             Waiter::Own(_) => None,
         });
@@ -224,8 +261,17 @@ impl Hold {
         if change < 0 { &mut self.debits } else { &mut self.credits }
     }
 
+    fn first(&self) -> Option<(Age, Waiter)> {
+        self.queue.first_key_value().map(|first| *first.0)
+    }
+
+    fn pauses_credits_of(&self, age: Age) -> bool {
+        let is_older = |first: (Age, _)| first.0 < age;
+        self.drain.is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
+    }
+
     fn lets_wait(&self, age: Age) -> bool {
-        self.queue.first().is_none_or(|first| age <= first.0)
+        self.first().is_none_or(|first| age <= first.0)
             && self.claims.iter().filter_map(|claim| claim.1).all(|claimed| age < claimed)
     }
 

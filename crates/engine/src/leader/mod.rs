@@ -38,6 +38,7 @@ enum Then {
     Begun(Serial),
     Aborted(Serial),
     Declined(Identity),
+    Yielded(Identity, u8),
     Rejected(Identity, Invalid),
     Prepared(AttemptId),
     Fenced(AttemptId),
@@ -247,6 +248,7 @@ impl<B: Book> Leader<'_, B> {
                 Then::Begun(serial) => self.begun(serial),
                 Then::Aborted(serial) => self.aborted(serial),
                 Then::Declined(identity) => self.declined(identity),
+                Then::Yielded(identity, rounds) => self.yielded(identity, rounds),
                 Then::Rejected(identity, why) => self.rejected(identity, why),
                 Then::Prepared(attempt) => self.prepared(attempt),
                 Then::Fenced(attempt) => self.fenced(attempt),
@@ -262,6 +264,7 @@ impl<B: Book> Leader<'_, B> {
     /// wakes it again, for the next.
     pub fn wake(&mut self) {
         while let Some(slot) = self.tenure.holds.woken.pop() {
+            self.tenure.holds.review(&self.ledger.book, slot, self.lane.now, self.earliest());
             match self.tenure.holds.first_waiter(slot) {
                 Some((age, Waiter::Own(identity))) => self.retry_own(identity, age),
                 Some((age, Waiter::Guest(attempt))) => self.retry_guest(attempt, age),
@@ -331,8 +334,12 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn rule(&self, postings: &[Posting], age: Age) -> Ruling {
-        let now = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        self.tenure.holds.rule(&self.ledger.book, postings, age, now)
+        self.tenure.holds.rule(&self.ledger.book, postings, age)
+    }
+
+    #[inline]
+    fn earliest(&self) -> Timestamp {
+        self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest)
     }
 
     /// Whether new writes must wait. Those that finish old ones never do.

@@ -103,11 +103,11 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
                 self.lane.counters.legs_parked += 1;
-                self.tenure.holds.park(&postings, age, Waiter::Guest(attempt));
+                self.tenure.holds.park(&postings, age, Waiter::Guest(attempt), self.lane.now);
                 let stage = Stage::Parked(Box::new((prepare, postings)));
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
-            Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Busy),
+            Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
             Ruling::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
@@ -130,7 +130,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn evict_guest(&mut self, attempt: AttemptId) {
         let (from, ..) = self.unpark_guest(attempt).expect("only parked guests are queued");
-        self.vote(from, attempt, Vote::Busy);
+        self.vote(from, attempt, Vote::Contended);
     }
 
     /// Does nothing to a guest that is not parked.

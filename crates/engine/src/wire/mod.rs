@@ -193,8 +193,10 @@ pub enum Vote {
     Prepared(Timestamp),
     /// Durable: the attempt will never be prepared here.
     Fenced,
-    /// These three bind no one, so only the leader that opened the attempt may act on them.
+    /// The rest bind no one, so only the leader that opened the attempt may act on them.
     Busy,
+    /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
+    Contended,
     Declined {
         wallet: WalletId,
         at: Timestamp,
