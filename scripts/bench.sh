@@ -10,6 +10,7 @@
 #   audit          peak, with one full audit
 #   wide           peak, with ten 1,000-leg transfers a second
 #   kill           peak; a node is killed, and restarted at two thirds
+#   stop           the same with SIGTERM, as in a rolling restart
 #   pause          peak; a node is stopped for 3 s
 #   overload       peak, at three times the rate for the middle third
 #   restart        peak; then all nodes are killed, and their restart is timed
@@ -31,7 +32,7 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 name=$1; shift
 case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
-    audit | wide | kill | pause | overload | restart | idle) workload=peak ;;
+    audit | wide | kill | stop | pause | overload | restart | idle) workload=peak ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
@@ -98,8 +99,10 @@ before_load() {
 
 during_load() {
     case $name in
-        kill)
-            sleep $((warmup + third)); kill -KILL "${node_pids[0]}"; note fault_at_s $((warmup + third))
+        kill | stop)
+            local -A signal=([kill]=KILL [stop]=TERM)
+            sleep $((warmup + third)); kill -"${signal[$name]}" "${node_pids[0]}"
+            note fault_at_s $((warmup + third))
             sleep $third; note return_at_s $((warmup + 2 * third)); timed_restart ;;
         pause)
             sleep $((warmup + third)); kill -STOP "${node_pids[0]}"; note fault_at_s $((warmup + third))

@@ -84,6 +84,7 @@ impl<D: Disk> Engine<D> {
     pub fn status(&self) -> Status {
         Status {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),
+            could_hand_over: self.groups.iter().any(|it| it.replica.could_hand_over(&self.lane)),
             requests_under_way: self.front.under_way(),
             counters: self.lane.counters.list(),
         }
@@ -102,6 +103,7 @@ impl<D: Disk> Engine<D> {
                 self.front.topology_changed(lane);
             }
             Input::Topology(_) => {}
+            Input::Leave => lane.is_leaving = true,
             Input::WriteOff { group, lost } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.replica.write_off(lane, &lost);
@@ -188,7 +190,7 @@ impl<D: Disk> Engine<D> {
                 self.front.witnessed(lane, from, round, asker, reading);
             }
             Message::Leading { group } => lane.routes.learn(group, from),
-            Message::NotLeading { group } => lane.doubt(group, from),
+            Message::NotLeading { group, heir } => lane.redirect(group, from, heir),
             Message::Answer { group, call, after, answer } => {
                 self.front.answered(lane, from, group, call, after, answer);
             }
@@ -197,7 +199,7 @@ impl<D: Disk> Engine<D> {
                 lane.linger.count_message();
                 match self.groups.stir(id) {
                     Some(group) => group.receive(lane, from, message),
-                    None => group::turn_away(lane, from, id, &message),
+                    None => group::turn_away(lane, from, id, None, &message),
                 }
             }
             Message::Replica { group, message } => self.groups.receive(lane, from, group, message),

@@ -9,10 +9,11 @@
 //! Under load, requests enter in a `wave` every few milliseconds, and the `crew` turns the lanes on
 //! as few threads as will do. So the cost of wake-ups, packets and syncs is set by the clock and
 //! not by the number of requests.
-//! There is no orderly shutdown: stopping a node is the same as its crashing, which must be safe.
+//! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod crew;
 mod lane;
+mod leave;
 mod observe;
 mod pace;
 mod peers;
@@ -23,6 +24,7 @@ mod start;
 mod wave;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -63,5 +65,6 @@ struct Node {
     clock: Clock,
     store: Store,
     access: service::Access,
+    is_leaving: AtomicBool,
     last_survey: tokio::sync::Mutex<Option<observe::Survey>>,
 }

@@ -22,7 +22,7 @@ use crate::pace::spawn_runtime;
 use crate::peers::{Credentials, Receiver, Transport};
 use crate::service::Access;
 use crate::wave::Waves;
-use crate::{Node, Options, observe, reload, service, socket};
+use crate::{Node, Options, leave, observe, reload, service, socket};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
@@ -97,6 +97,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         clock,
         store,
         access,
+        is_leaving: false.into(),
         last_survey,
     });
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);
@@ -107,6 +108,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     service::start(&node, api, api_tls.clone(), &side, api_threads)?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), socket::adopt(http)?, api_tls));
+    leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }
 

@@ -48,6 +48,23 @@ fn killing_any_node_or_all_of_them_loses_nothing_confirmed() {
 }
 
 #[test]
+fn a_node_that_is_told_to_stop_hands_over_first() {
+    let mut cluster = whole_cluster();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let outcome = pay_all(&cluster, 1);
+    cluster.fleet.stop("node0").unwrap();
+    let log = std::fs::read_to_string(cluster.fleet.log_path("node0")).unwrap();
+    let (_, last_words) = log.split_once("stopping: ").expect("it heard the signal");
+    assert!(
+        last_words.contains("handing over the lead") && last_words.contains("stopped"),
+        "{log}"
+    );
+    assert_eq!(pay_all(&cluster, 1), outcome);
+    pay_all(&cluster, 2);
+    assert_paid(&cluster, 2);
+}
+
+#[test]
 fn nodes_killed_under_load_one_by_one_and_together_leave_a_sound_history() {
     let mut cluster = Cluster::start();
     let traffic = cluster.load(10);

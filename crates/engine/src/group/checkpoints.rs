@@ -62,6 +62,7 @@ impl<B: Book> Group<B> {
             tenure: None,
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },
             askers: vec![],
+            kept: vec![],
             stirred: false,
             lingering: false,
         })

@@ -1,13 +1,16 @@
 //! One group on one lane: its replica, the ledger that the replica's log feeds, and, while it leads,
 //! a tenure. This module keeps the three in step.
+//!
+//! A handover leaves a few round trips with no tenure. So that nobody searches or tries again later
+//! meanwhile, the old leader names its heir, and the heir keeps what comes until it can serve.
 
 mod checkpoints;
 mod set;
 
-use meridian_model::{Endpoint, GroupId};
+use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
-use crate::lane::{Caller, Lane};
+use crate::lane::{Books, Caller, Lane};
 use crate::leader::{Leader, Tenure};
 use crate::ledger::Ledger;
 use crate::ports::{Book, GroupStatus, Role, Safeguard, Serial};
@@ -26,6 +29,8 @@ pub struct Group<B> {
     checkpoints: Checkpoints,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
     askers: Vec<Endpoint>,
+    /// What came while we were taking over.
+    kept: Vec<(Endpoint, LedgerMessage)>,
     /// Whether it is in the engine's list for this turn.
     pub stirred: bool,
     /// Whether it is in the list of those that propose when the lane has lingered.
@@ -56,14 +61,18 @@ impl<B: Book> Group<B> {
                 self.askers.push(from);
             }
         } else if starts_work && lane.clock.is_err() {
-            turn_away(lane, from, group, &message);
+            turn_away(lane, from, group, None, &message);
         } else if let Some(mut leader) = self.leader(lane) {
             leader.receive(from, message);
             if self.tenure.as_ref().is_some_and(|tenure| tenure.batch_is_full()) {
                 self.propose(lane);
             }
+        } else if self.replica.is_taking_over(lane) && self.kept.len() < lane.config.limits.requests
+        {
+            lane.counters.messages_kept += 1;
+            self.kept.push((from, message));
         } else {
-            turn_away(lane, from, group, &message);
+            turn_away(lane, from, group, self.replica.heir(), &message);
         }
     }
 
@@ -116,7 +125,7 @@ impl<B: Book> Group<B> {
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
-        if !message.entries.is_empty() && lane.store_is_stuck {
+        if !message.entries.is_empty() && lane.books == Books::Stuck {
             lane.counters.appends_refused += 1;
             return;
         }
@@ -134,15 +143,27 @@ impl<B: Book> Group<B> {
             .as_ref()
             .is_some_and(|tenure| !replica.leads() || tenure.term() != replica.term())
         {
-            self.resign(lane);
+            self.resign(lane, None);
         }
     }
 
     /// Ends the tenure if there is one, and returns its last entry.
-    pub fn resign(&mut self, lane: &mut Lane) -> Option<Vec<u8>> {
-        let last_entry = self.leader(lane)?.resign();
+    fn resign(&mut self, lane: &mut Lane, heir: Option<NodeId>) -> Option<Vec<u8>> {
+        let last_entry = self.leader(lane)?.resign(heir);
         self.tenure = None;
         Some(last_entry)
+    }
+
+    /// Leaves no one waiting for a replica that is about to be dropped.
+    fn dissolve(&mut self, lane: &mut Lane) {
+        self.resign(lane, None);
+        self.receive_kept_again(lane);
+    }
+
+    fn receive_kept_again(&mut self, lane: &mut Lane) {
+        let group = self.id();
+        let kept = std::mem::take(&mut self.kept).into_iter();
+        lane.inbox.extend(kept.map(|(from, message)| (from, Message::Ledger { group, message })));
     }
 
     fn begin_tenure_if_due(&mut self, lane: &mut Lane) {
@@ -179,6 +200,9 @@ impl<B: Book> Group<B> {
             self.replica.evict();
         }
         self.begin_tenure_if_due(lane);
+        if !self.kept.is_empty() && (self.tenure.is_some() || !self.replica.is_taking_over(lane)) {
+            self.receive_kept_again(lane);
+        }
         if self.tenure.is_some() && lane.clock.is_ok() {
             for asker in self.askers.drain(..) {
                 lane.send(asker, Message::Leading { group: self.ledger.group });
@@ -201,7 +225,7 @@ impl<B: Book> Group<B> {
     pub fn needs_sweeping(&self) -> bool {
         match &self.tenure {
             Some(tenure) => tenure.is_busy() || !self.askers.is_empty(),
-            None => self.replica.leads(),
+            None => self.replica.leads() || !self.kept.is_empty(),
         }
     }
 
@@ -226,7 +250,7 @@ impl<B: Book> Group<B> {
         } else if *handovers > 0
             && self.replica.may_hand_over(lane)
             && let Some(successor) = self.replica.successor(lane)
-            && let Some(last_entry) = self.resign(lane)
+            && let Some(last_entry) = self.resign(lane, Some(successor.node()))
         {
             *handovers -= 1;
             self.replica.propose(lane, last_entry);
@@ -265,12 +289,21 @@ impl<B: Book> Group<B> {
 }
 
 /// Tells the sender that this lane does not serve the group, if it is waiting to hear.
-pub fn turn_away(lane: &mut Lane, from: Endpoint, group: GroupId, message: &LedgerMessage) {
+pub fn turn_away(
+    lane: &mut Lane,
+    from: Endpoint,
+    group: GroupId,
+    heir: Option<NodeId>,
+    message: &LedgerMessage,
+) {
     match *message {
         LedgerMessage::WhoLeads | LedgerMessage::Vote { .. } => {}
         LedgerMessage::Ask { call, stamp, .. } => {
+            if heir.is_some() {
+                lane.send(from, Message::NotLeading { group, heir });
+            }
             lane.answer(Caller { front: from, call }, group, stamp, Answer::NotLeader);
         }
-        _ => lane.send(from, Message::NotLeading { group }),
+        _ => lane.send(from, Message::NotLeading { group, heir }),
     }
 }

@@ -8,13 +8,14 @@ use meridian_model::{Endpoint, GroupId};
 use rustc_hash::FxHashMap;
 
 use super::Group;
-use crate::lane::Lane;
+use crate::lane::{Books, Lane};
 use crate::ports::{Disk, LogWrite, ReplicaState, Stored};
 use crate::replica::EntryReader;
 use crate::wire::{ReplicaId, ReplicaMessage};
 
-/// A slow store may have this many times its limit yet to save. Leaders refuse work well before.
-const BACKLOG_MAX: u64 = 8;
+/// In times the limit: what a slow store has yet to save. Leaders refuse work at three.
+const BACKLOGS: [(u64, Books); 3] =
+    [(8, Books::Stuck), (2, Books::Overflowing), (1, Books::Behind)];
 
 pub struct Groups<D: Disk> {
     /// Shared only with the readers of this lane's own logs, so the lock is never contended.
@@ -67,7 +68,7 @@ impl<D: Disk> Groups<D> {
 
     fn drop_replica(&mut self, lane: &mut Lane, id: GroupId) {
         let Some(mut group) = self.groups[id as usize].take() else { return };
-        group.resign(lane);
+        group.dissolve(lane);
         let replica = group.replica.id;
         drop(group);
         self.hosted.retain(|&hosted| hosted != id);
@@ -231,8 +232,9 @@ impl<D: Disk> Groups<D> {
         lane.unsaved_bytes = waiting + saving;
         // Quick checkpoints bound the backlog by themselves. Refusing entries then would only delay
         // commits, whose retries would feed the backlog.
-        lane.store_is_stuck = lane.unsaved_bytes > BACKLOG_MAX * limit
-            && self.iter().any(|group| group.is_slow_to_save(lane.now));
+        let is_slow = self.iter().any(|group| group.is_slow_to_save(lane.now));
+        let passed = BACKLOGS.iter().find(|it| is_slow && lane.unsaved_bytes > it.0 * limit);
+        lane.books = passed.map_or(Books::Current, |it| it.1);
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;
         self.each(|group| {
             let (waiting, saving) = group.unsaved_bytes();

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::ports::Effect;
 use crate::timing;
-use crate::wire::{self, BootId, Header, Message};
+use crate::wire::{self, BootId, Fitness, Header, Message};
 
 /// A frame past this size is closed, so that the transport's limit is never in question.
 const FRAME_BYTES_SOFT: usize = 1 << 20;
@@ -28,8 +28,9 @@ struct Link {
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
-    /// Since when its frames have come without a gap, from a clock that tells the time.
-    well_since: Option<Monotonic>,
+    fitness: Fitness,
+    /// Since when its frames have come without a gap, and said that it is fit.
+    fit_since: Option<Monotonic>,
 }
 
 pub struct Links {
@@ -71,10 +72,11 @@ impl Links {
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
         let link = self.links.entry(from).or_default();
-        if header.earliest == Timestamp::ZERO {
-            link.well_since = None;
-        } else if link.well_since.is_none() || now - link.heard_at > timing::QUORUM {
-            link.well_since = Some(now);
+        link.fitness = header.fitness;
+        if header.fitness < Fitness::Fit {
+            link.fit_since = None;
+        } else if link.fit_since.is_none() || now - link.heard_at > timing::QUORUM {
+            link.fit_since = Some(now);
         }
         link.heard_at = now;
         link.pinged = None;
@@ -112,7 +114,7 @@ impl Links {
         }
         link.adoptions += 1;
         link.newest_sequence = header.sequence;
-        link.well_since = None;
+        link.fit_since = None;
         std::mem::replace(&mut link.boot, header.from_boot) != 0
     }
 
@@ -145,13 +147,21 @@ impl Links {
         self.links.get(&peer).is_some_and(|link| link.pinged.is_some())
     }
 
-    pub fn well_for(&self, peer: Endpoint, now: Monotonic) -> Option<Span> {
-        let link = self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY)?;
-        Some(now - link.well_since?)
+    /// What the peer says of itself, if it has spoken lately, and for how long it has been fit.
+    pub fn fitness(&self, peer: Endpoint, now: Monotonic) -> (Fitness, Span) {
+        match self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY) {
+            Some(link) => (link.fitness, now - link.fit_since.unwrap_or(now)),
+            None => (Fitness::Unfit, Span::ZERO),
+        }
     }
 
     /// Returns how many frames, and bytes, it sent.
-    pub fn flush(&mut self, earliest: Timestamp, effects: &mut Vec<Effect>) -> (u64, u64) {
+    pub fn flush(
+        &mut self,
+        earliest: Timestamp,
+        fitness: Fitness,
+        effects: &mut Vec<Effect>,
+    ) -> (u64, u64) {
         for to in self.filling.drain(..) {
             let link = self.links.get_mut(&to).expect("it has a frame");
             if !link.frame.is_empty() {
@@ -163,7 +173,7 @@ impl Links {
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let (from_boot, to_boot) = (self.boot, self.links[&to].boot);
-            let header = Header { from_boot, to_boot, sequence: self.sequence, earliest };
+            let header = Header { from_boot, to_boot, sequence: self.sequence, earliest, fitness };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;

@@ -15,7 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::ports::{Config, Effect, LogBatch, LogWrite, Note, Reading, Safeguard};
 use crate::timing::{self, Profile};
-use crate::wire::{Answer, CallId, LedgerMessage, Message, ReplicaMessage};
+use crate::wire::{Answer, CallId, Fitness, LedgerMessage, Message, ReplicaMessage};
 use counters::Counters;
 use gate::Gate;
 pub use gate::Passenger;
@@ -31,6 +31,18 @@ pub struct Caller {
     pub call: CallId,
 }
 
+/// How far the store has fallen behind. All but the first mean that a checkpoint is overdue too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Books {
+    Current,
+    /// The lane wants no more groups to lead.
+    Behind,
+    /// Its leaders will soon take no new work, so they hand over to peers that are fit.
+    Overflowing,
+    /// Its followers take no entries either.
+    Stuck,
+}
+
 pub struct Lane {
     pub config: Config,
     pub profile: Profile,
@@ -42,8 +54,9 @@ pub struct Lane {
     pub clock_well_at: Monotonic,
     /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
     pub unsaved_bytes: u64,
-    /// Far more is unsaved still, and a checkpoint is overdue. Followers then take no entries.
-    pub store_is_stuck: bool,
+    pub books: Books,
+    /// The node is about to stop.
+    pub is_leaving: bool,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -69,7 +82,8 @@ impl Lane {
             clock: Err(ClockRefusal::Unsynchronised),
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
-            store_is_stuck: false,
+            books: Books::Current,
+            is_leaving: false,
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
@@ -102,7 +116,7 @@ impl Lane {
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
-        let (frames, bytes) = self.links.flush(earliest, effects);
+        let (frames, bytes) = self.links.flush(earliest, self.fitness(), effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);
@@ -116,6 +130,19 @@ impl Lane {
     #[cfg(not(feature = "sabotage"))]
     pub fn keeps(&self, _: Safeguard) -> bool {
         true
+    }
+
+    pub fn fitness(&self) -> Fitness {
+        match self.books {
+            _ if self.is_leaving || self.clock.is_err() => Fitness::Unfit,
+            Books::Current => Fitness::Fit,
+            _ => Fitness::Strained,
+        }
+    }
+
+    /// Whether its groups would soon have no leader at all.
+    pub fn must_give_up_leads(&self) -> bool {
+        self.is_leaving || self.now - self.clock_well_at > timing::CLOCK_GRACE
     }
 
     /// Every timestamp below this has truly passed.

@@ -6,7 +6,7 @@
 //! So would every lane finding every new leader by a timeout of its own. A new leader therefore
 //! tells all lanes, once, and searching is left for those that missed it.
 
-use meridian_model::{Endpoint, GroupId, Topology};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_time::{Monotonic, Span};
 
 use super::Lane;
@@ -131,6 +131,14 @@ impl Lane {
             route.leader = None;
             self.counters.leader_searches += 1;
             self.probe(group);
+        }
+    }
+
+    /// `peer` has handed the group to `heir`, which keeps what it is sent until it serves.
+    pub fn redirect(&mut self, group: GroupId, peer: Endpoint, heir: Option<NodeId>) {
+        match heir.and_then(|node| self.endpoint(node, group)) {
+            Some(heir) if self.routes.leader(group) == Some(peer) => self.routes.learn(group, heir),
+            _ => self.doubt(group, peer),
         }
     }
 

@@ -427,7 +427,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         // Of a later term's attempt, knowing nothing proves nothing.
         if serial.term > self.tenure.term {
-            return self.tell_not_leading(from);
+            return self.tell_not_leading(from, None);
         }
         self.lane.routes.learn(participant, from);
         if self.tenure.attempts.contains_key(&serial) {

@@ -15,7 +15,7 @@ mod tables;
 
 use std::collections::VecDeque;
 
-use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg};
+use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg, NodeId};
 use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -301,7 +301,7 @@ impl<B: Book> Leader<'_, B> {
 
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
     /// entry, which cuts the lease back so that a chosen successor need not wait it out.
-    pub fn resign(mut self) -> Vec<u8> {
+    pub fn resign(mut self, heir: Option<NodeId>) -> Vec<u8> {
         self.tenure.log(&Record::CutLease { end: self.tenure.floor });
         let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
         fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
@@ -314,7 +314,7 @@ impl<B: Book> Leader<'_, B> {
         fronts.sort_unstable();
         fronts.dedup();
         for front in fronts {
-            self.tell_not_leading(front);
+            self.tell_not_leading(front, heir);
         }
         std::mem::take(&mut self.tenure.batch)
     }
@@ -325,8 +325,8 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.log(&Record::Commit { prepare, timestamp });
     }
 
-    fn tell_not_leading(&mut self, to: Endpoint) {
-        self.lane.send(to, wire::Message::NotLeading { group: self.group() });
+    fn tell_not_leading(&mut self, to: Endpoint, heir: Option<NodeId>) {
+        self.lane.send(to, wire::Message::NotLeading { group: self.group(), heir });
     }
 
     fn answer(&mut self, caller: Caller, after: Timestamp, answer: Answer) {

@@ -89,6 +89,8 @@ pub enum Input<B> {
     },
     /// The cluster file changed. One with an older epoch is ignored.
     Topology(Arc<Topology>),
+    /// The node is about to stop. The lane hands over the groups that it leads, and takes no more.
+    Leave,
     /// The operator's word that a replica held by rule 4 may stop waiting for peers that do not
     /// answer. If its disk is old, commits that only they held are lost.
     Release {

@@ -40,6 +40,8 @@ pub struct GroupStatus {
 #[derive(Clone, Debug, Serialize)]
 pub struct Status {
     pub groups: Vec<GroupStatus>,
+    /// Whether it leads a group that a peer could lead instead.
+    pub could_hand_over: bool,
     pub requests_under_way: usize,
     /// Running totals by name, the same names in the same order every time. Besides the paths
     /// taken they include `confirmed`, `declined`, `reads`, `refused`, `frames_sent`, and the sums

@@ -8,7 +8,7 @@ use raft::{INVALID_ID, ProgressState, SnapshotStatus};
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
 use crate::timing;
-use crate::wire::{LogEnd, ReplicaId};
+use crate::wire::{Fitness, LogEnd, ReplicaId};
 
 impl Replica {
     /// Returns whether it did anything.
@@ -34,8 +34,8 @@ impl Replica {
         if polls {
             self.poll(lane);
         }
-        // A node that cannot tell the time would only hand the group on, so it lets others try first.
-        let fit = lane.clock.is_ok() || orphaned;
+        // A node that is unfit would only hand the group on, so it lets others try first.
+        let fit = lane.fitness() > Fitness::Unfit || orphaned;
         let log = &self.raft.raft.raft_log;
         let current = self.has_rejoined() && self.applied.index == log.committed;
         let campaigns = lane.now >= self.election_at && fit && current && self.may_stand();
@@ -73,12 +73,7 @@ impl Replica {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             return self.await_leader(lane);
         }
-        if self.raft.raft.lead_transferee.is_some()
-            && lane.now - self.handover_at > timing::HANDOVER
-        {
-            lane.counters.handovers_abandoned += 1;
-            self.raft.raft.abort_leader_transfer();
-        }
+        self.abandon_overdue_handover(lane);
         self.log().renew_allowance();
         let first_cached = self.raft.store().first_cached();
         let is_near = |voter: &&ReplicaId| {
@@ -174,18 +169,5 @@ impl Replica {
             }
             _ => {}
         }
-    }
-
-    pub fn hand_over(&mut self, lane: &mut Lane, to: ReplicaId) {
-        lane.counters.handovers += 1;
-        lane.note(self.group, self.term(), "handing over the lead");
-        self.handover_at = lane.now;
-        self.raft.transfer_leader(to.0);
-    }
-
-    /// Whether the last handover is long enough ago to try another.
-    pub fn may_hand_over(&self, lane: &Lane) -> bool {
-        self.handover_at == meridian_time::Monotonic::ZERO
-            || lane.now - self.handover_at > timing::STEADY
     }
 }

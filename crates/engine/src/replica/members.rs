@@ -15,7 +15,6 @@ use raft::{GetEntriesContext, Progress, ProgressState, StateRole};
 
 use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
-use crate::timing;
 use crate::wire::{Members, ReplicaId, ReplicaMessage};
 
 /// A follower this few entries behind the leader's commits counts as caught up.
@@ -127,7 +126,7 @@ impl Replica {
         }
     }
 
-    fn is_caught_up(&self, lane: &Lane, replica: ReplicaId) -> bool {
+    pub(super) fn is_caught_up(&self, lane: &Lane, replica: ReplicaId) -> bool {
         let committed = self.raft.raft.raft_log.committed;
         // After a copy Raft probes, and in an idle group it never gets an entry to stop probing with.
         let keeps_up = |p: &Progress| {
@@ -211,22 +210,5 @@ impl Replica {
         let change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
         self.raft.propose_conf_change(vec![], change).expect("a serving leader may propose");
         self.find_leaver();
-    }
-
-    /// Who should lead in our place, if anyone should and can.
-    pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
-        let wanted = &lane.config.topology.placement[self.group as usize].wanted;
-        let clock_is_bad = lane.now - lane.clock_well_at > timing::CLOCK_GRACE;
-        let steady = if clock_is_bad { meridian_time::Span::ZERO } else { timing::STEADY };
-        let is_ready = |voter: &ReplicaId| {
-            let peer = lane.endpoint(voter.node(), self.group);
-            let well = peer.and_then(|peer| lane.links.well_for(peer, lane.now));
-            well.is_some_and(|well| well >= steady) && self.is_caught_up(lane, *voter)
-        };
-        // Those ahead of us in line, or anyone if we cannot serve.
-        let line = wanted.iter().take_while(|&&node| clock_is_bad || node != self.id.node());
-        let voter_on =
-            |&node: &NodeId| self.members.voters.iter().copied().find(|v| v.node() == node);
-        line.filter_map(voter_on).find(is_ready)
     }
 }

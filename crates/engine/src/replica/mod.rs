@@ -5,6 +5,7 @@
 //! does. Anyone else's wait until all that it has written so far is durable.
 
 mod elections;
+mod handover;
 mod log;
 mod members;
 mod rejoin;
@@ -23,6 +24,7 @@ use raft::{INVALID_ID, RawNode, StateRole};
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
 use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
+use handover::Handover;
 pub use log::{EntryReader, Log, cost};
 use members::Roster;
 use rejoin::Rejoin;
@@ -68,7 +70,8 @@ pub struct Replica {
     election_at: Monotonic,
     leader_heard_at: Option<Monotonic>,
     led_since: Monotonic,
-    handover_at: Monotonic,
+    handover: Option<Handover>,
+    taking_over_until: Monotonic,
     /// When each follower last answered.
     heard: Vec<(ReplicaId, Monotonic)>,
 }
@@ -137,7 +140,8 @@ impl Replica {
             election_at: lane.now,
             leader_heard_at: None,
             led_since: lane.now,
-            handover_at: Monotonic::ZERO,
+            handover: None,
+            taking_over_until: Monotonic::ZERO,
             heard: vec![],
         };
         replica.await_leader(lane);
@@ -230,7 +234,7 @@ impl Replica {
             {
                 return None;
             }
-            MessageType::MsgTimeoutNow if !self.has_rejoined() => return None,
+            MessageType::MsgTimeoutNow if !self.accept_lead(lane, &message) => return None,
             MessageType::MsgSnapshot => {
                 let offered = LogEnd { term: message.log_term, index: message.index };
                 copy_from =

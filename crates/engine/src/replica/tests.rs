@@ -66,7 +66,13 @@ impl Scene {
         let peer = Endpoint { node, lane: 0 };
         self.lane.links.greet(peer, self.lane.now);
         let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
-        let header = Header { from_boot: 1, to_boot: 0, sequence: 0, earliest: Timestamp::ZERO };
+        let header = Header {
+            from_boot: 1,
+            to_boot: 0,
+            sequence: 0,
+            earliest: Timestamp::ZERO,
+            fitness: wire::Fitness::Fit,
+        };
         self.lane.links.welcomed(peer, &header, challenge);
     }
 

@@ -9,8 +9,8 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Currency, Few, Found, GroupId, Identity, Invalid, Leg, Outcome, Page, Scan, Terms, Transfer,
-    WalletId,
+    Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
+    Transfer, WalletId,
 };
 use meridian_time::{Interval, Timestamp};
 
@@ -29,10 +29,24 @@ pub struct Header {
     pub sequence: u64,
     /// The sender's own `earliest`, for the receiver's gate. Zero while its clock refuses.
     pub earliest: Timestamp,
+    pub fitness: Fitness,
+}
+
+/// Whether a lane should be handed a group to lead.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum Fitness {
+    /// It cannot tell the time, or is about to stop.
+    #[default]
+    Unfit,
+    /// It is behind with its own work, and only better than a leader that is unfit.
+    Strained,
+    Fit,
 }
 
 impl Header {
-    pub const BYTES: usize = 32;
+    pub const BYTES: usize = 33;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -80,8 +94,10 @@ pub enum Message {
     Leading {
         group: GroupId,
     },
+    /// `heir` is the node that the sender handed the group to.
     NotLeading {
         group: GroupId,
+        heir: Option<NodeId>,
     },
     /// `after` is the timestamp that the answer names or depends on: what the gate must wait for.
     Answer {
@@ -236,7 +252,7 @@ impl Message {
         };
         match *self {
             Self::Leading { group }
-            | Self::NotLeading { group }
+            | Self::NotLeading { group, .. }
             | Self::Answer { group, .. }
             | Self::Ledger { group, .. }
             | Self::Replica { group, .. } => group.max(other) < groups,

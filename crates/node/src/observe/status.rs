@@ -69,6 +69,9 @@ impl Node {
 
     /// What the node can tell without asking another.
     pub(crate) fn readiness(&self) -> Result<(), String> {
+        if self.is_leaving.load(Relaxed) {
+            return Err("it is stopping".into());
+        }
         if !self.lanes.have_started() {
             return Err("it is replaying its log".into());
         }

@@ -20,14 +20,16 @@ type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
 
 const TWO_STRIKES: (&str, Plan) =
     ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum);
-const KINDS: [(&str, Plan); 21] = [
+const KINDS: [(&str, Plan); 23] = [
     ("fault: crash", Nemesis::crash),
+    ("fault: stop with notice", Nemesis::stop),
     ("fault: whole-cluster restart", Nemesis::blackout),
     ("fault: old disk", Nemesis::old_disk),
     TWO_STRIKES,
     ("fault: empty disk", Nemesis::empty_disk),
     ("fault: machine replaced", Nemesis::replace),
     ("fault: slow disk", Nemesis::slow_disk),
+    ("fault: stuck books", Nemesis::stuck_books),
     ("fault: pause", Nemesis::pause),
     ("fault: freeze", Nemesis::freeze),
     ("fault: clock stall", Nemesis::stall),
@@ -146,6 +148,12 @@ impl Nemesis {
         vec![self.perhaps_mid_turn(node, Fault::Crash { node, loss: Loss::Unsynced, length })]
     }
 
+    /// The notice is sometimes too short, so that the node goes in the middle of a handover.
+    fn stop(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        let notice = self.dice.up_to(length.min(millis(400)));
+        vec![Fault::Stop { node, notice, length: length - notice }]
+    }
+
     fn blackout(&mut self, world: &World, _: NodeId, length: Span) -> Vec<Fault> {
         let crash =
             |node| Fault::Crash { node, loss: Loss::Unsynced, length: self.dice.up_to(length) };
@@ -201,6 +209,10 @@ impl Nemesis {
 
     fn slow_disk(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
         vec![Fault::SlowDisk { node, length }]
+    }
+
+    fn stuck_books(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {
+        vec![Fault::StuckBooks { node, length }]
     }
 
     /// On waking, a process may hear from clients and some peers well before it hears from others.

@@ -32,6 +32,12 @@ pub enum Fault {
         loss: Loss,
         length: Span,
     },
+    /// The node is told to stop, and does so after `notice`, whether or not it has handed over.
+    Stop {
+        node: NodeId,
+        notice: Span,
+        length: Span,
+    },
     BackUp {
         node: NodeId,
     },
@@ -130,6 +136,12 @@ impl World {
         let now = self.now;
         match fault {
             Fault::Crash { node, loss, length } => self.crash(node, loss, length),
+            Fault::Stop { node, notice, length } => {
+                for lane in 0..self.shape.lanes {
+                    self.schedule_for(node, now, Event::Input { lane, input: Input::Leave });
+                }
+                self.schedule_for(node, now + notice, Event::Exit { length });
+            }
             Fault::BackUp { node } => {
                 let node = &mut self.nodes[usize::from(node)];
                 node.backup = Some(node.disk.image(0));
@@ -202,7 +214,7 @@ impl World {
         self.nodes[usize::from(node)].backup.is_some()
     }
 
-    fn crash(&mut self, id: NodeId, loss: Loss, length: Span) {
+    pub(super) fn crash(&mut self, id: NodeId, loss: Loss, length: Span) {
         let Some(process) = self.nodes[usize::from(id)].process.take() else { return };
         for (name, count) in process.lanes.iter().flat_map(|lane| lane.engine.status().counters) {
             *self.coverage.entry(name).or_default() += count;

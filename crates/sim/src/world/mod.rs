@@ -39,6 +39,9 @@ pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
 /// Something that happens to one node.
 enum Event {
     Start,
+    Exit {
+        length: Span,
+    },
     DriftEnds,
     Frame {
         from: Endpoint,
@@ -234,6 +237,7 @@ impl World {
                 self.schedule_for(node, paused_until + lag, event);
             }
             Event::Start => self.start(node),
+            Event::Exit { length } => self.crash(node, Loss::Unsynced, length),
             Event::DriftEnds => {
                 let machine = self.machine_of(node);
                 let machine = &mut self.machines[machine];

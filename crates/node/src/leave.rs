@@ -1,0 +1,55 @@
+//! Stopping on SIGTERM. Nothing is flushed or closed: the process still ends as in a crash, which is
+//! always safe. It only gives away its leads first, so that no group waits for an election.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use meridian_engine::Input;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{sleep, timeout};
+
+use crate::Node;
+
+/// A handover takes milliseconds. This allows for hundreds, and for one that must be tried again.
+const HANDOVERS_MAX: Duration = Duration::from_secs(5);
+const LOOK_PERIOD: Duration = Duration::from_millis(50);
+/// Lets requests under way finish, and health checks and clients' routes turn away from the node.
+const LINGER: Duration = Duration::from_millis(600);
+
+/// Must be called within a runtime. Until then SIGTERM ends the process at once, as a second does.
+pub fn on_sigterm(node: Arc<Node>) -> std::io::Result<()> {
+    let mut sigterm = signal(SignalKind::terminate())?;
+    tokio::spawn(async move {
+        sigterm.recv().await;
+        tokio::select! {
+            () = node.leave() => tracing::info!("stopped"),
+            _ = sigterm.recv() => tracing::warn!("stopped in haste"),
+        }
+        std::process::exit(0)
+    });
+    Ok(())
+}
+
+impl Node {
+    async fn leave(&self) {
+        tracing::info!("stopping: handing over the groups that it leads");
+        self.is_leaving.store(true, Relaxed);
+        (0..self.lanes.count()).for_each(|lane| self.lanes.tell(lane, Input::Leave));
+        let handed_over = async {
+            while self.could_hand_over().await {
+                sleep(LOOK_PERIOD).await;
+            }
+        };
+        if timeout(HANDOVERS_MAX, handed_over).await.is_err() {
+            tracing::warn!("no peer was ready for some groups, which will hold an election");
+        }
+        sleep(LINGER).await;
+    }
+
+    /// Not if all its peers are stopping too, or down.
+    async fn could_hand_over(&self) -> bool {
+        let reports = self.lanes.reports(HANDOVERS_MAX).await;
+        reports.iter().flatten().any(|report| report.status.could_hand_over)
+    }
+}
