@@ -33,3 +33,8 @@ and a spell with two voters. It is not what makes it safe: the test has the remo
 
 **Why no seed found it.** It takes a follower that answers heartbeats but lags, a hold that ends while the
 removal is in flight, and a bad disk before that follower catches up.
+
+**Afterwards.** Seed 1799 then stopped a group of five voters, two of them surplus: one surplus node was down, a
+wanted one had just lost its disk, and the leader removed the surplus node that was alive. That leaves two of four
+with or without the fix, but the simulated operator still counted five and did not step in. Dead voters are now
+removed first. The operator is unchanged, so a seed could still report such a group as stuck when it only needs a release.

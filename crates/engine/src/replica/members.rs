@@ -161,7 +161,9 @@ impl Replica {
         let surplus =
             members.learners.iter().chain(members.voters.iter().filter(|_| all_wanted_vote));
         let surplus = surplus.filter(|replica| !is_wanted(replica)).filter(known);
-        if let Some(&replica) = self.roster.lost.iter().chain(surplus).find(removable) {
+        // The dead go first, since the group may yet need the living.
+        let doomed = self.roster.lost.iter().chain(surplus).filter(removable);
+        if let Some(&replica) = doomed.min_by_key(|&&replica| self.is_live(lane, replica)) {
             return Some((ConfChangeType::RemoveNode, replica));
         }
         let mut learners = members.learners.iter().filter(is_wanted);
