@@ -37,4 +37,5 @@ removal is in flight, and a bad disk before that follower catches up.
 **Afterwards.** Seed 1799 then stopped a group of five voters, two of them surplus: one surplus node was down, a
 wanted one had just lost its disk, and the leader removed the surplus node that was alive. That leaves two of four
 with or without the fix, but the simulated operator still counted five and did not step in. Dead voters are now
-removed first. The operator is unchanged, so a seed could still report such a group as stuck when it only needs a release.
+removed first. Seed 1886 of the next commit met the same with no choice to make, so the operator now leaves the
+departing voter out of its count too. It still releases only replicas that wait for a lost disk.

@@ -69,6 +69,7 @@ pub fn play_the_operator(world: &mut World, nemesis: &Nemesis) {
 
 /// Whether most of the voters that a replica knows of agree on who votes, have good disks and have
 /// rejoined. They must then elect a leader by themselves, and help would hide their failure to.
+/// A voter that is being removed is not one of them: the group must have a majority without it.
 fn has_a_fit_majority(world: &World, nemesis: &Nemesis, group: GroupId) -> bool {
     let is_fit = |node, it: &GroupStatus| {
         it.group == group
@@ -76,7 +77,9 @@ fn has_a_fit_majority(world: &World, nemesis: &Nemesis, group: GroupId) -> bool 
             && !nemesis.is_damaged(node, group)
     };
     let fit_on = |node| world.replicas_on(node).into_iter().find(|it| is_fit(node, it));
-    let fit: Vec<_> = world.node_ids().filter_map(fit_on).collect();
+    let leavers: Vec<_> = world.node_ids().filter_map(|node| fit_on(node)?.leaver).collect();
+    let staying = world.node_ids().filter(|node| !leavers.contains(node));
+    let fit: Vec<_> = staying.filter_map(fit_on).collect();
     let agree = |voters| fit.iter().filter(|it| it.voters == voters).count();
     fit.iter().any(|it| 2 * agree(it.voters.clone()) > it.voters.len())
 }
