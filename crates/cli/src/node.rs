@@ -38,6 +38,9 @@ pub struct Args {
     /// Packets a second to other nodes, apart from replication. Fewer saves CPU and adds latency.
     #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(500..))]
     peer_writes_per_s: u32,
+    /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
+    #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
+    filter_mib: u32,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -59,6 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         api_threads: args.api_threads,
         direct_peers: args.direct_peers,
         peer_writes_per_s: args.peer_writes_per_s,
+        filter_bytes: u64::from(args.filter_mib) << 20,
     };
     match meridian_node::run(cluster, &args.name, options)? {}
 }

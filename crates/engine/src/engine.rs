@@ -6,10 +6,11 @@ use meridian_time::{Monotonic, Span};
 use crate::front::Front;
 use crate::group::{self, Groups};
 use crate::lane::Lane;
+use crate::paging::{Letter, Paging};
 use crate::ports::*;
 use crate::replica::FOUNDING;
 use crate::timing;
-use crate::wire::{self, Header, Message, ReplicaId};
+use crate::wire::{self, Header, LedgerMessage, Message, ReplicaId};
 
 const PREFETCH_BATCH: usize = 32;
 
@@ -18,6 +19,7 @@ pub struct Engine<D: Disk> {
     lane: Lane,
     front: Front,
     groups: Groups<D>,
+    paging: Paging,
     tick_at: Monotonic,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
@@ -45,6 +47,7 @@ impl<D: Disk> Engine<D> {
             lane,
             front,
             groups,
+            paging: Paging::default(),
             tick_at: Monotonic::ZERO,
             sweep_at: Monotonic::ZERO,
             busy: false,
@@ -66,6 +69,9 @@ impl<D: Disk> Engine<D> {
     ) -> Span {
         self.lane.begin_turn(reading);
         inputs.into_iter().for_each(|input| self.take(input));
+        for Letter { from, group, message } in self.paging.take_ready() {
+            self.hand_to_group(from, group, message);
+        }
         self.run_timers();
         self.settle();
         let front_wait = self.front.consult_witnesses(&mut self.lane);
@@ -78,7 +84,7 @@ impl<D: Disk> Engine<D> {
         }
         let timer = if self.busy { self.sweep_at.min(self.tick_at) } else { self.tick_at };
         let linger = self.lane.linger.wait(self.lane.now);
-        front_wait.min(linger).min(timer - self.lane.now).max(Span::ZERO)
+        front_wait.min(linger).min(self.paging.wait()).min(timer - self.lane.now).max(Span::ZERO)
     }
 
     pub fn status(&self) -> Status {
@@ -194,15 +200,26 @@ impl<D: Disk> Engine<D> {
             Message::Answer { group, call, after, answer } => {
                 self.front.answered(lane, from, group, call, after, answer);
             }
-            Message::Ledger { group: id, message } => {
-                self.busy = true;
-                lane.linger.count_message();
-                match self.groups.stir(id) {
-                    Some(group) => group.receive(lane, from, message),
-                    None => group::turn_away(lane, from, id, None, &message),
+            Message::Ledger { group, message } => {
+                match self.paging.holds(lane, &self.groups, group, &message) {
+                    None => self.hand_to_group(from, group, message),
+                    Some(hold) => {
+                        self.paging.set_aside(lane, hold, Letter { from, group, message })
+                    }
                 }
             }
             Message::Replica { group, message } => self.groups.receive(lane, from, group, message),
+        }
+    }
+
+    #[inline]
+    fn hand_to_group(&mut self, from: Endpoint, id: GroupId, message: LedgerMessage) {
+        let lane = &mut self.lane;
+        self.busy = true;
+        lane.linger.count_message();
+        match self.groups.stir(id) {
+            Some(group) => group.receive(lane, from, message),
+            None => group::turn_away(lane, from, id, None, &message),
         }
     }
 

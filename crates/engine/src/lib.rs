@@ -20,6 +20,7 @@ mod group;
 mod lane;
 mod leader;
 mod ledger;
+mod paging;
 pub mod ports;
 mod replica;
 mod timing;

@@ -52,6 +52,8 @@ pub struct Options {
     pub direct_peers: usize,
     /// What all links together may write, apart from replication and witnessing.
     pub peer_writes_per_s: u32,
+    /// The most memory for the books' filters of transfer ids.
+    pub filter_bytes: u64,
 }
 
 /// What the services see of a running node.

@@ -65,7 +65,11 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let limits = limits(entry.lanes);
     let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
     let folder = cluster.locate(&entry.data_dir);
-    let store_options = meridian_store::Options { log_bytes, ..Default::default() };
+    let store_options = meridian_store::Options {
+        log_bytes,
+        filter_bytes: options.filter_bytes,
+        ..Default::default()
+    };
     let (store, stored) = Store::open(&folder, &label(&cluster, id), store_options)?;
     let [api, peer, http] = addresses.map(|address| {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))

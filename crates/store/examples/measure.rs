@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use clap::Parser;
-use meridian_engine::{Book as _, Decision, Entry, LogBatch, LogWrite, ReplicaState, Serial};
+use meridian_engine::{Book as _, Decision, Entry, LogBatch, LogWrite, Read, ReplicaState, Serial};
 use meridian_model::*;
 use meridian_store::{Book, Kind, Label, Options, Store};
 use meridian_time::{Span, Timestamp};
@@ -44,6 +44,11 @@ struct Args {
     /// Leaves out the log's entries, so that the CPU time is the books' alone.
     #[arg(long)]
     no_log: bool,
+    /// Looks nothing up while it writes, like a node that only follows.
+    #[arg(long)]
+    follower: bool,
+    #[arg(long, default_value_t = 1_024)]
+    filter_mib: u64,
 }
 
 struct Group {
@@ -75,7 +80,7 @@ impl Group {
         &mut self,
         count: usize,
         now: Timestamp,
-        late_ms: i64,
+        args: &Args,
         random: &mut SmallRng,
     ) -> u64 {
         let wallets = u128::from(self.book.wallets());
@@ -95,8 +100,9 @@ impl Group {
         for slots in &slots {
             let slots = &slots[..if random.random_ratio(3, 10) { 3 } else { 2 }];
             let identity = Identity { owner: slots[0].into(), id: random.random() };
-            let timestamp = now - Span::from_nanos(random.random_range(0..late_ms * 1_000_000));
-            assert!(self.book.decision(identity).is_none());
+            let timestamp =
+                now - Span::from_nanos(random.random_range(0..args.late_ms * 1_000_000));
+            assert!(args.follower || self.book.decision(identity).is_none());
             let legs =
                 slots.iter().map(|&slot| Leg { wallet: u64::from(slot) * 24, change: 1_234 });
             let transfer =
@@ -142,7 +148,7 @@ fn load(args: &Args, store: &Store, groups: &mut [Group], began: Instant) -> Tal
         }
         let (start, now) = (Instant::now(), Timestamp::ZERO + Span::from(began.elapsed()));
         let at = random.random_range(0..groups.len());
-        tally.postings += groups[at].transfer(count, now, args.late_ms, &mut random);
+        tally.postings += groups[at].transfer(count, now, args, &mut random);
         if groups.iter().map(|group| group.unsaved).sum::<usize>() > UNSAVED_TRANSFERS_MAX {
             let fullest = groups.iter_mut().max_by_key(|group| group.unsaved).unwrap();
             // This is how a store that cannot keep up slows its lane down.
@@ -225,13 +231,53 @@ fn time_each<T>(name: &str, mut call: impl FnMut() -> T) {
     println!("{name}: {:.1?}", start.elapsed() / calls);
 }
 
+/// Checks new identities as a lane does, a turn's worth at a time, for as long as `lasting`.
+fn measure_misses(name: &str, lane: &[Group], lasting: Duration) {
+    const PER_TURN: u32 = 32;
+    let mut random = SmallRng::seed_from_u64(lasting.as_nanos() as u64);
+    let (began, mut on_lane, mut waits, mut turns) = (Instant::now(), Duration::ZERO, vec![], 0);
+    while began.elapsed() < lasting {
+        let new = |_| {
+            let book = &lane[random.random_range(0..lane.len())].book;
+            (book, Identity { owner: 1, id: random.random() })
+        };
+        let (batch, start): (Vec<_>, _) = ((0..PER_TURN).map(new).collect(), Instant::now());
+        batch.iter().for_each(|(book, identity)| book.prefetch_decision(*identity));
+        let mut held = Vec::new();
+        for (book, identity) in batch {
+            match book.page_in(Read::Decision(identity)) {
+                Some(is_done) => held.push((is_done, book, identity)),
+                None => assert!(book.decision(identity).is_none()),
+            }
+        }
+        on_lane += start.elapsed();
+        for (mut is_done, book, identity) in held {
+            while !is_done() {
+                std::thread::yield_now();
+            }
+            let resumed = Instant::now();
+            assert!(book.decision(identity).is_none());
+            on_lane += resumed.elapsed();
+            waits.push(start.elapsed());
+        }
+        turns += 1;
+    }
+    let (checks, held) = (turns * PER_TURN, waits.len() as f64);
+    let share = 100.0 * held / f64::from(checks);
+    println!("{name}: {:.1?} on the lane, and {share:.1}% were set aside", on_lane / checks);
+    spread("  their wait", waits);
+}
+
+fn empty_page_cache(args: &Args) {
+    for file in std::fs::read_dir(args.dir.join("books")).unwrap() {
+        if let Ok(file) = std::fs::File::open(file.unwrap().path()) {
+            rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+    }
+}
+
 fn measure_reads(lane: &[Group], end: Timestamp) {
     let mut random = SmallRng::seed_from_u64(u64::MAX);
-    time_each("a missed decision", || {
-        lane[random.random_range(0..lane.len())]
-            .book
-            .decision(Identity { owner: 1, id: random.random() })
-    });
     let book = &lane[0].book;
     for millis in [2, 1_000, 30_000] {
         time_each(&format!("the hot wallet {millis} ms ago"), || {
@@ -275,7 +321,8 @@ fn main() {
     let args = Args::parse();
     std::fs::create_dir(&args.dir).expect("--dir names a new folder");
     let kind = if args.kind == "runs" { Kind::Runs } else { Kind::Fjall };
-    let (label, options) = (Label { cluster: "measure".into(), node: 0, kind }, Options::default());
+    let label = Label { cluster: "measure".into(), node: 0, kind };
+    let options = Options { filter_bytes: args.filter_mib << 20, ..Options::default() };
     let writes =
         (0..args.groups).map(|id| (id, LogWrite::State(ReplicaState::default()))).collect();
     Store::create(&args.dir, &label, LogBatch { number: 0, writes, sync: true }).unwrap();
@@ -292,6 +339,9 @@ fn main() {
     spread("a call of open", calls);
     measure_load(&args, &store, &mut lanes);
     measure_reads(&lanes[0], Timestamp::ZERO + Span::from_secs(args.seconds as i64));
+    measure_misses("a new transfer's check", &lanes[0], Duration::from_millis(500));
+    empty_page_cache(&args);
+    measure_misses("the same with nothing cached", &lanes[0], Duration::from_millis(50));
 
     drop((lanes, store));
     let start = Instant::now();

@@ -1,7 +1,8 @@
 //! Threads for the work that a lane must never wait for.
 //!
 //! Each kind of work has threads of its own, so that a long merge delays no checkpoint. The queues
-//! are bounded by their callers: a book has at most one checkpoint, and one merge a level, under way.
+//! are bounded by their callers: a book has at most one checkpoint, and one merge a level, under way,
+//! and a lane lets only so many reads wait.
 
 use std::collections::VecDeque;
 use std::io;
@@ -103,7 +104,9 @@ pub struct Background {
     pub checkpoints: Workers,
     pub short_merges: Workers,
     pub long_merges: Workers,
-    /// Frees memory, unmaps filters and erases what fjall no longer needs.
+    /// Reads what a lane is about to, and mostly waits for the disk.
+    pub reads: Workers,
+    /// Frees memory, and erases what fjall no longer needs.
     pub disposal: Workers,
     /// Jobs that never end: the log's upkeep, and the scrubbing and deleting of runs.
     pub upkeep: Workers,
@@ -116,6 +119,7 @@ impl Background {
             checkpoints: Workers::start("store-save", 4, 3)?,
             short_merges: Workers::start("store-merge", 2, 10)?,
             long_merges: Workers::start("store-merge", 1, 10)?,
+            reads: Workers::start("store-read", 8, 0)?,
             disposal: Workers::start("store-dispose", 1, 3)?,
             // Not lowered: the log's upkeep takes locks that the log's writer needs.
             upkeep: Workers::start("store-upkeep", 3, 0)?,
@@ -127,8 +131,8 @@ impl Background {
     }
 
     pub fn close(&self) {
-        let Self { checkpoints, short_merges, long_merges, disposal, upkeep } = self;
-        for workers in [checkpoints, short_merges, long_merges, upkeep, disposal] {
+        let Self { checkpoints, short_merges, long_merges, reads, disposal, upkeep } = self;
+        for workers in [checkpoints, short_merges, long_merges, reads, upkeep, disposal] {
             workers.close();
         }
     }

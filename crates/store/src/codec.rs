@@ -42,13 +42,17 @@ pub fn posting_key(slot: Slot, position: Position) -> [u8; POSTING_KEY_BYTES] {
     key
 }
 
+/// Seven bits a byte. The first byte's trailing zeros count the others, so neither writing nor
+/// reading branches on the length. After a zero byte come all 64 bits.
 #[inline]
-pub fn put_unsigned(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        out.push(value as u8 | 0x80);
-        value >>= 7;
+pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
+    let more = (value | 1).ilog2() / 7;
+    if more >= 8 {
+        out.push(0);
+        return out.extend_from_slice(&value.to_le_bytes());
     }
-    out.push(value as u8);
+    out.extend_from_slice(&((value << 1 | 1) << more).to_le_bytes());
+    out.truncate(out.len() - 7 + more as usize);
 }
 
 #[inline]
@@ -72,15 +76,18 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub fn unsigned(&mut self) -> io::Result<u64> {
-        let mut value = 0;
-        for shift in (0..u64::BITS).step_by(7) {
-            let [byte] = self.array()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
+        let word = u64::from_le_bytes(
+            self.0
+                .first_chunk()
+                .copied()
+                .unwrap_or_else(|| std::array::from_fn(|at| self.0.get(at).copied().unwrap_or(0))),
+        );
+        let bytes = (word as u8).trailing_zeros() + 1;
+        if bytes > 8 {
+            return self.bytes(1).and_then(|_| self.array()).map(u64::from_le_bytes);
         }
-        Err(damaged("a number is too long"))
+        self.bytes(bytes as usize)?;
+        Ok(word << (64 - 8 * bytes) >> (64 - 7 * bytes))
     }
 
     #[inline]
@@ -212,6 +219,20 @@ mod tests {
         assert!(positions.is_sorted() && positions.iter().map(|p| position_key(*p)).is_sorted());
         for position in positions {
             assert_eq!(Input(&position_key(position)).position().unwrap(), position);
+        }
+    }
+
+    #[test]
+    fn numbers_of_every_length_round_trip_unless_cut_short() {
+        for value in (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, u64::MAX >> bit]) {
+            let mut bytes = Vec::new();
+            put_unsigned(&mut bytes, value);
+            assert!(Input(&bytes[..bytes.len() - 1]).unsigned().is_err());
+            for rest in [&[][..], &[0xff; 9]] {
+                let followed = [&bytes, rest].concat();
+                let mut input = Input(&followed);
+                assert_eq!((input.unsigned().unwrap(), input.0), (value, rest));
+            }
         }
     }
 

@@ -14,6 +14,8 @@ pub struct Stats {
     pub merges: u64,
     /// Written to runs. What fjall writes is not counted.
     pub book_bytes_written: u64,
+    /// Not a total: the memory that the runs' filters take now.
+    pub filter_bytes: u64,
 }
 
 #[derive(Default)]
@@ -22,6 +24,10 @@ pub(crate) struct Counter(AtomicU64);
 impl Counter {
     pub fn add(&self, amount: u64) {
         self.0.fetch_add(amount, Relaxed);
+    }
+
+    pub fn subtract(&self, amount: u64) {
+        self.0.fetch_sub(amount, Relaxed);
     }
 
     pub fn get(&self) -> u64 {
@@ -37,6 +43,7 @@ pub(crate) struct Counters {
     pub checkpoints: Counter,
     pub merges: Counter,
     pub book_bytes_written: Counter,
+    pub filter_bytes: Counter,
 }
 
 impl Counters {
@@ -48,6 +55,7 @@ impl Counters {
             checkpoints: self.checkpoints.get(),
             merges: self.merges.get(),
             book_bytes_written: self.book_bytes_written.get(),
+            filter_bytes: self.filter_bytes.get(),
         }
     }
 }

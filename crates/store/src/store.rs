@@ -12,11 +12,12 @@ use meridian_model::GroupId;
 use parking_lot::Mutex;
 
 use crate::background::{Background, Closing};
-use crate::book::{Archive, Archives, Services, Shelf};
+use crate::book::{Archives, Services, Shelf};
 use crate::copy::{FrameReader, FrameWriter, Throttle};
 use crate::failure::{Outcome, ensure, explain_library_panics};
 use crate::folder::Folder;
 use crate::log::{LogFiles, Persisted, Recovered};
+use crate::runs::RunArchive;
 use crate::stats::Counters;
 use crate::{Book, Kind, Label, OpenError, Stats, runs, system};
 
@@ -28,11 +29,14 @@ pub struct Options {
     pub log_bytes: u64,
     /// Shared by all the checkpoint copies that this node serves.
     pub copy_bytes_per_second: u64,
+    /// The most memory for telling that a transfer is new. It takes 2.7 bytes for each one in the
+    /// books, and with less than that some new transfers need a read.
+    pub filter_bytes: u64,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { log_bytes: 2 << 30, copy_bytes_per_second: 128 << 20 }
+        Self { log_bytes: 2 << 30, copy_bytes_per_second: 128 << 20, filter_bytes: 1 << 30 }
     }
 }
 
@@ -94,7 +98,8 @@ impl Store {
         options: Options,
     ) -> io::Result<(Store, Vec<Stored<Book>>)> {
         let (counters, closing) = (Arc::<Counters>::default(), Arc::<Closing>::default());
-        let archives = Archives::open(kind, &folder.path, &counters, &closing)?;
+        let archives =
+            Archives::open(kind, &folder.path, options.filter_bytes, &counters, &closing)?;
         let (log, writer, replicas) =
             LogFiles::recover(&folder.path, options.log_bytes, &counters)?;
         let services = Arc::new(Services {
@@ -131,9 +136,8 @@ impl Store {
 
         let (services, shelves) = (self.0.services.clone(), self.0.shelves.clone());
         let all_runs = move || {
-            let runs_of = |shelf: &Arc<Shelf>| match shelf.edition().archive {
-                Archive::Runs(archive) => archive.runs(),
-                Archive::Fjall(_) => Vec::new(),
+            let runs_of = |shelf: &Arc<Shelf>| {
+                shelf.edition().archive.as_runs().map_or(Vec::new(), RunArchive::runs)
             };
             shelves.lock().values().flat_map(runs_of).collect()
         };

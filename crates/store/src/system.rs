@@ -1,12 +1,14 @@
 //! What the store asks of Linux and of the processor beyond the standard library.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
+
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
 
 use crate::EXIT_DISK_FAILED;
 use crate::background::Closing;
@@ -66,6 +68,18 @@ pub fn write_back(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
     match io::Error::last_os_error() {
         error if error.kind() == io::ErrorKind::Unsupported => Ok(()),
         error => Err(error),
+    }
+}
+
+/// Fills `buffer` if that takes no waiting for the disk, and otherwise fails with `WouldBlock`.
+pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let wanted = buffer.len();
+    match preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+        Ok(bytes) if bytes == wanted => Ok(()),
+        // Some file systems cannot tell, such as those that are in memory anyway.
+        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
+        // A read that waits will meet any real error again.
+        _ => Err(io::ErrorKind::WouldBlock.into()),
     }
 }
 

@@ -94,9 +94,8 @@ impl<B: Book> Group<B> {
     }
 
     pub(super) fn follow_checkpoint(&mut self, now: Monotonic) {
-        let book = &self.ledger.book;
-        let is_saved =
-            |saving: &mut Saving| book.saved().is_some_and(|saved| saved == saving.state);
+        let saved = self.ledger.book.saved();
+        let is_saved = |saving: &mut Saving| saved.is_some_and(|saved| saved == saving.state);
         if let Some(saved) = self.checkpoints.saving.take_if(is_saved) {
             self.checkpoints.saved_index = saved.index;
             self.replica.log_mut().has_checkpoint = true;

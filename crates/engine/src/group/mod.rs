@@ -13,7 +13,7 @@ use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 use crate::lane::{Books, Caller, Lane};
 use crate::leader::{Leader, Tenure};
 use crate::ledger::Ledger;
-use crate::ports::{Book, GroupStatus, Role, Safeguard, Serial};
+use crate::ports::{Book, GroupStatus, PagingIn, Read, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
 use checkpoints::Checkpoints;
@@ -74,6 +74,13 @@ impl<B: Book> Group<B> {
         } else {
             turn_away(lane, from, group, self.replica.heir(), &message);
         }
+    }
+
+    /// See [`Book::page_in`]. Only a leader looks for decisions.
+    #[inline]
+    pub fn page_in(&self, read: Read) -> Option<PagingIn> {
+        let is_ours = self.tenure.is_some() || !matches!(read, Read::Decision(_));
+        is_ours.then(|| self.ledger.book.page_in(read))?
     }
 
     /// See [`Book::prefetch_wallet`].

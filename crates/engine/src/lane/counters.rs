@@ -26,5 +26,5 @@ counters! {
     leases reads_blocked reads_from_followers reads_moved_back congested appends_refused
     elections tenures handovers handovers_abandoned messages_kept quorum_lost peer_restarts
     rejoined votes_withheld readmissions releases write_offs replicas_created replicas_destroyed
-    promotions removals checkpoints compactions fetches installs
+    promotions removals checkpoints compactions paged_in fetches installs
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
-    Commit, GroupId, Identity, Outcome, Position, StatementLine, Terms, Transfer, WalletId,
+    Commit, GroupId, Identity, Outcome, Position, Scan, StatementLine, Terms, Transfer, WalletId,
 };
 use meridian_time::Timestamp;
 pub use raft::eraftpb::Entry;
@@ -53,6 +53,18 @@ pub struct Decision {
     pub attempt: Serial,
 }
 
+/// A read that may reach history on disk.
+#[derive(Clone, Copy, Debug)]
+pub enum Read<'a> {
+    Decision(Identity),
+    Balances(&'a [WalletId], Timestamp),
+    /// So many rows at this timestamp.
+    Page(Scan, Timestamp, u32),
+}
+
+/// Tells whether the book has finished what [`Book::page_in`] started.
+pub type PagingIn = Box<dyn FnMut() -> bool + Send>;
+
 /// One group's wallets and history. Writes show at once, and are durable from the next checkpoint.
 /// After a crash the book is exactly as it was at some checkpoint, and the log supplies the rest.
 pub trait Book {
@@ -66,6 +78,8 @@ pub trait Book {
     fn prefetch_wallet(&self, _wallet: WalletId, _step: u8) {}
     /// Hints that [`Book::decision`] is about to be called.
     fn prefetch_decision(&self, _identity: Identity) {}
+    /// If this read would wait for the disk, starts bringing what it needs into memory.
+    fn page_in(&self, read: Read) -> Option<PagingIn>;
     /// Gives the next slots to these wallets, which are distinct and new.
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]);
 
@@ -92,7 +106,8 @@ pub trait Book {
     /// Starts saving the book as it is now, together with `state`, and returns without waiting.
     /// The engine starts no other checkpoint of this book until [`Book::saved`] returns `state`.
     fn checkpoint(&mut self, state: Arc<[u8]>);
-    /// The `state` of the newest durable checkpoint.
+    /// The `state` of the newest durable checkpoint. It is asked at every tick, which lets a book
+    /// that rests give up memory and files that the background has replaced.
     fn saved(&self) -> Option<Arc<[u8]>>;
 }
 

@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_engine::{Account, Book, Decision, Slot};
-use meridian_model::{Commit, Identity, Position, StatementLine, Terms, Verdict, WalletId};
+use meridian_engine::{Account, Book, Decision, PagingIn, Read, Slot};
+use meridian_model::{
+    Commit, Identity, Position, StatementLine, Terms, Verdict, WalletId, scatter,
+};
 use meridian_time::Timestamp;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
@@ -28,6 +30,7 @@ struct Pages {
     /// Whether the world has been asked to finish `saving`.
     scheduled: bool,
     saved: Option<Arc<Checkpoint>>,
+    reads: u64,
 }
 
 /// Clones are handles on one book: the engine writes through its own, and the world looks on.
@@ -70,6 +73,16 @@ impl Book for MemoryBook {
 
     fn account(&self, slot: Slot) -> Account {
         self.contents().accounts[slot as usize]
+    }
+
+    /// Once the book has a checkpoint, one read in eight is on disk, and takes up to eight turns.
+    fn page_in(&self, _: Read) -> Option<PagingIn> {
+        let mut pages = self.0.lock();
+        pages.reads += 1;
+        let mut turns = scatter(pages.reads) % 64;
+        (pages.saved.is_some() && turns < 8).then(|| -> PagingIn {
+            Box::new(move || turns.checked_sub(1).map(|left| turns = left).is_none())
+        })
     }
 
     fn open(&mut self, opened_at: Timestamp, terms: Terms, wallets: &[WalletId]) {

@@ -12,8 +12,8 @@ use super::Firsts;
 use crate::Kind;
 use crate::background::{Background, Closing};
 use crate::lsm::{Database, LsmArchive};
-use crate::memory::{IdentityHasher, Wallets};
-use crate::runs::{Bookmarks, RunArchive, RunFolder};
+use crate::memory::Wallets;
+use crate::runs::{Bookmarks, Patience, RunArchive, RunFolder};
 use crate::stats::Counters;
 
 /// Where all of a node's archives are.
@@ -26,11 +26,17 @@ impl Archives {
     pub fn open(
         kind: Kind,
         folder: &Path,
+        filter_bytes: u64,
         counters: &Arc<Counters>,
         closing: &Arc<Closing>,
     ) -> io::Result<Self> {
         Ok(match kind {
-            Kind::Runs => Self::Runs(RunFolder::open(folder, counters.clone(), closing.clone())?),
+            Kind::Runs => Self::Runs(RunFolder::open(
+                folder,
+                filter_bytes,
+                counters.clone(),
+                closing.clone(),
+            )?),
             Kind::Fjall => Self::Fjall(Database::open(folder, closing.clone())?),
         })
     }
@@ -101,20 +107,13 @@ impl Archive {
         either!(self, archive => archive.set_kept(kept))
     }
 
-    pub fn hasher(&self) -> IdentityHasher {
-        match self {
-            Self::Runs(archive) => archive.hasher,
-            Self::Fjall(_) => IdentityHasher::random(),
-        }
-    }
-
     pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
         either!(self, archive => archive.restore(wallets))
     }
 
     pub fn sum_above(&self, slot: Slot, after: Position, marks: &mut Bookmarks) -> io::Result<i64> {
         match self {
-            Self::Runs(archive) => archive.sum_above(slot, after, marks),
+            Self::Runs(archive) => archive.sum_above(slot, after, marks, Patience::Wait),
             Self::Fjall(archive) => archive.sum_above(slot, after),
         }
     }
@@ -123,17 +122,23 @@ impl Archive {
         either!(self, archive => archive.statement(slot, firsts))
     }
 
+    /// Only runs can tell what is in memory, and only they have bookmarks.
     #[inline]
-    pub fn prefetch_decision(&self, hash: u64, identity: Identity) {
-        if let Self::Runs(archive) = self {
-            archive.prefetch_decision(hash, identity);
+    pub fn as_runs(&self) -> Option<&RunArchive> {
+        match self {
+            Self::Runs(archive) => Some(archive),
+            Self::Fjall(_) => None,
         }
     }
 
     #[inline]
-    pub fn decision(&self, hash: u64, identity: Identity) -> io::Result<Option<Decision>> {
+    pub fn decision(
+        &self,
+        identity: Identity,
+        marks: &mut Bookmarks,
+    ) -> io::Result<Option<Decision>> {
         match self {
-            Self::Runs(archive) => archive.decision(hash, identity),
+            Self::Runs(archive) => archive.decision(identity, marks, Patience::Wait),
             Self::Fjall(archive) => archive.decision(identity),
         }
     }

@@ -8,13 +8,14 @@
 
 mod archive;
 mod firsts;
+mod paging;
 mod shelf;
 
 use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{Account, Decision, Slot};
+use meridian_engine::{Account, Decision, PagingIn, Read, Slot};
 use meridian_model::{
     Commit, Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, WalletId,
 };
@@ -22,8 +23,8 @@ use meridian_time::Timestamp;
 
 use crate::codec::Opening;
 use crate::failure::Outcome;
-use crate::memory::{Amounts, IdentityHasher, Memtable, Visitor, Wallets};
-use crate::runs::Bookmarks;
+use crate::memory::{Amounts, Guide, Memtable, Visitor, Wallets};
+use crate::runs::{Bookmarks, RunArchive};
 pub(crate) use archive::{Archive, Archives};
 pub(crate) use firsts::Firsts;
 use shelf::Edition;
@@ -31,16 +32,25 @@ pub(crate) use shelf::{Services, Shelf};
 
 /// What lies behind the active memtable.
 struct Past {
-    frozen: Option<Arc<Memtable>>,
+    frozen: Option<(Arc<Memtable>, Guide)>,
     edition: Edition,
     bookmarks: Bookmarks,
+    /// Nothing in the edition's runs is above this.
+    newest: Option<Timestamp>,
+}
+
+impl Past {
+    fn new(frozen: Option<(Arc<Memtable>, Guide)>, edition: Edition) -> Self {
+        let newest = edition.archive.as_runs().and_then(RunArchive::newest);
+        Self { frozen, edition, bookmarks: Bookmarks::default(), newest }
+    }
 }
 
 /// A book of either kind. It is `Send` but not `Sync`: it belongs to one lane.
 pub struct Book {
     wallets: Wallets,
     active: Memtable,
-    hasher: IdentityHasher,
+    guide: RefCell<Guide>,
     past: RefCell<Past>,
     shelf: Arc<Shelf>,
 }
@@ -84,9 +94,8 @@ impl Book {
         let edition = shelf.edition();
         let mut wallets = Wallets::default();
         edition.archive.restore(&mut wallets)?;
-        let hasher = edition.archive.hasher();
-        let past = RefCell::new(Past { frozen: None, edition, bookmarks: Bookmarks::default() });
-        Ok(Self { wallets, active: Memtable::default(), hasher, past, shelf })
+        let (guide, past) = (RefCell::default(), RefCell::new(Past::new(None, edition)));
+        Ok(Self { wallets, active: Memtable::default(), guide, past, shelf })
     }
 
     pub(crate) fn shelf(&self) -> &Arc<Shelf> {
@@ -107,19 +116,18 @@ impl Book {
         let edition = self.shelf.edition();
         let pending = edition.checkpoints == past.edition.checkpoints;
         let frozen = past.frozen.take_if(|_| pending);
-        let old = std::mem::replace(
-            &mut *past,
-            Past { frozen, edition, bookmarks: Bookmarks::default() },
-        );
+        let old = std::mem::replace(&mut *past, Past::new(frozen, edition));
         self.shelf.services.background.dispose(old);
     }
 
     /// Returns whether the archive may hold more postings at or above `floor`.
     fn visit_memtables(&self, slot: Slot, floor: Timestamp, visitor: &mut impl Visitor) -> bool {
-        let link = self.active.postings.visit(slot, self.wallets.get(slot).last, floor, visitor);
-        match (link, &self.past.borrow().frozen) {
-            (Some(link), Some(frozen)) => {
-                frozen.postings.visit(slot, link, floor, visitor).is_some()
+        let (summaries, last) =
+            (&mut self.guide.borrow_mut().summaries, self.wallets.get(slot).last);
+        let link = summaries.visit(&self.active.postings, slot, last, floor, visitor);
+        match (link, &mut self.past.borrow_mut().frozen) {
+            (Some(link), Some((frozen, guide))) => {
+                guide.summaries.visit(&frozen.postings, slot, link, floor, visitor).is_some()
             }
             _ => link.is_some(),
         }
@@ -171,10 +179,15 @@ impl meridian_engine::Book for Book {
     }
 
     fn prefetch_decision(&self, identity: Identity) {
-        let (hash, past) = (self.hasher.hash(identity), self.past.borrow());
-        self.active.decisions.prefetch(hash);
-        past.frozen.as_ref().inspect(|frozen| frozen.decisions.prefetch(hash));
-        past.edition.archive.prefetch_decision(hash, identity);
+        let Past { frozen, edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        self.guide.borrow().decisions.prefetch(identity);
+        frozen.as_ref().inspect(|(_, guide)| guide.decisions.prefetch(identity));
+        edition.archive.as_runs().inspect(|runs| runs.prefetch_decision(identity, bookmarks));
+    }
+
+    #[inline]
+    fn page_in(&self, read: Read) -> Option<PagingIn> {
+        self.missing(read).map(|missing| self.start_paging(missing))
     }
 
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]) {
@@ -220,23 +233,24 @@ impl meridian_engine::Book for Book {
 
     fn decide(&mut self, decision: &Decision) {
         self.refresh();
-        self.active.decisions.push(self.hasher.hash(decision.transfer.identity), decision);
+        self.active.decisions.push(decision);
     }
 
     fn decision(&self, identity: Identity) -> Option<Decision> {
-        let hash = self.hasher.hash(identity);
-        let past = self.past.borrow();
-        let frozen = past.frozen.as_ref().map(|frozen| &frozen.decisions);
-        (self.active.decisions.find(hash, identity))
-            .or_else(|| frozen?.find(hash, identity))
-            .or_else(|| self.trust(past.edition.archive.decision(hash, identity)))
+        let Past { frozen, edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        let in_frozen = |(frozen, guide): &mut (Arc<Memtable>, Guide)| {
+            guide.decisions.find(&frozen.decisions, identity)
+        };
+        (self.guide.borrow_mut().decisions.find(&self.active.decisions, identity))
+            .or_else(|| frozen.as_mut().and_then(in_frozen))
+            .or_else(|| self.trust(edition.archive.decision(identity, bookmarks)))
     }
 
     fn journal(&self, after: Position, until: Timestamp, limit: usize) -> Vec<Commit> {
         let mut firsts = Firsts::new(after, until, limit);
         let past = self.past.borrow();
         self.trust(past.edition.archive.journal(&mut firsts));
-        past.frozen.as_ref().inspect(|frozen| frozen.decisions.journal(&mut firsts));
+        past.frozen.as_ref().inspect(|(frozen, _)| frozen.decisions.journal(&mut firsts));
         self.active.decisions.journal(&mut firsts);
         firsts.into_rows().into_values().collect()
     }
@@ -244,14 +258,18 @@ impl meridian_engine::Book for Book {
     fn checkpoint(&mut self, state: Arc<[u8]>) {
         self.refresh();
         let frozen = Arc::new(std::mem::take(&mut self.active));
-        let unsaved = self.past.get_mut().frozen.replace(frozen.clone());
+        let unsaved = self.past.get_mut().frozen.replace((frozen.clone(), self.guide.take()));
         assert!(unsaved.is_none(), "a checkpoint began before the last one was saved");
         self.shelf.save(frozen, state);
     }
 
     fn saved(&self) -> Option<Arc<[u8]>> {
         self.refresh();
-        self.past.borrow().edition.archive.state()
+        let Past { edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        if edition.archive.as_runs().is_some_and(|runs| runs.has_outgrown(bookmarks)) {
+            self.shelf.services.background.dispose(std::mem::take(bookmarks));
+        }
+        edition.archive.state()
     }
 }
 
@@ -260,7 +278,12 @@ impl Drop for Book {
     fn drop(&mut self) {
         let past = self.past.get_mut();
         let memory = (std::mem::take(&mut self.wallets), std::mem::take(&mut self.active));
-        let archive = (past.edition.clone(), self.shelf.clone());
-        self.shelf.services.background.dispose((memory, past.frozen.take(), archive));
+        let rest = (past.frozen.take(), std::mem::take(&mut past.bookmarks), past.edition.clone());
+        self.shelf.services.background.dispose((
+            memory,
+            self.guide.take(),
+            rest,
+            self.shelf.clone(),
+        ));
     }
 }

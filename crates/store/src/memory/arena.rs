@@ -61,8 +61,47 @@ pub fn take_chunk() -> Chunk {
 }
 
 pub fn give_back(chunks: impl IntoIterator<Item = Chunk>) {
-    let mut pool = POOL.lock();
-    chunks.into_iter().for_each(|chunk| pool.free.push_front(chunk));
+    // One at a time, so that a lane that needs one never waits for thousands.
+    chunks.into_iter().for_each(|chunk| POOL.lock().free.push_front(chunk));
+}
+
+/// An array of a fixed length, for a background thread to fill. Small ones take no whole chunk.
+pub struct Words {
+    chunks: Vec<Chunk>,
+    rest: Box<[u64]>,
+}
+
+impl Words {
+    /// They hold anything at first.
+    pub fn new(words: usize) -> Self {
+        let take = |_| {
+            // The reserve is for the lanes.
+            if POOL.lock().free.len() <= RESERVE_CHUNKS {
+                let chunks = new_region(true);
+                POOL.lock().free.extend(chunks);
+            }
+            take_chunk()
+        };
+        let chunks = (0..words / CHUNK_WORDS).map(take).collect();
+        Self { chunks, rest: vec![0; words % CHUNK_WORDS].into() }
+    }
+
+    /// The words from `at` to the end of their chunk.
+    #[inline]
+    pub fn from(&self, at: usize) -> &[u64] {
+        let chunk = self.chunks.get(at / CHUNK_WORDS);
+        &chunk.map_or(&*self.rest, |chunk| &chunk[..])[at % CHUNK_WORDS..]
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut [u64]> {
+        self.chunks.iter_mut().map(|chunk| &mut chunk[..]).chain([&mut *self.rest])
+    }
+}
+
+impl Drop for Words {
+    fn drop(&mut self) {
+        give_back(self.chunks.drain(..));
+    }
 }
 
 pub struct Arena<T> {

@@ -11,13 +11,13 @@ use siphasher::sip::SipHasher13;
 
 use super::arena::Arena;
 use super::index::HashIndex;
+use super::sort;
 use crate::book::Firsts;
 use crate::codec;
 
 const PAGE_BYTES: usize = u16::MAX as usize;
 const ZONE_ROWS: u32 = 256;
-/// A row enters the index this many decisions late, by when its cell has been fetched from memory.
-const INDEX_LAG: u32 = 4;
+const PREFETCH_AHEAD: u32 = 12;
 
 /// Clients choose identities, so their hash has a secret key. Runs are sorted by the hash, so the
 /// key stays with a book for life and travels with its copies.
@@ -45,7 +45,6 @@ struct Row {
     timestamp: i64,
     owner: u64,
     id: [u64; 2],
-    hash: u64,
     page: u32,
     start: u16,
     end: u16,
@@ -65,9 +64,6 @@ impl Row {
 pub struct Decisions {
     rows: Arena<Row>,
     pages: Vec<Vec<u8>>,
-    index: HashIndex,
-    /// The hashes of the rows not yet in the index, by row number modulo [`INDEX_LAG`].
-    unindexed: [u64; INDEX_LAG as usize],
     /// The oldest and newest timestamp of every [`ZONE_ROWS`] rows. Arrival is nearly in order, so
     /// a page of the journal looks into few zones.
     zones: Vec<(Timestamp, Timestamp)>,
@@ -78,8 +74,7 @@ impl Decisions {
         self.rows.len()
     }
 
-    pub fn push(&mut self, hash: u64, decision: &Decision) {
-        self.index.prefetch(hash);
+    pub fn push(&mut self, decision: &Decision) {
         let room = codec::decision_bytes_max(decision);
         assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
         if self.pages.last().is_none_or(|page| page.len() + room > PAGE_BYTES) {
@@ -94,7 +89,6 @@ impl Decisions {
             timestamp: timestamp.as_nanos(),
             owner: identity.owner,
             id: bytemuck::cast(identity.id),
-            hash,
             page: page as u32,
             start,
             end: self.pages[page].len() as u16,
@@ -103,29 +97,10 @@ impl Decisions {
             Some(zone) => *zone = (zone.0.min(timestamp), zone.1.max(timestamp)),
             None => self.zones.push((timestamp, timestamp)),
         }
-        let due = std::mem::replace(&mut self.unindexed[(row % INDEX_LAG) as usize], hash);
-        if row >= INDEX_LAG {
-            self.index.insert(due, row - INDEX_LAG);
-        }
     }
 
     fn encoded(&self, row: &Row) -> &[u8] {
         &self.pages[row.page as usize][row.start.into()..row.end.into()]
-    }
-
-    #[inline]
-    pub fn prefetch(&self, hash: u64) {
-        self.index.prefetch(hash);
-    }
-
-    #[inline]
-    pub fn find(&self, hash: u64, identity: Identity) -> Option<Decision> {
-        let is_wanted = |row| self.rows[row].position().identity == identity;
-        let row = (self.len().saturating_sub(INDEX_LAG)..self.len())
-            .find(|&row| self.unindexed[(row % INDEX_LAG) as usize] == hash && is_wanted(row))
-            .or_else(|| self.index.find(hash, is_wanted))?;
-        let row = &self.rows[row];
-        Some(codec::decision(row.position(), self.encoded(row)).expect("we encoded it"))
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Commit>) {
@@ -145,19 +120,64 @@ impl Decisions {
     pub fn by_position(&self) -> impl Iterator<Item = (Position, &[u8])> {
         let mut order: Vec<_> =
             (0..self.len()).map(|row| (self.rows[row].timestamp, row)).collect();
-        order.sort_unstable_by_key(|(timestamp, _)| *timestamp);
-        for tied in order.chunk_by_mut(|a, b| a.0 == b.0).filter(|tied| tied.len() > 1) {
-            tied.sort_unstable_by_key(|(_, row)| self.rows[*row].position().identity);
-        }
+        sort(&mut order, |(timestamp, _)| *timestamp, |(_, row)| self.rows[*row].position());
         order.into_iter().map(|(_, row)| (self.rows[row].position(), self.encoded(&self.rows[row])))
     }
 
     /// Every identity's hash with its decision's timestamp, in order.
-    pub fn by_hash(&self) -> Vec<(u64, Timestamp)> {
-        let rows = (0..self.len()).map(|row| &self.rows[row]);
-        let mut pairs: Vec<_> = rows.map(|row| (row.hash, row.position().timestamp)).collect();
-        pairs.sort_unstable_by_key(|(hash, _)| *hash);
-        pairs.chunk_by_mut(|a, b| a.0 == b.0).for_each(<[_]>::sort_unstable);
+    pub fn by_hash(&self, hasher: IdentityHasher) -> Vec<(u64, Timestamp)> {
+        let positions = (0..self.len()).map(|row| self.rows[row].position());
+        let mut pairs: Vec<_> =
+            positions.map(|it| (hasher.hash(it.identity), it.timestamp)).collect();
+        sort(&mut pairs, |(hash, _)| (hash >> 40) as u32, |pair| *pair);
         pairs
+    }
+}
+
+/// Finds the decisions of one memtable by identity.
+#[derive(Default)]
+pub struct DecisionIndex {
+    index: HashIndex,
+    /// Seeded at random, because clients choose the ids.
+    hasher: foldhash::quality::RandomState,
+    rows: u32,
+}
+
+impl DecisionIndex {
+    #[inline]
+    fn hash(&self, identity: Identity) -> u64 {
+        self.hasher.hash_one((identity.owner, identity.id))
+    }
+
+    fn catch_up(&mut self, decisions: &Decisions) {
+        let (first, end) = (self.rows, decisions.len());
+        self.index.reserve(end);
+        let mut hashes = [0; PREFETCH_AHEAD as usize];
+        for ahead in first..end + PREFETCH_AHEAD {
+            let hash = &mut hashes[(ahead % PREFETCH_AHEAD) as usize];
+            if ahead >= first + PREFETCH_AHEAD {
+                self.index.insert(*hash, ahead - PREFETCH_AHEAD);
+            }
+            if ahead < end {
+                *hash = self.hash(decisions.rows[ahead].position().identity);
+                self.index.prefetch(*hash);
+            }
+        }
+        self.rows = end;
+    }
+
+    #[inline]
+    pub fn prefetch(&self, identity: Identity) {
+        self.index.prefetch(self.hash(identity));
+    }
+
+    #[inline]
+    pub fn find(&mut self, decisions: &Decisions, identity: Identity) -> Option<Decision> {
+        if self.rows < decisions.len() {
+            self.catch_up(decisions);
+        }
+        let is_wanted = |row| decisions.rows[row].position().identity == identity;
+        let row = &decisions.rows[self.index.find(self.hash(identity), is_wanted)?];
+        Some(codec::decision(row.position(), decisions.encoded(row)).expect("we encoded it"))
     }
 }

@@ -81,6 +81,17 @@ impl HashIndex {
         None
     }
 
+    /// Spares an index that is still empty the splits on its way to so many rows.
+    #[inline]
+    pub fn reserve(&mut self, rows: u32) {
+        if self.segments.is_empty() {
+            let segments = rows.div_ceil(CELLS_USED_MAX).next_power_of_two();
+            self.depth = segments.ilog2();
+            self.directory.extend(0..segments);
+            self.segments.extend((0..segments).map(|_| Segment::new(self.depth)));
+        }
+    }
+
     #[inline]
     pub fn insert(&mut self, hash: u64, row: u32) {
         while self.segment(hash).is_none_or(|segment| segment.used >= CELLS_USED_MAX) {
@@ -93,9 +104,7 @@ impl HashIndex {
     #[cold]
     fn grow(&mut self, hash: u64) {
         let Some(depth) = self.segment(hash).map(|segment| segment.depth + 1) else {
-            self.directory.push(0);
-            self.segments.push(Segment::new(0));
-            return;
+            return self.reserve(1);
         };
         assert!(depth <= 24, "a keyed hash does not pile up like this");
         if depth > self.depth {
@@ -133,6 +142,7 @@ mod tests {
     fn every_row_is_found_after_many_splits_and_among_equal_hashes() {
         let hash = |row: u32| scatter(u64::from(row / 3));
         let mut index = HashIndex::default();
+        index.reserve(10_000);
         (0..200_000).for_each(|row| index.insert(hash(row), row));
         for row in 0..220_000 {
             assert_eq!(index.find(hash(row), |found| found == row), (row < 200_000).then_some(row));

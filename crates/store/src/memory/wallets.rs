@@ -130,7 +130,7 @@ impl Wallets {
         let completes_block = wallet.add(position.timestamp, change);
         wallet.last = postings.push(slot, position, change, wallet.ceiling(), wallet.last);
         if completes_block {
-            postings.summarise(slot, wallet.last);
+            postings.block_ends.push(wallet.last);
         }
     }
 

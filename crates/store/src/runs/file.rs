@@ -13,6 +13,7 @@ use std::time::Duration;
 use meridian_model::GroupId;
 use parking_lot::Mutex;
 
+use super::sieve::Sieves;
 use crate::background::Closing;
 use crate::failure::{Outcome, ensure};
 use crate::folder::BOOKS;
@@ -37,6 +38,7 @@ pub struct RunFolder {
     next_number: AtomicU64,
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
     unwanted: Unwanted,
+    pub sieves: Arc<Sieves>,
     counters: Arc<Counters>,
     closing: Arc<Closing>,
 }
@@ -49,6 +51,7 @@ fn parse_name(name: &str) -> Option<(GroupId, u64)> {
 impl RunFolder {
     pub fn open(
         data_folder: &Path,
+        filter_bytes: u64,
         counters: Arc<Counters>,
         closing: Arc<Closing>,
     ) -> io::Result<Arc<Self>> {
@@ -66,6 +69,7 @@ impl RunFolder {
             next_number,
             unclaimed,
             unwanted,
+            sieves: Arc::new(Sieves::new(filter_bytes, counters.clone())),
             counters,
             closing,
         }))
@@ -135,12 +139,35 @@ impl RunFile {
         self.descriptor = DESCRIPTORS.fetch_update(SeqCst, SeqCst, take).ok().map(|_| descriptor);
     }
 
-    pub fn read(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        match &self.descriptor {
-            Some(descriptor) => descriptor.read_exact_at(buffer, offset),
-            None => self.open()?.read_exact_at(buffer, offset),
+    pub fn source(&self, patience: Patience) -> Source<'_> {
+        Source { file: self, patience }
+    }
+}
+
+/// Whether a read may wait for the disk. If not, and it would have to, it fails with `WouldBlock`.
+#[derive(Clone, Copy)]
+pub enum Patience {
+    Wait,
+    CacheOnly,
+}
+
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub file: &'a RunFile,
+    patience: Patience,
+}
+
+impl Source<'_> {
+    pub fn read(self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut read = |descriptor: &File| match self.patience {
+            Patience::Wait => descriptor.read_exact_at(buffer, offset),
+            Patience::CacheOnly => system::read_cached(descriptor, buffer, offset),
+        };
+        match &self.file.descriptor {
+            Some(descriptor) => read(descriptor),
+            None => read(&self.file.open()?),
         }
-        .in_file(&self.path)
+        .in_file(&self.file.path)
     }
 }
 
@@ -156,7 +183,7 @@ impl Drop for RunFile {
 }
 
 pub struct FileWriter {
-    folder: Arc<RunFolder>,
+    pub folder: Arc<RunFolder>,
     file: RunFile,
     descriptor: File,
     buffer: Vec<u8>,

@@ -1,29 +1,30 @@
 //! A Bloom filter over a run's identities, which answers "not here" from one cache line.
 //!
-//! It is mapped from the run's file, so the kernel keeps as much of it in memory as there is room
-//! for. A damaged filter could pay a transfer twice, so each line has its own check word, tested
-//! at every look. Lines are in the order of hashes, so a filter of any size is built as a stream.
+//! A damaged filter could pay a transfer twice, so each line has its own check word, tested
+//! whenever the line is read. Lines are in the order of hashes, so a filter of any size is built as
+//! a stream. What is kept of it in memory is a sieve (`sieve.rs`).
 
 use std::io;
 
-use memmap2::{Advice, Mmap, MmapOptions};
 use meridian_model::scatter;
 
-use super::file::{FileWriter, RunFile};
-use crate::failure::ensure;
+use super::file::{FileWriter, RunFile, Source};
+use crate::failure::{Outcome, ensure};
 
 /// With seven words of bits a line, under one in a thousand absent identities gets through.
 const IDENTITIES_PER_LINE: u64 = 24;
 const LINE_BYTES: u64 = 64;
 
-type Line = [u64; 8];
+pub const LINE_WORDS: usize = 8;
+
+pub type Line = [u64; LINE_WORDS];
 
 fn lines_for(identities: u64) -> u64 {
     identities.div_ceil(IDENTITIES_PER_LINE)
 }
 
 #[inline]
-fn line_of(hash: u64, lines: u64) -> u64 {
+pub fn line_of(hash: u64, lines: u64) -> u64 {
     ((u128::from(hash) * u128::from(lines)) >> 64) as u64
 }
 
@@ -32,6 +33,14 @@ fn line_of(hash: u64, lines: u64) -> u64 {
 fn bits_of(hash: u64) -> [u64; 7] {
     let mixed = scatter(hash);
     std::array::from_fn(|word| 1 << (mixed >> (6 * word) & 63))
+}
+
+/// Whether a hash gets through the first words of its line. Each word is a filter by itself, which
+/// lets through about a third of the absent identities.
+#[inline]
+pub fn passes(hash: u64, words: &[u64]) -> bool {
+    let absent = words.iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(*word));
+    absent.fold(0, |any, bit| any | bit) == 0
 }
 
 /// A change to any one word always changes this, as does the line being in another place.
@@ -81,51 +90,33 @@ impl FilterWriter {
     }
 }
 
-pub struct Filter(Mmap);
+/// Where a filter is in its run's file.
+#[derive(Clone, Copy)]
+pub struct Filter {
+    offset: u64,
+    pub lines: u64,
+}
 
 impl Filter {
-    /// A run without decisions has no filter.
-    pub fn map(file: &RunFile, offset: u64, identities: u64) -> io::Result<Option<Self>> {
-        if identities == 0 {
-            return Ok(None);
-        }
-        let bytes = lines_for(identities).saturating_mul(LINE_BYTES);
-        let fits = offset.is_multiple_of(LINE_BYTES) && offset.saturating_add(bytes) <= file.bytes;
-        ensure(fits, "a filter lies outside its file")?;
-        // SAFETY: runs are never written again. If something else changes the file, the map is read
-        // only as plain words, whose check then fails, or raises SIGBUS, which stops the process.
-        let map =
-            unsafe { MmapOptions::new().offset(offset).len(bytes as usize).map(&file.open()?) };
-        let map = map?;
-        // Both are only hints.
-        let _ = map.advise(Advice::Random);
-        let _ = map.advise(Advice::WillNeed);
-        Ok(Some(Self(map)))
+    pub fn locate(file: &RunFile, offset: u64, identities: u64) -> io::Result<Self> {
+        let lines = lines_for(identities);
+        let end = offset.saturating_add(lines.saturating_mul(LINE_BYTES));
+        ensure(end <= file.bytes, "a filter lies outside its file").in_file(&file.path)?;
+        Ok(Self { offset, lines })
     }
 
-    /// Takes the page faults now, so that a lane does not.
-    pub fn warm(&self) {
-        let _ = self.0.advise(Advice::PopulateRead);
+    pub fn read(self, source: Source, first: u64, lines: &mut [Line]) -> io::Result<()> {
+        source.read(self.offset + first * LINE_BYTES, bytemuck::cast_slice_mut(lines))?;
+        let holds = |(number, line): (u64, &Line)| {
+            check_word(line, number, self.lines) == u64::from_le(line[7])
+        };
+        let all_hold = (first..).zip(&*lines).all(holds);
+        ensure(all_hold, "a filter fails its checksum").in_file(&source.file.path)
     }
 
-    #[inline]
-    fn locate(&self, hash: u64) -> (&Line, u64, u64) {
-        let lines: &[Line] = bytemuck::cast_slice(&self.0);
-        let number = line_of(hash, lines.len() as u64);
-        (&lines[number as usize], number, lines.len() as u64)
-    }
-
-    #[inline]
-    pub fn prefetch(&self, hash: u64) {
-        crate::system::prefetch(self.locate(hash).0);
-    }
-
-    #[inline]
-    pub fn may_hold(&self, hash: u64) -> io::Result<bool> {
-        let (&line, number, lines) = self.locate(hash);
-        let holds = check_word(&line, number, lines) == u64::from_le(line[7]);
-        ensure(holds, "a filter fails its checksum")?;
-        let absent = line.iter().zip(bits_of(hash)).map(|(word, bit)| bit & !u64::from_le(*word));
-        Ok(absent.fold(0, |any, bit| any | bit) == 0)
+    pub fn may_hold(self, source: Source, hash: u64) -> io::Result<bool> {
+        let mut line = [[0; LINE_WORDS]];
+        self.read(source, line_of(hash, self.lines), &mut line)?;
+        Ok(passes(hash, &line[0]))
     }
 }

@@ -6,31 +6,35 @@
 //! have written each row O(log n) times. Runs stay in order of age, so a read of the recent past
 //! skips all the old ones.
 //!
-//! Known gap: with random ids, every new transfer asks every run's filter. Filters take 2.7 bytes a
-//! decision of page cache, and once they outgrow it a miss reads from the disk.
+//! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that.
 
 mod file;
 mod filter;
 mod run;
+mod sieve;
 mod table;
 mod write;
 
+use std::cell::LazyCell;
 use std::io::{self, Read, Write};
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
-use meridian_model::{Commit, GroupId, Identity, Position};
+use meridian_model::{Commit, GroupId, Identity, Position, TransferId};
+use meridian_time::Timestamp;
 
 use crate::background::Closing;
 use crate::book::Firsts;
 use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable, Wallets};
 use file::PIECE_BYTES;
-pub use file::RunFolder;
+pub use file::{Patience, RunFolder};
 use run::{Run, Summary, Table};
+use sieve::Sieve;
 use table::Cursor;
 
 const FAN_IN: usize = 8;
@@ -47,16 +51,24 @@ struct Manifest {
     runs: Vec<(u64, Summary)>,
 }
 
-/// A lane's place in the postings of each run of one archive. An audit goes through the slots in
-/// order, and so reads each block once.
+/// What one reader remembers of one archive.
 #[derive(Default)]
-pub struct Bookmarks(Vec<Cursor>);
+pub struct Bookmarks {
+    /// Its place in the postings of each run. An audit goes through the slots in order, and so
+    /// reads each block once.
+    cursors: Vec<Cursor>,
+    /// Each run's ids and sieve, side by side and under no lock, as of so many narrowings.
+    sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
+    narrowings: u64,
+    /// The identity that was last found absent.
+    absent: Option<Identity>,
+}
 
 #[derive(Clone)]
 pub struct RunArchive {
     folder: Arc<RunFolder>,
     group: GroupId,
-    pub hasher: IdentityHasher,
+    hasher: IdentityHasher,
     pub state: Option<Arc<[u8]>>,
     runs: Vec<Arc<Run>>,
 }
@@ -76,7 +88,8 @@ impl RunArchive {
     pub fn open(folder: &Arc<RunFolder>, group: GroupId, manifest: &[u8]) -> io::Result<Self> {
         let Manifest { hasher, state, runs } = borsh::from_slice(manifest)?;
         let open = |(number, summary): (u64, Summary)| {
-            Run::new(folder.claim(group, number, summary.bytes)?, summary).map(Arc::new)
+            Run::new(folder.claim(group, number, summary.bytes)?, summary, &folder.sieves)
+                .map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
         Ok(Self { folder: folder.clone(), group, hasher, state, runs })
@@ -99,12 +112,28 @@ impl RunArchive {
         self.runs.iter().enumerate().filter(move |(_, run)| run.summary.newest >= after.timestamp)
     }
 
-    pub fn sum_above(&self, slot: Slot, after: Position, marks: &mut Bookmarks) -> io::Result<i64> {
-        if marks.0.is_empty() {
-            marks.0.extend(self.runs.iter().map(|run| run.cursor(Table::Postings)));
+    /// No posting or decision is above this.
+    pub fn newest(&self) -> Option<Timestamp> {
+        self.runs.iter().map(|run| run.summary.newest).max()
+    }
+
+    pub fn sum_above(
+        &self,
+        slot: Slot,
+        after: Position,
+        marks: &mut Bookmarks,
+        patience: Patience,
+    ) -> io::Result<i64> {
+        if marks.cursors.is_empty() {
+            marks.cursors.extend(self.runs.iter().map(|run| run.cursor(Table::Postings)));
         }
         self.reaching(after).try_fold(0i64, |sum, (number, run)| {
-            Ok(sum.wrapping_add(run.sum_above(&mut marks.0[number], slot, after)?))
+            Ok(sum.wrapping_add(run.sum_above(
+                &mut marks.cursors[number],
+                slot,
+                after,
+                patience,
+            )?))
         })
     }
 
@@ -116,22 +145,53 @@ impl RunArchive {
         self.reaching(firsts.after).try_for_each(|(_, run)| run.journal(firsts))
     }
 
+    /// Whether the bookmarks keep sieves that have been replaced by narrower ones.
+    pub fn has_outgrown(&self, marks: &Bookmarks) -> bool {
+        !marks.sieves.is_empty() && marks.narrowings != self.folder.sieves.narrowings()
+    }
+
+    /// The runs whose ids reach around this one, newest first, by number and with their sieves.
     #[inline]
-    pub fn prefetch_decision(&self, hash: u64, identity: Identity) {
-        let filters = self.runs.iter().filter_map(|run| run.filter_for(identity));
-        filters.for_each(|filter| filter.prefetch(hash));
+    fn sieves<'a>(
+        &self,
+        id: TransferId,
+        marks: &'a mut Bookmarks,
+    ) -> impl Iterator<Item = (usize, &'a Sieve)> + use<'a> {
+        if marks.sieves.len() != self.runs.len() {
+            marks.narrowings = self.folder.sieves.narrowings();
+            let ids = |run: &Run| run.summary.lowest_id..=run.summary.highest_id;
+            marks.sieves = self.runs.iter().map(|run| (ids(run), run.share.sieve())).collect();
+        }
+        let all = marks.sieves.iter().enumerate().rev();
+        all.filter(move |(_, (ids, _))| ids.contains(&id)).map(|(run, (_, sieve))| (run, &**sieve))
     }
 
     #[inline]
-    pub fn decision(&self, hash: u64, identity: Identity) -> io::Result<Option<Decision>> {
-        for run in self.runs.iter().rev() {
-            if let Some(filter) = run.filter_for(identity)
-                && filter.may_hold(hash).in_file(&run.file.path)?
-                && let Some(decision) = run.decision(hash, identity)?
+    pub fn prefetch_decision(&self, identity: Identity, marks: &mut Bookmarks) {
+        let hash = LazyCell::new(|| self.hasher.hash(identity));
+        self.sieves(identity.id, marks).for_each(|(_, sieve)| sieve.prefetch(*hash));
+    }
+
+    #[inline]
+    pub fn decision(
+        &self,
+        identity: Identity,
+        marks: &mut Bookmarks,
+        patience: Patience,
+    ) -> io::Result<Option<Decision>> {
+        if marks.absent == Some(identity) {
+            return Ok(None);
+        }
+        let hash = LazyCell::new(|| self.hasher.hash(identity));
+        for (run, sieve) in self.sieves(identity.id, marks).filter(|it| it.1.may_hold(*hash)) {
+            let run = &self.runs[run];
+            if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), *hash)?)
+                && let Some(decision) = run.decision(*hash, identity, patience)?
             {
                 return Ok(Some(decision));
             }
         }
+        marks.absent = Some(identity);
         Ok(None)
     }
 
@@ -140,7 +200,7 @@ impl RunArchive {
         if memtable.is_empty() {
             return Ok(None);
         }
-        write::from_memtable(self.folder.create(self.group)?, memtable).map(Some)
+        write::from_memtable(self.folder.create(self.group)?, memtable, self.hasher).map(Some)
     }
 
     pub fn append(&mut self, run: Option<Run>, state: Arc<[u8]>) {
@@ -187,9 +247,7 @@ impl RunArchive {
             }
             let (file, checksum) = file.finish().or_stop(&folder.data_folder);
             ensure(checksum == summary.checksum, "a run of the copy fails its checksum")?;
-            let run = Run::new(file, summary)?;
-            run.filter.as_ref().inspect(|filter| filter.warm());
-            runs.push(Arc::new(run));
+            runs.push(Arc::new(Run::new(file, summary, &folder.sieves)?));
         }
         Ok(Self { folder: folder.clone(), group, hasher, state, runs })
     }

@@ -1,14 +1,16 @@
 //! One run: what a stretch of checkpoints added to a book, sorted into five tables and a filter.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
 use meridian_model::{Commit, Identity, Position, TransferId};
 use meridian_time::Timestamp;
 
-use super::file::{PIECE_BYTES, RunFile};
+use super::file::{PIECE_BYTES, Patience, RunFile, Source};
 use super::filter::Filter;
+use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Layout, Root};
 use crate::book::Firsts;
 use crate::codec::{self, Input, Opening, POSITION_BYTES, POSTING_KEY_BYTES};
@@ -64,8 +66,8 @@ pub struct Summary {
 
 pub struct Run {
     pub summary: Summary,
-    /// Before the file, so that it is unmapped before that is deleted.
-    pub filter: Option<Filter>,
+    pub filter: Filter,
+    pub share: Arc<Share>,
     pub file: RunFile,
 }
 
@@ -81,9 +83,14 @@ pub fn remaining(cursor: &Cursor, slot: &[u8]) -> i64 {
 }
 
 impl Run {
-    pub fn new(file: RunFile, summary: Summary) -> io::Result<Self> {
-        let filter = Filter::map(&file, summary.filter_offset, summary.decisions)?;
-        Ok(Self { summary, filter, file })
+    pub fn new(file: RunFile, summary: Summary, sieves: &Sieves) -> io::Result<Self> {
+        let filter = Filter::locate(&file, summary.filter_offset, summary.decisions)?;
+        let share = sieves.admit(filter, file.source(Patience::Wait))?;
+        Ok(Self { summary, filter, share, file })
+    }
+
+    pub fn source(&self) -> Source<'_> {
+        self.file.source(Patience::Wait)
     }
 
     pub fn cursor(&self, table: Table) -> Cursor {
@@ -93,7 +100,7 @@ impl Run {
     /// A cursor at the first row at or above `key`.
     pub fn seek(&self, table: Table, key: &[u8]) -> io::Result<Cursor> {
         let mut cursor = self.cursor(table);
-        cursor.seek(&self.file, key)?;
+        cursor.seek(self.source(), key)?;
         Ok(cursor)
     }
 
@@ -101,7 +108,7 @@ impl Run {
         let mut openings = self.seek(Table::Openings, &[])?;
         while let Some((key, value)) = openings.row() {
             wallets.restore_opening(&Opening::decode(Input(key).slot()?, value)?)?;
-            openings.advance(&self.file)?;
+            openings.advance(self.source())?;
         }
         let mut totals = self.seek(Table::Totals, &[])?;
         while let Some((key, value)) = totals.row() {
@@ -110,31 +117,37 @@ impl Run {
                 slot = slot.wrapping_add(input.unsigned()? as Slot);
                 wallets.restore_total(slot, self.summary.newest, input.signed()?)?;
             }
-            totals.advance(&self.file)?;
+            totals.advance(self.source())?;
         }
         Ok(())
     }
 
     /// Leaves `postings` at the wallet's first posting above `after`, if it has one.
-    pub fn sum_above(&self, postings: &mut Cursor, slot: Slot, after: Position) -> io::Result<i64> {
-        let key = codec::posting_key(slot, after);
-        postings.seek(&self.file, &key)?;
+    pub fn sum_above(
+        &self,
+        postings: &mut Cursor,
+        slot: Slot,
+        after: Position,
+        patience: Patience,
+    ) -> io::Result<i64> {
+        let (key, source) = (codec::posting_key(slot, after), self.file.source(patience));
+        postings.seek(source, &key)?;
         if postings.row().is_some_and(|(found, _)| found == key) {
-            postings.advance(&self.file)?;
+            postings.advance(source)?;
         }
         Ok(remaining(postings, &key))
     }
 
     pub fn statement(&self, slot: Slot, firsts: &mut Firsts<i64>) -> io::Result<()> {
         let mut postings = self.cursor(Table::Postings);
-        let mut sum = self.sum_above(&mut postings, slot, firsts.after)?;
+        let mut sum = self.sum_above(&mut postings, slot, firsts.after, Patience::Wait)?;
         let slot = slot.to_be_bytes();
         while let Some(position) = postings.row().and_then(|(key, _)| key.strip_prefix(&slot)) {
             let position = Input(position).position()?;
             if firsts.ends_before(position) {
                 break;
             }
-            postings.advance(&self.file)?;
+            postings.advance(self.source())?;
             let rest = remaining(&postings, &slot);
             firsts.offer(position, sum.wrapping_sub(rest));
             sum = rest;
@@ -142,24 +155,24 @@ impl Run {
         Ok(())
     }
 
-    /// The filter to ask, unless the run surely lacks this identity.
-    #[inline]
-    pub fn filter_for(&self, identity: Identity) -> Option<&Filter> {
-        let in_range = (self.summary.lowest_id..=self.summary.highest_id).contains(&identity.id);
-        self.filter.as_ref().filter(|_| in_range)
-    }
-
-    pub fn decision(&self, hash: u64, identity: Identity) -> io::Result<Option<Decision>> {
-        let hash = hash.to_be_bytes();
-        let mut hashes = self.seek(Table::Identities, &hash)?;
+    pub fn decision(
+        &self,
+        hash: u64,
+        identity: Identity,
+        patience: Patience,
+    ) -> io::Result<Option<Decision>> {
+        let (hash, source) = (hash.to_be_bytes(), self.file.source(patience));
+        let (mut hashes, mut decisions) =
+            (self.cursor(Table::Identities), self.cursor(Table::Decisions));
+        hashes.seek(source, &hash)?;
         while let Some(timestamp) = hashes.row().and_then(|(key, _)| key.strip_prefix(&hash)) {
             let position = Position { timestamp: Input(timestamp).timestamp()?, identity };
             let key = codec::position_key(position);
-            let decisions = self.seek(Table::Decisions, &key)?;
+            decisions.seek(source, &key)?;
             if let Some((_, encoded)) = decisions.row().filter(|(found, _)| *found == key) {
                 return codec::decision(position, encoded).map(Some);
             }
-            hashes.advance(&self.file)?;
+            hashes.advance(source)?;
         }
         Ok(None)
     }
@@ -172,7 +185,7 @@ impl Run {
                 break;
             }
             firsts.offer_decision(position, encoded)?;
-            decisions.advance(&self.file)?;
+            decisions.advance(self.source())?;
         }
         Ok(())
     }
@@ -186,7 +199,7 @@ impl Run {
         for offset in (0..self.summary.bytes).step_by(PIECE_BYTES) {
             let piece =
                 &mut buffer[..(self.summary.bytes - offset).min(PIECE_BYTES as u64) as usize];
-            self.file.read(offset, piece)?;
+            self.source().read(offset, piece)?;
             checksum.update(piece);
             if let Err(error) = take(piece) {
                 return Ok(Err(error));

@@ -8,7 +8,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::file::{FileWriter, RunFile};
+use super::file::{FileWriter, Source};
 use crate::codec::{self, Input};
 use crate::failure::{Outcome, ensure};
 
@@ -150,15 +150,15 @@ struct Level {
 }
 
 impl Level {
-    fn load(&mut self, file: &RunFile, pointer: Pointer) -> io::Result<()> {
+    fn load(&mut self, source: Source, pointer: Pointer) -> io::Result<()> {
         if self.pointer != Some(pointer) {
             self.pointer = None;
             let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
-            ensure(possible, "a block has an impossible length").in_file(&file.path)?;
+            ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
             self.block.resize(pointer.bytes as usize, 0);
-            file.read(pointer.offset, &mut self.block)?;
+            source.read(pointer.offset, &mut self.block)?;
             let holds = crc32fast::hash(&self.block) == pointer.checksum;
-            ensure(holds, "a block fails its checksum").in_file(&file.path)?;
+            ensure(holds, "a block fails its checksum").in_file(&source.file.path)?;
             self.pointer = Some(pointer);
         }
         self.at = 0;
@@ -191,7 +191,7 @@ impl Cursor {
     }
 
     /// Moves to the first row at or above `key`.
-    pub fn seek(&mut self, file: &RunFile, key: &[u8]) -> io::Result<()> {
+    pub fn seek(&mut self, source: Source, key: &[u8]) -> io::Result<()> {
         if self.value.take().is_some() {
             let leaf = &mut self.levels[0];
             leaf.at = self.layout.search(&leaf.block, key)?;
@@ -202,12 +202,12 @@ impl Cursor {
         let Some(Root { pointer, height }) = self.root else { return Ok(()) };
         ensure(height <= HEIGHT_MAX, "a table has an impossible height")?;
         self.levels.resize(usize::from(height) + 1, Level::default());
-        self.descend(file, height.into(), pointer, key)
+        self.descend(source, height.into(), pointer, key)
     }
 
     fn descend(
         &mut self,
-        file: &RunFile,
+        source: Source,
         top: usize,
         mut pointer: Pointer,
         key: &[u8],
@@ -215,7 +215,7 @@ impl Cursor {
         for number in (0..=top).rev() {
             let layout = if number == 0 { self.layout } else { self.layout.of_inner_blocks() };
             let level = &mut self.levels[number];
-            level.load(file, pointer)?;
+            level.load(source, pointer)?;
             if !key.is_empty() {
                 level.at = layout.search(&level.block, key)?;
             }
@@ -242,18 +242,18 @@ impl Cursor {
     }
 
     #[inline]
-    pub fn advance(&mut self, file: &RunFile) -> io::Result<()> {
+    pub fn advance(&mut self, source: Source) -> io::Result<()> {
         let Some((_, end)) = self.value.take() else { return Ok(()) };
         self.levels[0].at = end;
-        if end < self.levels[0].block.len() { self.land() } else { self.next_leaf(file) }
+        if end < self.levels[0].block.len() { self.land() } else { self.next_leaf(source) }
     }
 
-    fn next_leaf(&mut self, file: &RunFile) -> io::Result<()> {
+    fn next_leaf(&mut self, source: Source) -> io::Result<()> {
         for number in 1..self.levels.len() {
             let level = &mut self.levels[number];
             level.at += self.layout.key_bytes + POINTER_BYTES;
             if level.at < level.block.len() {
-                return self.descend(file, number - 1, self.child(number)?, &[]);
+                return self.descend(source, number - 1, self.child(number)?, &[]);
             }
         }
         Ok(())
@@ -265,6 +265,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::runs::Patience::Wait;
     use crate::runs::RunFolder;
     use crate::testing::mutations;
 
@@ -276,7 +277,7 @@ mod tests {
     fn folder() -> (tempfile::TempDir, Arc<RunFolder>) {
         let temporary = tempfile::tempdir().unwrap();
         std::fs::create_dir(temporary.path().join(crate::folder::BOOKS)).unwrap();
-        let folder = RunFolder::open(temporary.path(), Arc::default(), Arc::default()).unwrap();
+        let folder = RunFolder::open(temporary.path(), 0, Arc::default(), Arc::default()).unwrap();
         (temporary, folder)
     }
 
@@ -298,18 +299,19 @@ mod tests {
                 let mut file = folder.create(0).unwrap();
                 let mut cursor = Cursor::new(layout, write_table(&mut file, layout, rows));
                 let reader = file.reader().unwrap();
+                let reader = reader.source(Wait);
                 let found = |cursor: &Cursor| {
                     cursor.row().map(|(key, value)| (Input(key).slot().unwrap(), value[199]))
                 };
                 let expected = |row: u32| (row < rows).then_some((2 * row, row as u8));
-                cursor.seek(&reader, &[]).unwrap();
+                cursor.seek(reader, &[]).unwrap();
                 for row in 0..=rows {
                     assert_eq!(found(&cursor), expected(row));
-                    cursor.advance(&reader).unwrap();
+                    cursor.advance(reader).unwrap();
                 }
                 let keys = 2 * rows + 2;
                 for key in (0..keys).chain((0..500).map(|step| step * 7_919 % keys)) {
-                    cursor.seek(&reader, &key.to_be_bytes()).unwrap();
+                    cursor.seek(reader, &key.to_be_bytes()).unwrap();
                     assert_eq!(found(&cursor), expected(key.div_ceil(2)));
                 }
             }
@@ -324,17 +326,18 @@ mod tests {
             let mut file = folder.create(0).unwrap();
             let root = write_table(&mut file, layout, rows).unwrap();
             let mut block = vec![0; root.pointer.bytes as usize];
-            file.reader().unwrap().read(root.pointer.offset, &mut block).unwrap();
+            file.reader().unwrap().source(Wait).read(root.pointer.offset, &mut block).unwrap();
             let mutants: Vec<_> = mutations(&block, 3_000)
                 .map(|mutant| Root { pointer: write_block(&mut file, &mutant).unwrap(), ..root })
                 .collect();
             let reader = file.reader().unwrap();
+            let reader = reader.source(Wait);
             let read = |mutant: &Root| {
                 let mut cursor = Cursor::new(layout, Some(*mutant));
                 for key in [&[][..], &[0, 0, 0, 3], &[0, 0, 0, 99], &[0xff; 4]] {
-                    cursor.seek(&reader, key)?;
+                    cursor.seek(reader, key)?;
                     while cursor.row().is_some() {
-                        cursor.advance(&reader)?;
+                        cursor.advance(reader)?;
                     }
                 }
                 io::Result::Ok(())

@@ -7,12 +7,12 @@ use meridian_engine::Slot;
 use meridian_model::TransferId;
 use meridian_time::Timestamp;
 
-use super::file::FileWriter;
+use super::file::{FileWriter, Patience};
 use super::filter::FilterWriter;
 use super::run::{Run, Summary, Table, remaining};
 use super::table::{Cursor, TableWriter};
 use crate::codec::{self, Input, POSTING_KEY_BYTES};
-use crate::memory::Memtable;
+use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
 
@@ -76,24 +76,28 @@ impl RunWriter {
         }
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;
+        let written = written.source(Patience::Wait);
         let root = summary.roots[Table::Identities as usize];
         let mut hashes = Cursor::new(Table::Identities.layout(), root);
         let mut filter = FilterWriter::new(&mut file, summary.decisions)?;
-        hashes.seek(&written, &[])?;
+        hashes.seek(written, &[])?;
         while let Some((key, _)) = hashes.row() {
             filter.push(&mut file, u64::from_be_bytes(Input(key).array()?))?;
-            hashes.advance(&written)?;
+            hashes.advance(written)?;
         }
         summary.filter_offset = filter.finish(&mut file)?;
+        let sieves = file.folder.sieves.clone();
         let (file, checksum) = file.finish()?;
         let summary = Summary { bytes: file.bytes, checksum, ..summary };
-        let run = Run::new(file, summary)?;
-        run.filter.as_ref().inspect(|filter| filter.warm());
-        Ok(run)
+        Run::new(file, summary, &sieves)
     }
 }
 
-pub fn from_memtable(file: FileWriter, memtable: &Memtable) -> io::Result<Run> {
+pub fn from_memtable(
+    file: FileWriter,
+    memtable: &Memtable,
+    hasher: IdentityHasher,
+) -> io::Result<Run> {
     let mut run = RunWriter::new(file, 0);
     for opening in &memtable.openings {
         run.push(Table::Openings, &opening.first.to_be_bytes(), &opening.encode())?;
@@ -116,7 +120,7 @@ pub fn from_memtable(file: FileWriter, memtable: &Memtable) -> io::Result<Run> {
         summary.lowest_id = summary.lowest_id.min(position.identity.id);
         summary.highest_id = summary.highest_id.max(position.identity.id);
     }
-    for (hash, timestamp) in memtable.decisions.by_hash() {
+    for (hash, timestamp) in memtable.decisions.by_hash(hasher) {
         let key = [hash.to_be_bytes(), codec::timestamp_key(timestamp)];
         run.push(Table::Identities, key.as_flattened(), &[])?;
     }
@@ -166,7 +170,7 @@ impl<'a> Inputs<'a> {
 
     #[inline]
     fn advance(&mut self, input: usize) -> io::Result<()> {
-        self.cursors[input].advance(&self.runs[input].file)?;
+        self.cursors[input].advance(self.runs[input].source())?;
         self.prefixes[input] = prefix(&self.cursors[input]);
         Ok(())
     }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Book as _, Disk as _, LogWrite};
+use meridian_engine::{Book as _, Disk as _, LogWrite, Read};
+use meridian_model::{Position, Scan};
 use meridian_store::Kind;
+use meridian_time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -87,6 +89,72 @@ fn merges_leave_a_run_for_each_unit_of_the_checkpoint_count_in_base_eight() {
     model.check_all(&book);
     drop((book, node));
     model.check_all(&Node::open(folder.path(), Kind::Runs).1);
+}
+
+/// Every width of sieve is passed on the way, down to none.
+#[test]
+fn filters_keep_to_their_budget_and_no_decision_is_forgotten() {
+    let folder = create(Kind::Runs);
+    let (node, mut book) = Node::open(folder.path(), Kind::Runs);
+    let (mut model, mut random, mut most) = (Model::new(5), SmallRng::seed_from_u64(5), 0);
+    for number in 0..70 {
+        model.write(Some(&mut book), 500);
+        save(&mut book, number);
+        (0..20).for_each(|_| model.check_some(&book, &mut random));
+        most = node.store.stats().filter_bytes.max(most);
+    }
+    assert!((FILTER_BYTES / 2..=FILTER_BYTES).contains(&most), "{most} bytes");
+    model.check_all(&book);
+    drop(node.store.disk().reset(GROUP));
+    drop(book);
+    wait_until("the memory is given back", || node.store.stats().filter_bytes == 0);
+}
+
+fn evict(file: &std::path::Path) {
+    let file = std::fs::File::open(file).unwrap();
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+}
+
+/// What this thread has made the disk read.
+fn blocks_read() -> u64 {
+    let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+    let bytes = counts.lines().find_map(|line| line.strip_prefix("read_bytes: "));
+    bytes.map_or(0, |bytes| bytes.parse::<u64>().unwrap() / 512)
+}
+
+#[test]
+fn a_read_that_was_paged_in_does_not_touch_the_disk() {
+    let folder = create(Kind::Runs);
+    let (_node, mut book) = Node::open(folder.path(), Kind::Runs);
+    let mut model = Model::new(6);
+    for number in 0..3 {
+        model.write(Some(&mut book), 20_000);
+        save(&mut book, number);
+    }
+    let (at, end) = (Timestamp::from_nanos(30_000), Timestamp::MAX);
+    let (after, wallet) = (Position::end_of(at), book.account(3).wallet);
+    let identity = book.journal(after, end, 1)[0].transfer.identity;
+    let reads: [(Read, &dyn Fn()); _] = [
+        (Read::Decision(identity), &|| assert!(book.decision(identity).is_some())),
+        (Read::Balances(&[wallet], at), &|| _ = book.balance_at(3, at)),
+        (Read::Page(Scan::Totals { from: 5 }, at, 900), &|| {
+            (5..905).for_each(|slot| _ = book.balance_at(slot, at));
+        }),
+        (Read::Page(Scan::Journal { after }, end, 900), &|| _ = book.journal(after, end, 900)),
+        (Read::Page(Scan::Statement { wallet, after }, end, 900), &|| {
+            _ = book.statement(3, after, end, 900);
+        }),
+    ];
+    for (read, make) in reads {
+        files(folder.path(), ".run").iter().for_each(|file| evict(file));
+        if let Some(is_done) = book.page_in(read) {
+            wait_until("it is paged in", is_done);
+        }
+        let before = blocks_read();
+        make();
+        assert_eq!(blocks_read(), before, "{read:?}");
+    }
+    assert!(book.page_in(Read::Balances(&[wallet], end)).is_none());
 }
 
 #[test]

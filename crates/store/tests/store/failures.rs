@@ -234,8 +234,8 @@ fn damage_to_the_newest_log_file_is_not_taken_for_a_torn_write_if_more_follows()
 fn damage_to_a_run_that_nobody_reads_is_found() {
     let folder = written(Kind::Runs);
     let file = &files(folder.path(), ".run")[0];
-    let last_byte = |bytes| flip(bytes, 1, 1);
-    assert!(run_damaged("idle", (folder.path(), Kind::Runs), file, last_byte).1.is_some());
+    let in_postings = |bytes| flip(bytes, 1, 10);
+    assert!(run_damaged("idle", (folder.path(), Kind::Runs), file, in_postings).1.is_some());
 }
 
 /// The newest log file and fjall's journal may lose their tails instead, which leaves an old disk.

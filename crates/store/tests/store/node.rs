@@ -11,6 +11,8 @@ use meridian_store::{Book, Kind, Label, Log, OpenError, Options, Store};
 pub const KINDS: [Kind; 2] = [Kind::Runs, Kind::Fjall];
 pub const GROUP: GroupId = 5;
 pub const STATE: ReplicaState = ReplicaState { replica: 1, term: 2, vote: 3, commit: 4 };
+/// Enough for 1,500 transfers.
+pub const FILTER_BYTES: u64 = 4_096;
 /// Only a hang takes this long.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -36,9 +38,13 @@ pub struct Node {
 }
 
 impl Node {
-    /// The log is small, so that tests reach its rotation and purging.
+    /// The log is small, so that tests reach its rotation and purging. So is the memory for filters.
     pub fn try_open(folder: &Path, kind: Kind) -> Result<(Self, Vec<Stored<Book>>), OpenError> {
-        let options = Options { log_bytes: 512 << 10, copy_bytes_per_second: u64::MAX };
+        let options = Options {
+            log_bytes: 512 << 10,
+            copy_bytes_per_second: u64::MAX,
+            filter_bytes: FILTER_BYTES,
+        };
         let (store, stored) = Store::open(folder, &label(kind), options)?;
         let (sender, persisted) = channel();
         let log = store.log(move |number| sender.send(number).unwrap_or(()));

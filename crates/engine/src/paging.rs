@@ -1,0 +1,95 @@
+//! Messages that wait for the disk, so that their lane need not.
+//!
+//! A message that would read history which is not in memory is set aside until the book has read
+//! it in. To all the rest of the engine that is a slow network, so no promise depends on it.
+
+use meridian_model::{Endpoint, GroupId, PAGE_ROWS_MAX};
+use meridian_time::Span;
+
+use crate::group::Groups;
+use crate::lane::{Caller, Lane};
+use crate::ports::{Disk, PagingIn, Read};
+use crate::wire::{Answer, LedgerMessage, Query};
+
+/// About as long as a few reads of a solid-state disk take.
+const POLL: Span = Span::from_micros(500);
+
+pub struct Letter {
+    pub from: Endpoint,
+    pub group: GroupId,
+    pub message: LedgerMessage,
+}
+
+#[derive(Default)]
+pub struct Paging {
+    waiting: Vec<(PagingIn, Letter)>,
+}
+
+#[inline]
+fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
+    Some(match message {
+        LedgerMessage::Ask { stamp, query, .. } => match query {
+            Query::Transfer(transfer) => Read::Decision(transfer.identity),
+            Query::Lookup(identity) => Read::Decision(*identity),
+            Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
+            Query::Scan { scan, limit } => Read::Page(*scan, *stamp, (*limit).min(PAGE_ROWS_MAX)),
+            Query::Open { .. } => return None,
+        },
+        LedgerMessage::Inquire { identity, .. } => Read::Decision(*identity),
+        _ => return None,
+    })
+}
+
+/// Why a message cannot be delivered yet.
+pub enum Hold {
+    Until(PagingIn),
+    /// The disk is too far behind to be asked for more.
+    Refused,
+}
+
+impl Paging {
+    #[inline]
+    pub fn holds<D: Disk>(
+        &self,
+        lane: &Lane,
+        groups: &Groups<D>,
+        group: GroupId,
+        message: &LedgerMessage,
+    ) -> Option<Hold> {
+        let (read, group) = (read_of(message)?, groups.get(group)?);
+        if self.waiting.len() >= lane.config.limits.requests {
+            return Some(Hold::Refused);
+        }
+        group.page_in(read).map(Hold::Until)
+    }
+
+    #[cold]
+    pub fn set_aside(&mut self, lane: &mut Lane, hold: Hold, letter: Letter) {
+        match (hold, &letter.message) {
+            (Hold::Until(paging_in), _) => {
+                lane.counters.paged_in += 1;
+                self.waiting.push((paging_in, letter));
+            }
+            (Hold::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
+                lane.answer(
+                    Caller { front: letter.from, call },
+                    letter.group,
+                    stamp,
+                    Answer::Again,
+                );
+            }
+            // An inquiry is repeated until it is answered.
+            (Hold::Refused, _) => {}
+        }
+    }
+
+    /// These are not held a second time, so each gets through however little the cache keeps.
+    pub fn take_ready(&mut self) -> Vec<Letter> {
+        self.waiting.extract_if(.., |(is_done, _)| is_done()).map(|(_, letter)| letter).collect()
+    }
+
+    /// How long the lane may sleep.
+    pub fn wait(&self) -> Span {
+        if self.waiting.is_empty() { Span::MAX } else { POLL }
+    }
+}

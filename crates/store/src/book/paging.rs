@@ -1,0 +1,104 @@
+//! Keeping a lane from waiting for the disk. A read of history that is not in the page cache is
+//! first made by another thread, which throws the answer away. The lane then finds it cached.
+//!
+//! So nothing here can change an answer: at worst the lane waits after all.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+use meridian_engine::{PagingIn, Read, Slot};
+use meridian_model::{Commit, Identity, Position, Scan};
+use meridian_time::Timestamp;
+
+use super::{Book, Firsts, Past};
+use crate::runs::Patience::{CacheOnly, Wait};
+use crate::runs::{Bookmarks, RunArchive};
+
+/// The part of a read that may need the disk.
+pub enum Missing {
+    Decision(Identity),
+    Balances(Vec<Slot>, Timestamp),
+    Statement(Slot, Firsts<i64>),
+    Journal(Firsts<Commit>),
+}
+
+impl Missing {
+    fn read(self, runs: &RunArchive) -> io::Result<()> {
+        let marks = &mut Bookmarks::default();
+        match self {
+            Self::Decision(identity) => runs.decision(identity, marks, Wait).map(drop),
+            Self::Balances(slots, at) => slots.into_iter().try_for_each(|slot| {
+                runs.sum_above(slot, Position::end_of(at), marks, Wait).map(drop)
+            }),
+            Self::Statement(slot, mut firsts) => runs.statement(slot, &mut firsts),
+            Self::Journal(mut firsts) => runs.journal(&mut firsts),
+        }
+    }
+}
+
+impl Book {
+    /// A small read is tried at once, from the cache. A page is too much work to do twice on a
+    /// lane, so it counts as missing whenever it reaches the runs.
+    #[inline]
+    pub(super) fn missing(&self, read: Read) -> Option<Missing> {
+        let Past { edition, bookmarks, newest, .. } = &mut *self.past.borrow_mut();
+        let (runs, newest) = (edition.archive.as_runs()?, (*newest)?);
+        match read {
+            Read::Decision(identity) => {
+                let is_cold = runs.decision(identity, bookmarks, CacheOnly).is_err();
+                is_cold.then_some(Missing::Decision(identity))
+            }
+            Read::Balances(_, at) if newest <= at => None,
+            Read::Balances(wallets, at) => {
+                let slots = wallets.iter().filter_map(|wallet| self.wallets.find(*wallet));
+                let is_cold = |slot: &Slot| {
+                    runs.sum_above(*slot, Position::end_of(at), bookmarks, CacheOnly).is_err()
+                };
+                let mut changed = slots.filter(|slot| self.wallets.get(*slot).ceiling() > at);
+                let first = changed.find(is_cold)?;
+                Some(Missing::Balances([first].into_iter().chain(changed).collect(), at))
+            }
+            Read::Page(scan, at, limit) => self.missing_page(scan, at, limit, newest),
+        }
+    }
+
+    fn missing_page(
+        &self,
+        scan: Scan,
+        at: Timestamp,
+        limit: u32,
+        newest: Timestamp,
+    ) -> Option<Missing> {
+        match scan {
+            Scan::Balances { from } | Scan::Totals { from } if at < newest => {
+                let slots = from..self.wallets.len().min(from.saturating_add(limit));
+                let changed: Vec<_> =
+                    slots.filter(|slot| self.wallets.get(*slot).ceiling() > at).collect();
+                (!changed.is_empty()).then_some(Missing::Balances(changed, at))
+            }
+            Scan::Journal { after } if after.timestamp <= newest => {
+                Some(Missing::Journal(Firsts::new(after, at, limit as usize)))
+            }
+            Scan::Statement { wallet, after } if after.timestamp <= newest => {
+                let firsts = Firsts::new(after, at, limit as usize);
+                Some(Missing::Statement(self.wallets.find(wallet)?, firsts))
+            }
+            _ => None,
+        }
+    }
+
+    #[cold]
+    pub(super) fn start_paging(&self, missing: Missing) -> PagingIn {
+        let (archive, services) =
+            (self.past.borrow().edition.archive.clone(), &self.shelf.services);
+        let done = Arc::new(AtomicBool::new(false));
+        let (flag, shared) = (done.clone(), services.clone());
+        services.background.reads.run(move || {
+            shared.finish(archive.as_runs().map_or(Ok(()), |runs| missing.read(runs)));
+            flag.store(true, Release);
+        });
+        Box::new(move || done.load(Acquire))
+    }
+}
