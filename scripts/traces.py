@@ -275,10 +275,26 @@ def fundraiser(t):
 
 @shape(1_000_000, AMPLE)
 def audits(t):
-    """Ten audits a second."""
+    """Two hundred audits a second, of a million wallets."""
     t.background()
-    for at in t.arrivals(10):
+    for at in t.arrivals(200):
         t.audit(at)
+
+
+@shape(100, 100_000, rate=10_000)
+def tellers(t):
+    """A hundred wallets, and an audit for every five payments."""
+    for at in t.arrivals():
+        t.pay(at, *t.distinct(2, t.anyone), t.amount())
+        if t.chance(0.2):
+            t.audit(at)
+
+
+@shape(1_000_000, AMPLE, rate=300_000)
+def batch_job(t):
+    """A whole night's file of payments, all due at once."""
+    for _ in t.arrivals():
+        t.pay(0, t.zipf(0.8), t.zipf(), t.amount())
 
 
 @shape(40_000_000, 5_000, rate=60_000)

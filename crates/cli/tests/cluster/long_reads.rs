@@ -1,14 +1,15 @@
 //! Audits and journals, as a client without our library sees them.
 
+use futures_util::future::join_all;
 use futures_util::{Stream, StreamExt};
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, failure_of, pb};
 use meridian_cluster::Role;
-use meridian_model::Failure;
+use meridian_model::{Failure, ReadAt};
 use tonic::Status;
 
 use crate::access::{channel, token};
-use crate::harness::{Cluster, small};
+use crate::harness::{Cluster, small, transfer};
 
 async fn assert_cut_short<T>(
     parts: impl Stream<Item = Result<T, Status>>,
@@ -40,4 +41,20 @@ fn a_long_answer_that_misses_a_shard_ends_in_an_error() {
             assert_cut_short(journal, |part| part.end.is_some() || !part.commits.is_empty()),
         );
     });
+}
+
+#[test]
+fn audits_that_share_a_scan_are_each_later_than_what_came_before_them() {
+    let cluster = Cluster::start();
+    cluster.open(50_000, 5);
+    let client = &cluster.client;
+    let pay_and_audit = |payer: u64| async move {
+        for id in 0..3 {
+            let paid = client.transfer(transfer(id, &[(payer, -1), (payer + 1, 1)])).await.unwrap();
+            let audit = client.audit(ReadAt::Strong).await.unwrap();
+            assert!(audit.timestamp >= paid.timestamp);
+            assert_eq!((audit.totals[0].wallets, audit.totals[0].balance), (50_000, 250_000));
+        }
+    };
+    meridian_fleet::block_on(join_all((1..=300).map(pay_and_audit)));
 }

@@ -9,8 +9,9 @@ use tonic::{Response, Status, Streaming};
 
 use super::access::require;
 use super::exchange::Exchange;
-use super::long::{LongReads, Parts};
+use super::long::{LongReads, Parts, empty_audit_part};
 use super::open::open_wallets;
+use super::totals::Totals;
 use crate::Node;
 
 type Call<T> = tonic::Request<T>;
@@ -18,12 +19,14 @@ type Answer<T> = Result<Response<T>, Status>;
 
 pub struct Ledger {
     node: Arc<Node>,
-    long_reads: LongReads,
+    long_reads: Arc<LongReads>,
+    totals: Arc<Totals>,
 }
 
 impl Ledger {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { long_reads: LongReads::new(node.lanes.clone(), &node.cluster.load()), node }
+        let long_reads = Arc::new(LongReads::new(node.lanes.clone(), &node.cluster.load()));
+        Self { totals: Totals::new(long_reads.clone()), long_reads, node }
     }
 }
 
@@ -117,8 +120,13 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
         let pb::AuditRequest { at, every_balance } = call.into_inner();
-        let read = self.long_reads.begin(ReadAt::try_from(at.unwrap_or_default())?).await?;
-        let empty = |timestamp| pb::AuditPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.audit(every_balance, out))))
+        let at = ReadAt::try_from(at.unwrap_or_default())?;
+        if at == ReadAt::Strong && !every_balance {
+            return self.totals.audit().await.map(Response::new);
+        }
+        let read = self.long_reads.begin(at).await?;
+        Ok(Response::new(
+            read.stream(empty_audit_part, move |read, out| read.audit(every_balance, out)),
+        ))
     }
 }

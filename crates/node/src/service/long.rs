@@ -39,10 +39,41 @@ pub type Parts<T> = ReceiverStream<Result<T, Status>>;
 pub struct Out<T>(mpsc::Sender<Result<T, Status>>);
 
 impl<T> Out<T> {
-    async fn send(&self, part: T) -> Result<(), Status> {
+    pub async fn send(&self, part: T) -> Result<(), Status> {
         let sent = self.0.send_timeout(Ok(part), READER_STALL).await;
         sent.map_err(|_| Status::deadline_exceeded("the client stopped reading"))
     }
+}
+
+/// Runs `read` until it ends or the client goes away. `empty` makes a part without rows from
+/// the timestamp.
+pub fn stream_parts<T, F>(
+    at: Timestamp,
+    empty: fn(i64) -> T,
+    read: impl FnOnce(Out<T>) -> F,
+) -> Parts<T>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<(), Status>> + Send + 'static,
+{
+    let (sender, receiver) = mpsc::channel(4);
+    let timestamp = at.as_nanos();
+    let read = read(Out(sender.clone()));
+    tokio::spawn(async move {
+        let signs_of_life = async {
+            while tokio::time::timeout(SIGN_OF_LIFE, sender.closed()).await.is_err() {
+                // If the channel is full, the client has parts to read anyway.
+                let _ = sender.try_send(Ok(empty(timestamp)));
+            }
+        };
+        tokio::select! {
+            ended = read => if let Err(status) = ended {
+                let _ = sender.send(Err(status)).await;
+            },
+            () = signs_of_life => {}
+        }
+    });
+    ReceiverStream::new(receiver)
 }
 
 /// For requests that are safe to repeat. It never says "refused" after an unknown outcome.
@@ -104,36 +135,18 @@ pub struct LongRead {
     lanes: Arc<Lanes>,
     sharding: Sharding,
     pages_at_once: usize,
-    at: Timestamp,
+    pub at: Timestamp,
     _place: OwnedSemaphorePermit,
 }
 
 impl LongRead {
-    /// Runs `read` until it ends or the client goes away. `empty` makes a part without rows from
-    /// the timestamp.
+    /// See [`stream_parts`].
     pub fn stream<T, F>(self, empty: fn(i64) -> T, read: impl FnOnce(Self, Out<T>) -> F) -> Parts<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
-        let (sender, receiver) = mpsc::channel(4);
-        let timestamp = self.at.as_nanos();
-        let read = read(self, Out(sender.clone()));
-        tokio::spawn(async move {
-            let signs_of_life = async {
-                while tokio::time::timeout(SIGN_OF_LIFE, sender.closed()).await.is_err() {
-                    // If the channel is full, the client has parts to read anyway.
-                    let _ = sender.try_send(Ok(empty(timestamp)));
-                }
-            };
-            tokio::select! {
-                ended = read => if let Err(status) = ended {
-                    let _ = sender.send(Err(status)).await;
-                },
-                () = signs_of_life => {}
-            }
-        });
-        ReceiverStream::new(receiver)
+        stream_parts(self.at, empty, |out| read(self, out))
     }
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
@@ -145,9 +158,11 @@ impl LongRead {
 
     /// Every page of one group's scan.
     fn pages(&self, group: GroupId, first: Scan) -> stream::BoxStream<'_, Result<Rows, Status>> {
+        // Adding a wallet up costs much less than sending its row.
+        let limit = if matches!(first, Scan::Totals { .. }) { PAGE_ROWS_MAX } else { PAGE_ROWS };
         let step = move |next: Option<Scan>| async move {
             let Some(scan) = next else { return Ok(None) };
-            let page = self.page(group, scan, PAGE_ROWS).await?;
+            let page = self.page(group, scan, limit).await?;
             Ok(Some((page.rows, page.next)))
         };
         stream::try_unfold(Some(first), step).boxed()
@@ -195,32 +210,44 @@ impl LongRead {
         out.send(pb::JournalPart { timestamp: self.at.as_nanos(), commits: Vec::new(), end }).await
     }
 
+    /// Every page of every group, in no order.
+    fn all_pages(&self, first: Scan) -> stream::BoxStream<'_, Result<Rows, Status>> {
+        let pages =
+            stream::iter(0..self.sharding.groups).map(move |group| self.pages(group, first));
+        pages.flatten_unordered(self.pages_at_once).boxed()
+    }
+
+    pub async fn totals(&self) -> Result<Vec<Total>, Status> {
+        let (mut pages, mut totals) = (self.all_pages(Scan::Totals { from: 0 }), BTreeMap::new());
+        while let Some(page) = pages.try_next().await? {
+            let Rows::Totals(more) = page else { panic!("a page of totals has other rows") };
+            more.into_iter().for_each(|more| add(&mut totals, more));
+        }
+        Ok(totals.into_values().collect())
+    }
+
     pub async fn audit(self, every_balance: bool, out: Out<pb::AuditPart>) -> Result<(), Status> {
-        let (mut totals, mut rows) = (BTreeMap::<Currency, Total>::new(), 0);
         // Only the totals know the opening balances, so a listing takes both scans.
-        let scans = [Scan::Totals { from: 0 }, Scan::Balances { from: 0 }];
-        for scan in scans.into_iter().take(1 + usize::from(every_balance)) {
-            let pages = stream::iter(0..self.sharding.groups).map(|group| self.pages(group, scan));
-            let mut pages = pages.flatten_unordered(self.pages_at_once);
+        let (totals, mut rows) = (self.totals().await?, 0);
+        if every_balance {
+            let mut pages = self.all_pages(Scan::Balances { from: 0 });
             while let Some(page) = pages.try_next().await? {
-                match page {
-                    Rows::Totals(more) => more.into_iter().for_each(|more| add(&mut totals, more)),
-                    Rows::Balances(balances) => {
-                        rows += balances.len() as u64;
-                        out.send(pb::AuditPart::listing(self.at, &balances)).await?;
-                    }
-                    _ => panic!("an audit's page has other rows"),
-                }
+                let Rows::Balances(balances) = page else { panic!("a listing has other rows") };
+                rows += balances.len() as u64;
+                out.send(pb::AuditPart::listing(self.at, &balances)).await?;
             }
         }
-        out.send(pb::AuditPart {
-            timestamp: self.at.as_nanos(),
-            balances: Vec::new(),
-            totals: totals.into_values().map(Into::into).collect(),
-            end: Some(pb::End { rows }),
-        })
-        .await
+        out.send(last_audit_part(self.at, totals, rows)).await
     }
+}
+
+pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
+    pb::AuditPart { timestamp, ..Default::default() }
+}
+
+pub fn last_audit_part(at: Timestamp, totals: Vec<Total>, rows: u64) -> pb::AuditPart {
+    let totals = totals.into_iter().map(Into::into).collect();
+    pb::AuditPart { totals, end: Some(pb::End { rows }), ..empty_audit_part(at.as_nanos()) }
 }
 
 fn add(totals: &mut BTreeMap<Currency, Total>, more: Total) {

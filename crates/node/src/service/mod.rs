@@ -10,6 +10,7 @@ mod ledger;
 mod long;
 mod merge;
 mod open;
+mod totals;
 
 use std::sync::Arc;
 use std::time::Duration;
