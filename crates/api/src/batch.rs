@@ -32,7 +32,33 @@ fn lists<'a, T>(counts: &'a [u32], mut flat: &'a [T]) -> impl Iterator<Item = &'
     counts.iter().map(move |&count| flat.split_off(..count as usize).expect("checked columns"))
 }
 
+/// A column with room for a good deal more than `expected`. Most of a batch's cost was in growing them.
+fn column<T>(expected: usize) -> Vec<T> {
+    Vec::with_capacity(expected + expected / 2 + 8)
+}
+
 impl pb::Batch {
+    /// An empty batch that expects about so many transfers and reads.
+    pub fn with_room((transfers, reads): (usize, usize)) -> Self {
+        let transfers = (transfers > 0).then(|| pb::TransferColumns {
+            tags: column(transfers),
+            id_high: column(transfers),
+            id_low: column(transfers),
+            owners: column(transfers),
+            leg_counts: column(transfers),
+            wallets: column(5 * transfers / 2),
+            changes: column(5 * transfers / 2),
+            ..Default::default()
+        });
+        let reads = (reads > 0).then(|| pb::ReadColumns {
+            tags: column(reads),
+            wallet_counts: column(reads),
+            wallets: column(2 * reads),
+            ..Default::default()
+        });
+        Self { transfers, reads, ping: false }
+    }
+
     pub fn push_transfer(&mut self, tag: u64, transfer: &Transfer) {
         let columns = self.transfers.get_or_insert_default();
         let (index, id) = (columns.tags.len(), pb::TransferId::from(transfer.identity.id));
@@ -63,10 +89,16 @@ impl pb::Batch {
         columns.wallets.extend_from_slice(wallets);
     }
 
+    /// The numbers of transfers and of reads.
+    pub fn counts(&self) -> (usize, usize) {
+        let transfers = self.transfers.as_ref().map_or(0, |columns| columns.tags.len());
+        (transfers, self.reads.as_ref().map_or(0, |columns| columns.tags.len()))
+    }
+
     /// The number of items.
     pub fn items(&self) -> usize {
-        self.transfers.as_ref().map_or(0, |columns| columns.tags.len())
-            + self.reads.as_ref().map_or(0, |columns| columns.tags.len())
+        let (transfers, reads) = self.counts();
+        transfers + reads
     }
 
     /// Whether it takes the right to transfer.

@@ -33,7 +33,7 @@ pub use calls::{Audit, Client, Opened};
 pub use error::{Cause, Error, SetupError};
 pub use meridian_api::Period;
 pub use meridian_cluster::Role;
-pub use pipeline::{Answer, Completion, Item, Pipeline, Snapshot};
+pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
@@ -47,6 +47,9 @@ pub struct Options {
     pub linger: Duration,
     /// The items that one pipeline holds, waiting or under way.
     pub backlog: usize,
+    /// A pipeline connects to the nodes of its region and asks for their routes as it starts, so
+    /// that its first items are not slower. Otherwise it connects to a node when it first needs to.
+    pub eager: bool,
 }
 
 impl Default for Options {
@@ -58,6 +61,7 @@ impl Default for Options {
             linger: Duration::from_micros(500),
             // Both streams of the target load, for the length of two failovers.
             backlog: 1 << 19,
+            eager: false,
         }
     }
 }

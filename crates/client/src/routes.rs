@@ -45,6 +45,11 @@ impl Routes {
         &self.active
     }
 
+    /// The nodes of the caller's region, or all if it named none.
+    pub fn nearest(&self) -> &[NodeId] {
+        if self.local.is_empty() { &self.active } else { &self.local }
+    }
+
     pub fn to_write(&self, owner: WalletId) -> Destination {
         Destination { group: self.topology.sharding.group_of(owner), nearby: false }
     }

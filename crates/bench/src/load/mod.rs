@@ -1,12 +1,15 @@
 //! What to send and when: a generated workload or a trace, dealt out to several senders.
 
 mod population;
+mod trace;
 mod workload;
+
+use std::sync::Arc;
 
 use meridian_history::{Op, Setup, Trace};
 use meridian_model::WalletId;
-use rustc_hash::FxHashSet;
 
+use self::workload::Generator;
 pub use self::workload::{Mix, Surge, Workload};
 
 pub enum Load {
@@ -67,10 +70,7 @@ impl Load {
     pub(crate) fn requests_per_s(&self) -> f64 {
         match self {
             Self::Workload(mix) => mix.requests_per_s(),
-            Self::Trace(trace) => {
-                let seconds = trace.requests.chunk_by(|a, b| a.0 / 1_000_000 == b.0 / 1_000_000);
-                seconds.map(<[_]>::len).max().unwrap_or(0) as f64
-            }
+            Self::Trace(trace) => trace::requests_per_s(trace),
         }
     }
 
@@ -82,27 +82,19 @@ impl Load {
         }
     }
 
-    /// The share's requests, in the order of their times.
-    pub(crate) fn requests(&self, share: Share, end_us: u64) -> Requests<'_> {
+    /// Each share's requests, in the order of their times.
+    pub(crate) fn requests(
+        &self,
+        shares: impl Iterator<Item = Share>,
+        end_us: u64,
+    ) -> Vec<Requests<'_>> {
         match self {
-            Self::Workload(mix) => Box::new(workload::Generator::new(mix, share, end_us)),
+            Self::Workload(mix) => {
+                shares.map(|share| Box::new(Generator::new(mix, share, end_us)) as _).collect()
+            }
             Self::Trace(trace) => {
-                let mine = |index: usize| index % share.count as usize == share.index as usize;
-                let mut seen = FxHashSet::default();
-                let repeats: Vec<bool> = (trace.requests.iter())
-                    .map(|(_, op)| op.identity().is_some_and(|identity| !seen.insert(identity)))
-                    .collect();
-                let all = trace.requests.iter().zip(repeats).enumerate();
-                let requests: Vec<_> = all.filter(|&(index, _)| mine(index)).collect();
-                Box::new(requests.into_iter().map(|(_, ((at_us, op), repeat))| {
-                    let class = match op {
-                        Op::Transfer { .. } if repeat => Class::Uncounted,
-                        Op::Transfer { .. } => Class::Transfer,
-                        Op::Read { .. } => Class::Read,
-                        Op::Audit => Class::Audit,
-                    };
-                    Request { at_us: *at_us, op: op.clone(), class }
-                }))
+                let repeats = Arc::new(trace::repeats(trace));
+                shares.map(|share| trace::requests(trace, repeats.clone(), share)).collect()
             }
         }
     }

@@ -1,5 +1,6 @@
 //! A run from start to end: prepare the wallets, send the load, settle what is in doubt, and check.
 
+mod alarm;
 mod prepare;
 mod recorder;
 mod sender;
@@ -19,19 +20,18 @@ use meridian_time::{Monotonic, Span, Timestamp};
 use tokio::runtime::Runtime;
 
 use self::recorder::{Origin, Recorder, Touched};
-use self::sender::Sender;
 use crate::load::{Load, Share};
 use crate::measure::{Measurements, Report, Tally, Usage, measure_usage};
 use crate::now;
 
-/// What one sender and its pipeline carry with time to spare.
+/// What one sender carries with time to spare.
 const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
 /// Requests are held for this long an outage before any is shed, memory permitting.
 const BACKLOG_SECONDS: f64 = 10.0;
 const BACKLOG_MIN: usize = 1 << 16;
 const BACKLOG_MAX: usize = 1 << 20;
-/// Time for the threads to start before the first request is due.
-const LEAD_IN: Span = Span::from_millis(50);
+/// Time for the threads to start and connect before the first request is due.
+const LEAD_IN: Span = Span::from_millis(250);
 const PROGRESS_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -158,6 +158,9 @@ impl<'a> Bench<'a> {
             region: config.region,
             deadline: config.deadline,
             backlog: backlog.clamp(BACKLOG_MIN, BACKLOG_MAX),
+            // The senders keep their own time between batches.
+            linger: Duration::ZERO,
+            eager: true,
             ..Options::default()
         };
         let runtime =
@@ -179,11 +182,9 @@ impl<'a> Bench<'a> {
         let (part, regions) = (config.part(), cluster.regions);
         let shares = (0..*senders).map(|sender| {
             let (index, count) = (sender * part.count + part.index, senders * part.count);
-            config
-                .load
-                .requests(Share { index, count, regions, region: config.region }, window_us.end)
+            Share { index, count, regions, region: config.region }
         });
-        let shares: Vec<_> = shares.collect();
+        let shares = config.load.requests(shares, window_us.end);
         let touched = Arc::new(Touched::new(config.load.setup().wallets));
         let origin = self.choose_origin()?;
         let recorder = |_| {
@@ -193,16 +194,19 @@ impl<'a> Bench<'a> {
         let recorders: Vec<_> = shares.iter().map(recorder).collect();
 
         let usage = std::thread::scope(|scope| {
-            for (requests, recorder) in shares.into_iter().zip(&recorders) {
-                let sender = Sender::new(client, runtime.handle(), recorder)?;
-                std::thread::Builder::new()
-                    .name("sender".into())
-                    .spawn_scoped(scope, || sender.send(requests))?;
-            }
+            let start = |(requests, recorder)| {
+                let send = move || sender::send(client, runtime.handle(), recorder, requests);
+                std::thread::Builder::new().name("sender".into()).spawn_scoped(scope, send)
+            };
+            let threads: Vec<_> =
+                shares.into_iter().zip(&recorders).map(start).collect::<Result<_, _>>()?;
             let window = (origin.after_us(window_us.start), origin.after_us(window_us.end));
             let progress = runtime.spawn(tell_progress(origin.counter, recorders.clone()));
             let usage = runtime.block_on(measure_usage(cluster, client, window, part.index == 0));
             progress.abort();
+            for thread in threads {
+                thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
+            }
             anyhow::Ok(usage)
         })?;
         Ok((recorders.into_iter().reduce(Recorder::merge).expect("there is a sender"), usage))

@@ -1,76 +1,103 @@
 //! One thread that sends its share of the load on schedule, and never waits for an answer.
+//!
+//! It makes, sends and records each request itself. Handing them to a second thread cost more than
+//! making them did.
 
 use std::io;
+use std::iter::Peekable;
 use std::sync::Arc;
 
-use meridian_client::{Client, Pipeline};
+use meridian_client::{Client, Completion, Feed, Item};
 use meridian_history::{Answer, Op};
 use meridian_model::ReadAt;
-use meridian_time::Span;
-use tokio::runtime::Handle;
+use meridian_time::{Monotonic, Span};
+use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
+use super::alarm::Alarm;
 use super::recorder::{Recorder, Sent, answer_of};
 use crate::load::Requests;
 use crate::now;
 
-/// The shortest sleep. Waking for every request would cost more than sending it; what this delays a
-/// request by counts in its latency.
-const TICK: Span = Span::from_micros(200);
-/// A sender that has fallen behind hands over its work in pieces, so that the pipeline starts on it.
-const BATCH_MAX: usize = 4_096;
-/// More are shed. Each is a scan of the whole ledger.
-const AUDITS_AT_ONCE: u32 = 256;
+/// The least time between two batches. Waking for every request would cost more than sending it;
+/// what this delays a request by counts in its latency.
+const TICK: Span = Span::from_micros(400);
+/// A sender that has fallen behind sends its work in pieces, so that the nodes start on it.
+const BATCH_MAX: usize = 2_048;
+/// More are shed. Each holds a stream open.
+const AUDITS_AT_ONCE: u32 = 4_096;
 
-pub(super) struct Sender<'a> {
+struct Sender<'a> {
     client: &'a Client,
     runtime: &'a Handle,
     recorder: &'a Recorder,
-    pipeline: Pipeline<Sent>,
+    requests: Peekable<Requests<'a>>,
+    /// When the next batch is made.
+    due: Monotonic,
+    alarm: Alarm,
     audits: Arc<Semaphore>,
 }
 
-impl<'a> Sender<'a> {
-    pub fn new(
-        client: &'a Client,
-        runtime: &'a Handle,
-        recorder: &'a Recorder,
-    ) -> io::Result<Self> {
-        let its = recorder.clone();
-        let pipeline = client.pipeline(move |done| its.record(done.drain(..).map(answer_of)))?;
-        let audits = Arc::new(Semaphore::new(AUDITS_AT_ONCE as usize));
-        Ok(Self { client, runtime, recorder, pipeline, audits })
-    }
+/// Blocks until every request has been answered or given up. Audits are run on `runtime`.
+pub(super) fn send(
+    client: &Client,
+    runtime: &Handle,
+    recorder: &Recorder,
+    requests: Requests,
+) -> io::Result<()> {
+    Builder::new_current_thread().enable_all().build()?.block_on(async {
+        let all_audits = Arc::new(Semaphore::new(AUDITS_AT_ONCE as usize));
+        let (requests, audits) = (requests.peekable(), all_audits.clone());
+        let (due, alarm) = (recorder.origin.counter, Alarm::new()?);
+        client.drive(Sender { client, runtime, recorder, requests, due, alarm, audits }).await;
+        drop(all_audits.acquire_many(AUDITS_AT_ONCE).await);
+        Ok(())
+    })
+}
 
-    /// Returns when every request has been answered or given up.
-    pub fn send(self, requests: Requests) {
-        let origin = self.recorder.origin;
-        let (mut requests, mut batch) = (requests.peekable(), Vec::new());
-        while let Some(next) = requests.peek() {
-            let early = origin.after_us(next.at_us) - now();
-            if early > Span::ZERO {
-                std::thread::sleep(early.max(TICK).to_duration());
-            }
-            let start = now();
-            let due =
-                std::iter::from_fn(|| requests.next_if(|r| origin.after_us(r.at_us) <= start));
-            for request in due.take(BATCH_MAX) {
-                match origin.item(&request) {
-                    Some(item) => batch.push(((request, start), item)),
-                    None if request.op == Op::Audit => self.audit((request, start)),
-                    None => self.recorder.record([((request, start), Answer::Refused)]),
-                }
-            }
-            self.pipeline.submit(&mut batch);
-            if !batch.is_empty() {
-                // The backlog is full. Waiting for room would close the loop, so these are shed.
-                self.recorder.record(batch.drain(..).map(|(sent, _)| (sent, Answer::Refused)));
+impl Feed for Sender<'_> {
+    type Tag = Sent;
+
+    fn take(&mut self, room: usize, items: &mut Vec<(Sent, Item)>) -> bool {
+        let (origin, start) = (self.recorder.origin, now());
+        if start < self.due {
+            return true;
+        }
+        let (now_us, mut taken, mut shed) = (origin.micros_to(start), 0, Vec::new());
+        while taken < BATCH_MAX
+            && let Some(request) = self.requests.next_if(|request| request.at_us <= now_us)
+        {
+            taken += 1;
+            if request.op == Op::Audit {
+                self.audit((request, start));
+            } else if items.len() < room
+                && let Some(item) = origin.item(&request)
+            {
+                items.push(((request, start), item));
+            } else {
+                // It is invalid or the backlog is full. Waiting for room would close the loop.
+                shed.push(((request, start), Answer::Refused));
             }
         }
-        self.pipeline.finish();
-        drop(self.runtime.block_on(self.audits.acquire_many(AUDITS_AT_ONCE)));
+        if !shed.is_empty() {
+            self.recorder.record(shed);
+        }
+        let Some(next) = self.requests.peek() else { return false };
+        let rested = if taken == 0 || taken == BATCH_MAX { start } else { start + TICK };
+        self.due = origin.after_us(next.at_us).max(rested);
+        true
     }
 
+    fn completed(&mut self, completed: &mut Vec<Completion<Sent>>) {
+        self.recorder.record(completed.drain(..).map(answer_of));
+    }
+
+    async fn wait(&mut self) {
+        self.alarm.sleep_until(self.due).await;
+    }
+}
+
+impl Sender<'_> {
     fn audit(&self, sent: Sent) {
         let Ok(permit) = self.audits.clone().try_acquire_owned() else {
             return self.recorder.record([(sent, Answer::Refused)]);

@@ -17,6 +17,7 @@ use meridian_time::Interval;
 use tokio::sync::oneshot;
 
 use crate::dial::Dialer;
+use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
 pub use long::Audit;
@@ -63,7 +64,17 @@ impl Client {
         &self,
         on_completed: impl FnMut(&mut Vec<Completion<T>>) + Send + 'static,
     ) -> io::Result<Pipeline<T>> {
-        Pipeline::start(self.0.dialer.clone(), self.0.routes.clone(), self.0.options, on_completed)
+        Pipeline::start(self.pump(), on_completed)
+    }
+
+    /// Runs a pipeline on the caller's runtime, until the feed has ended and all its items have
+    /// completed. On a runtime of one thread this is the cheapest way to send.
+    pub async fn drive<F: Feed>(&self, feed: F) {
+        self.pump().run(feed).await;
+    }
+
+    fn pump<T>(&self) -> Pump<T> {
+        Pump::new(self.0.dialer.clone(), self.0.routes.clone(), &self.0.options)
     }
 
     /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.

@@ -87,6 +87,7 @@ pub struct Dispatcher<T> {
     wake_at: Option<Monotonic>,
     deadline: Span,
     linger: Span,
+    eager: bool,
     routes: Routes,
     routes_asked_at: Monotonic,
     links: Vec<Link>,
@@ -103,15 +104,19 @@ pub struct Dispatcher<T> {
 
 impl<T> Dispatcher<T> {
     pub fn new(routes: Routes, options: &Options, seed: u64) -> Self {
+        let to_dial = if options.eager { routes.nearest().to_vec() } else { Vec::new() };
+        let mut links: Vec<_> = (0..routes.nodes()).map(|_| Link::default()).collect();
+        to_dial.iter().for_each(|&node| links[usize::from(node)].dialled(Monotonic::ZERO));
         Self {
             now: Monotonic::ZERO,
             wake_at: None,
             deadline: options.deadline.into(),
             linger: options.linger.into(),
-            links: (0..routes.nodes()).map(|_| Link::default()).collect(),
+            eager: options.eager,
+            links,
             routes,
             routes_asked_at: Monotonic::ZERO,
-            to_dial: Vec::new(),
+            to_dial,
             table: Table::new(),
             alarms: BinaryHeap::new(),
             parked: VecDeque::new(),
@@ -121,8 +126,9 @@ impl<T> Dispatcher<T> {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.table.is_empty()
+    /// The items that have not completed.
+    pub fn len(&self) -> usize {
+        self.table.len()
     }
 
     /// For the caller to drain.
@@ -247,7 +253,7 @@ impl<T> Dispatcher<T> {
         }
         while !link.queued.is_empty() && wires.has_room(node) {
             link.sending(now);
-            let mut batch = pb::Batch::default();
+            let mut batch = pb::Batch::with_room(link.last_batch);
             while !batch.is_full()
                 && let Some(next) = link.queued.pop_front()
             {
@@ -262,6 +268,7 @@ impl<T> Dispatcher<T> {
                 }
                 link.flying.push_back(next);
             }
+            link.last_batch = batch.counts();
             wires.send(node, batch);
         }
         (!link.queued.is_empty()).then_some(now + Span::from_millis(1))
@@ -288,7 +295,12 @@ impl<T> Dispatcher<T> {
         match event {
             // The rest of what a connection said before this turn closed it.
             _ if self.link(node).state == State::Closed => {}
-            Event::Opened => self.link(node).opened(now),
+            Event::Opened => {
+                self.link(node).opened(now);
+                if self.eager {
+                    wires.ask_routes(node);
+                }
+            }
             Event::Routes(hints) => self.routes.learn(&hints),
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {

@@ -47,6 +47,8 @@ pub struct Link {
     /// Sent, oldest first.
     pub flying: VecDeque<Try>,
     pub sent_at: Monotonic,
+    /// Its transfers and reads, as a guess at the next.
+    pub last_batch: (usize, usize),
     pub routes_asked_at: Monotonic,
     /// Its last connection broke or fell silent, and nothing has been heard from it since.
     suspect: bool,

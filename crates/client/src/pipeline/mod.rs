@@ -2,10 +2,12 @@
 //!
 //! A pipeline is a thread that owns its connections, so an item crosses threads once on its way
 //! in, in a batch, and never on its way out. [`dispatch`] decides everything and touches nothing;
-//! [`wires`] carries its batches; this file joins the two to the caller.
+//! [`wires`] carries its batches; [`pump`] joins the two to the caller, who may also run it on a
+//! thread of its own, so that nothing crosses at all.
 
 mod dispatch;
 mod link;
+mod pump;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -16,15 +18,12 @@ use std::thread::JoinHandle;
 use std::{io, mem};
 
 use meridian_model::{Few, Outcome, ReadAt, Transfer, WalletId};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_time::Timestamp;
 use tokio::sync::Notify;
-use tokio::time::Instant;
 
-use crate::dial::Dialer;
-use crate::routes::Routes;
-use crate::{Error, Options};
-use dispatch::Dispatcher;
-use wires::Streams;
+use crate::Error;
+pub use pump::Feed;
+pub(crate) use pump::Pump;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Item {
@@ -81,20 +80,16 @@ impl<T> Shared<T> {
 
 impl<T: Send + 'static> Pipeline<T> {
     pub(crate) fn start(
-        dialer: Arc<Dialer>,
-        routes: Routes,
-        options: Options,
+        pump: Pump<T>,
         on_completed: impl FnMut(&mut Vec<Completion<T>>) + Send + 'static,
     ) -> io::Result<Self> {
-        let room = options.backlog.min(table::ITEMS_MAX);
+        let room = pump.backlog();
         let inbox = Mutex::new(Inbox { items: Vec::new(), room, closed: false });
         let shared = Arc::new(Shared { inbox, changed: Notify::new() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let streams = Streams::new(dialer, routes.nodes());
-        let dispatcher = Dispatcher::new(routes, &options, rand::random());
-        let pump = pump(shared.clone(), dispatcher, streams, on_completed);
+        let feed = Submitted { shared: shared.clone(), on_completed };
         let thread = std::thread::Builder::new().name("pipeline".into()).spawn(move || {
-            runtime.block_on(pump);
+            runtime.block_on(pump.run(feed));
             // A name lookup that hangs must not hold up `finish`.
             runtime.shutdown_background();
         })?;
@@ -131,42 +126,28 @@ impl<T> Drop for Pipeline<T> {
     }
 }
 
-async fn pump<T>(
+/// The pipeline's end of its inbox.
+struct Submitted<T, F> {
     shared: Arc<Shared<T>>,
-    mut dispatcher: Dispatcher<T>,
-    mut streams: Streams,
-    mut on_completed: impl FnMut(&mut Vec<Completion<T>>),
-) {
-    let origin = Instant::now();
-    let now = || Monotonic::ZERO + Span::from(origin.elapsed());
-    let (mut submitted, mut events) = (Vec::new(), Vec::new());
-    let mut timer = std::pin::pin!(tokio::time::sleep_until(origin));
-    loop {
-        let closed = {
-            let mut inbox = shared.inbox();
-            mem::swap(&mut inbox.items, &mut submitted);
-            inbox.closed
-        };
-        let wake_at = dispatcher.turn(now(), events.drain(..), submitted.drain(..), &mut streams);
-        let completed = dispatcher.completed();
-        if !completed.is_empty() {
-            shared.inbox().room += completed.len();
-            on_completed(completed);
-            completed.clear();
-        }
-        if closed && dispatcher.is_empty() {
-            return;
-        }
-        if let Some(wake_at) = wake_at {
-            timer.as_mut().reset(origin + (wake_at - Monotonic::ZERO).to_duration());
-        }
-        // The connections share this thread. Let them run even when there is always more to do.
-        tokio::task::yield_now().await;
-        tokio::select! {
-            biased;
-            () = streams.receive(&mut events) => {}
-            () = shared.changed.notified() => {}
-            () = &mut timer, if wake_at.is_some() => {}
-        }
+    on_completed: F,
+}
+
+impl<T, F: FnMut(&mut Vec<Completion<T>>)> Feed for Submitted<T, F> {
+    type Tag = T;
+
+    /// The inbox has kept its own count of the room.
+    fn take(&mut self, _room: usize, items: &mut Vec<(T, Item)>) -> bool {
+        let mut inbox = self.shared.inbox();
+        mem::swap(&mut inbox.items, items);
+        !inbox.closed
+    }
+
+    fn completed(&mut self, completed: &mut Vec<Completion<T>>) {
+        self.shared.inbox().room += completed.len();
+        (self.on_completed)(completed);
+    }
+
+    async fn wait(&mut self) {
+        self.shared.changed.notified().await;
     }
 }

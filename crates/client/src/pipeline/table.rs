@@ -38,6 +38,10 @@ impl<V> Table<V> {
         Self { current: Vec::new(), values: Vec::new(), len: 0, cursor: 0 }
     }
 
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn is_empty(&self) -> bool {
         self.len == 0
     }

@@ -24,7 +24,7 @@ pub(crate) struct Chunk {
 impl Chunk {
     pub fn starting_near(record: &Record) -> Self {
         let (at_us, start) = (record.at_us as i64, record.start.as_nanos());
-        Self { at_us, start, timestamp: None, bytes: Vec::new() }
+        Self { at_us, start, timestamp: None, bytes: Vec::with_capacity(CHUNK_BYTES) }
     }
 
     /// A little early, so that an ordinary last record does not double the buffer.
