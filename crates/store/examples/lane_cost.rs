@@ -1,5 +1,5 @@
 //! The CPU that lanes spend on a transfer and its read, with real books but no sockets, log or
-//! sleeping. Three nodes of one lane take turns on one thread, so a profile shows only the engine
+//! sleeping. The lanes of three nodes take turns on one thread, so a profile shows only the engine
 //! and the books, and the figure hardly depends on what else the machine is doing.
 //!
 //!     cargo run --release -p meridian-store --example lane_cost
@@ -18,7 +18,8 @@ use rand::{Rng, SeedableRng};
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODES: u16 = 3;
-const TURN: Span = Span::from_micros(500);
+const TURN: Span = Span::from_micros(400);
+const TURNS_PER_WAVE: usize = 10;
 const MERCHANT: WalletId = 1;
 const FEES: WalletId = 2;
 
@@ -26,17 +27,20 @@ const FEES: WalletId = 2;
 struct Args {
     #[arg(long, default_value_t = 10_000_000)]
     wallets: u64,
-    #[arg(long, default_value_t = 6)]
+    #[arg(long, default_value_t = 24)]
     groups: u32,
-    /// Transfers in each turn of half a millisecond, over all three lanes.
-    #[arg(long, default_value_t = 60)]
-    per_turn: usize,
+    #[arg(long, default_value_t = 4)]
+    lanes: u16,
+    /// Transfers in each wave of 4 ms, over all lanes.
+    #[arg(long, default_value_t = 480)]
+    per_wave: usize,
     #[arg(long, default_value_t = 2_000_000)]
     transfers: usize,
 }
 
 struct Cluster {
-    sharding: Sharding,
+    topology: Arc<Topology>,
+    lanes: u16,
     engines: Vec<Engine<Disk>>,
     inputs: Vec<Vec<Input<Book>>>,
     effects: Vec<Effect>,
@@ -45,13 +49,13 @@ struct Cluster {
 }
 
 impl Cluster {
-    fn start(folder: &std::path::Path, groups: u32) -> (Self, Vec<Store>) {
+    fn start(folder: &std::path::Path, groups: u32, lanes: u16) -> (Self, Vec<Store>) {
         let sharding = Sharding { regions: 1, shards: 2_000, groups };
         let place = |group: u32| {
             let wanted: Vec<_> = (0..NODES).map(|n| (group as u16 + n) % NODES).collect();
             GroupPlacement { founders: wanted.clone(), wanted, former: vec![] }
         };
-        let node = |n: u16| NodeInfo { region: 0, machine: n.into(), lanes: 1, retired: false };
+        let node = |n: u16| NodeInfo { region: 0, machine: n.into(), lanes, retired: false };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });
         let start = |node: u16| {
@@ -61,29 +65,34 @@ impl Cluster {
             );
             Store::create(&folder, &label, Engine::<Disk>::founding_writes(&topology, node))
                 .unwrap();
-            let (store, stored) = Store::open(&folder, &label, Options::default()).unwrap();
-            let config = Config {
-                me: Endpoint { node, lane: 0 },
-                topology: topology.clone(),
-                commit_wait: CommitWait::TwoClocks,
-                admission: Admission::Escrow,
-                // The turns outrun the saving of books, which is not what is measured here.
-                limits: Limits { unsaved_bytes: 256 << 20, ..Limits::default() },
-                seed: node.into(),
-            };
-            (Engine::new(config, store.disk(), stored), store)
+            Store::open(&folder, &label, Options::default()).unwrap()
         };
-        let (engines, stores) = (0..NODES).map(start).unzip();
-        let inputs = (0..NODES).map(|_| vec![]).collect();
-        (
-            Self { sharding, engines, inputs, effects: vec![], elapsed: Span::ZERO, unanswered: 0 },
-            stores,
-        )
+        let (mut engines, mut stores) = (vec![], vec![]);
+        for node in 0..NODES {
+            let (store, mut stored) = start(node);
+            for me in (0..lanes).map(|lane| Endpoint { node, lane }) {
+                let config = Config {
+                    me,
+                    topology: topology.clone(),
+                    commit_wait: CommitWait::TwoClocks,
+                    admission: Admission::Escrow,
+                    limits: Limits { linger: TURN, ..Limits::default() },
+                    seed: engines.len() as u64,
+                };
+                let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
+                engines.push(Engine::new(config, store.disk(), own.collect()));
+            }
+            stores.push(store);
+        }
+        let (inputs, elapsed) = (engines.iter().map(|_| vec![]).collect(), Span::ZERO);
+        (Self { topology, lanes, engines, inputs, effects: vec![], elapsed, unanswered: 0 }, stores)
     }
 
     fn send(&mut self, wallet: WalletId, request: Request) {
-        let leader = self.sharding.group_of(wallet) as usize % self.engines.len();
-        self.inputs[leader].push(Input::Request { ticket: 0, request });
+        let group = self.topology.sharding.group_of(wallet);
+        let leader = self.topology.endpoint(group as u16 % NODES, group);
+        self.inputs[usize::from(leader.node * self.lanes + leader.lane)]
+            .push(Input::Request { ticket: 0, request });
         self.unanswered += 1;
     }
 
@@ -92,16 +101,14 @@ impl Cluster {
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
         let reading = Reading { counter: Monotonic::ZERO + self.elapsed, interval };
-        for node in 0..NODES {
-            let me = usize::from(node);
+        for me in 0..self.engines.len() {
+            let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);
             for effect in self.effects.drain(..) {
                 match effect {
-                    Effect::Send { to, frame, .. } => {
-                        let from = Endpoint { node, lane: 0 };
-                        self.inputs[usize::from(to.node)]
-                            .push(Input::Frame { from, frame: frame.into() });
-                    }
+                    Effect::Send { to, frame, .. } => self.inputs
+                        [usize::from(to.node * self.lanes + to.lane)]
+                    .push(Input::Frame { from, frame: frame.into() }),
                     Effect::Persist(batch) => {
                         self.inputs[me].push(Input::Persisted { batch: batch.number })
                     }
@@ -122,9 +129,9 @@ impl Cluster {
     fn open(&mut self, wallets: u64) {
         let terms =
             Terms { currency: Currency(*b"EUR"), opening_balance: 1 << 40, overdraft_limit: 0 };
-        let mut lists = vec![vec![]; self.sharding.groups as usize];
+        let mut lists = vec![vec![]; self.topology.sharding.groups as usize];
         for wallet in 1..=wallets {
-            lists[self.sharding.group_of(wallet) as usize].push(wallet);
+            lists[self.topology.sharding.group_of(wallet) as usize].push(wallet);
         }
         for wallets in lists.iter().flat_map(|list| list.chunks(OPEN_WALLETS_MAX)) {
             self.send(wallets[0], Request::Open { terms, wallets: wallets.into() });
@@ -151,7 +158,7 @@ fn thread_seconds() -> f64 {
 fn main() {
     let args = Args::parse();
     let folder = tempfile::tempdir().unwrap();
-    let (mut cluster, _stores) = Cluster::start(folder.path(), args.groups);
+    let (mut cluster, _stores) = Cluster::start(folder.path(), args.groups, args.lanes);
     cluster.open(args.wallets);
     eprintln!("opened");
     let (mut random, began) = (SmallRng::seed_from_u64(0), thread_seconds());
@@ -163,8 +170,8 @@ fn main() {
             payer,
             Request::Balances { wallets: [payer, payee].into_iter().collect(), at: ReadAt::Strong },
         );
-        if sent % args.per_turn == 0 {
-            cluster.turn();
+        if sent % args.per_wave == 0 {
+            (0..TURNS_PER_WAVE).for_each(|_| cluster.turn());
         }
     }
     cluster.finish();

@@ -10,14 +10,16 @@ pub type Worker = usize;
 pub const SOCKETS: Worker = 0;
 
 /// Work queues behind a thread that is fuller than this.
-const FULL: f64 = 0.72;
+const FULL: f64 = 0.82;
 /// What a thread may expect after gathering. The gap keeps the lanes from going to and fro.
-const COMFORTABLE: f64 = 0.62;
+const COMFORTABLE: f64 = 0.72;
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
+/// Much of a thread's work for its sockets is waking and being woken by hands, and goes with them.
+const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
 const ROOM_FOR: Duration = Duration::from_millis(300);
 /// The share of the newest weighing in a load.
-const NEWEST: f64 = 0.25;
+const NEWEST: f64 = 0.15;
 
 pub struct Planner {
     hands_max: usize,
@@ -57,7 +59,8 @@ impl Planner {
             *load += (new - *load) * NEWEST;
         }
         let load = fullest(&self.workers, &self.lanes, self.sockets);
-        let load_with = |hands| fullest(&self.pack(hands), &self.lanes, self.sockets);
+        let alone = self.sockets * if self.uses_hands() { SOCKETS_WITHOUT_HANDS } else { 1.0 };
+        let load_with = |hands| fullest(&self.pack(hands), &self.lanes, alone);
         let has_room = self.hands > 0 && load_with(self.hands - 1) < COMFORTABLE;
         let hands = if leapt {
             Some((2 * self.hands).max(2).min(self.hands_max))
@@ -127,7 +130,7 @@ mod tests {
 
     #[test]
     fn a_hot_lane_gets_a_hand_to_itself() {
-        assert_eq!(after(&mut Planner::new(4, 4), 200, [0.1, 0.1, 0.6, 0.1]), [2, 2, 1, 2]);
+        assert_eq!(after(&mut Planner::new(4, 4), 200, [0.1, 0.1, 0.7, 0.1]), [2, 2, 1, 2]);
     }
 
     #[test]
