@@ -87,6 +87,11 @@ impl<D: Disk> Engine<D> {
         front_wait.min(linger).min(self.paging.wait()).min(timer - self.lane.now).max(Span::ZERO)
     }
 
+    /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
+    pub fn recycle(&mut self, frame: Vec<u8>) {
+        self.lane.links.recycle(frame);
+    }
+
     pub fn status(&self) -> Status {
         Status {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),

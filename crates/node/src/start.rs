@@ -173,7 +173,7 @@ struct Inbound {
 
 impl Receiver for Inbound {
     fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
-        self.lanes.frame(from, lane, frame)
+        self.lanes.frame(from, lane, &frame)
     }
 
     fn export(&self, group: GroupId, out: &mut dyn io::Write) -> io::Result<()> {

@@ -121,6 +121,9 @@ impl Front {
         let Some(call) = self.calls.get(id) else { return };
         if matches!(call.request, Request::Transfer(_)) {
             lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
+            let lead =
+                lane.clock.map_or(Span::ZERO, |own| lane.linger.lead(own, &lane.config.limits));
+            return self.start(lane, id, stamp + lead);
         }
         let at = match call.request {
             Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),

@@ -4,7 +4,7 @@
 //! one wave of requests reach a group from many lanes, a little apart. So a busy lane lets them
 //! gather for a moment, and then all its groups propose at once. A quiet lane never waits.
 
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span};
 
 use crate::ports::Limits;
 use crate::timing;
@@ -39,6 +39,13 @@ impl Linger {
     /// Records were left waiting. The first ones start the wait, and later ones do not extend it.
     pub fn begin(&mut self, now: Monotonic, limits: &Limits) {
         self.until.get_or_insert(now + limits.linger);
+    }
+
+    /// How far ahead of the clock a transfer is stamped: past the reads of its own wave, which then
+    /// need not wait for it. Its reply loses nothing, since a commit takes longer than this.
+    pub fn lead(&self, clock: Interval, limits: &Limits) -> Span {
+        let spare = (limits.linger * 2).as_nanos() - clock.width().as_nanos();
+        if self.is_busy { Span::from_nanos(spare.max(0)) } else { Span::ZERO }
     }
 
     pub fn wait(&self, now: Monotonic) -> Span {

@@ -14,6 +14,9 @@ use crate::wire::{self, BootId, Fitness, Header, Message};
 
 /// A frame past this size is closed, so that the transport's limit is never in question.
 const FRAME_BYTES_SOFT: usize = 1 << 20;
+const FRAME_BYTES_FIRST: usize = 1 << 10;
+const SPARES_MAX: usize = 256;
+const SPARE_BYTES_MAX: usize = 64 << 10;
 
 #[derive(Default)]
 struct Link {
@@ -39,6 +42,8 @@ pub struct Links {
     sequence: u64,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
+    /// Buffers that the driver has given back. The last is the likeliest to be in the cache.
+    spare: Vec<Vec<u8>>,
     closed: Vec<(Endpoint, Vec<u8>, bool)>,
 }
 
@@ -50,6 +55,7 @@ impl Links {
             sequence: 0,
             links: FxHashMap::default(),
             filling: vec![],
+            spare: vec![],
             closed: vec![],
         }
     }
@@ -61,12 +67,19 @@ impl Links {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
         }
         if link.frame.is_empty() {
-            link.frame.reserve(2_048);
+            link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
         }
         link.urgent |= message.is_urgent();
         wire::encode(message, &mut link.frame);
+    }
+
+    pub fn recycle(&mut self, mut frame: Vec<u8>) {
+        if self.spare.len() < SPARES_MAX && frame.capacity() <= SPARE_BYTES_MAX {
+            frame.clear();
+            self.spare.push(frame);
+        }
     }
 
     /// Returns whether the frame's replica messages may be acted on.

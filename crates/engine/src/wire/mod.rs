@@ -123,7 +123,8 @@ pub enum Message {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum LedgerMessage {
     WhoLeads,
-    /// `stamp` is witnessed, or below a witnessed stamp. For a read it is the timestamp to read at.
+    /// For a write, `stamp` is at or a little above a witnessed stamp. For a read it is the
+    /// timestamp to read at, and at or below one.
     Ask {
         call: CallId,
         stamp: Timestamp,

@@ -54,7 +54,7 @@ impl Work for Driver {
         let reading = Reading { counter: clock.counter, interval: clock.interval };
         let requests = self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch));
         let mut effects = std::mem::take(&mut self.effects);
-        let inputs = self.mail.inputs.drain(..).chain(requests);
+        let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();
@@ -113,10 +113,12 @@ impl Driver {
                 self.callers.reply(ticket, reply, now);
             }
             Effect::Send { to, frame, .. } if to.node == self.me.node => {
-                self.node.lanes.frame(self.me, to.lane, frame.into());
+                self.node.lanes.frame(self.me, to.lane, &frame);
+                self.engine.recycle(frame);
             }
             Effect::Send { to, frame, direct } => {
-                self.node.transport.send(self.me.lane, to, frame.into(), direct)
+                self.node.transport.send(self.me.lane, to, &frame, direct);
+                self.engine.recycle(frame);
             }
             Effect::Persist(batch) => self.batches.push(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use meridian_engine::Input;
 use meridian_model::Endpoint;
 use parking_lot::Mutex;
@@ -17,6 +17,8 @@ const WEIGHT_PER_TURN: usize = 2_048;
 /// A request behind more than this would be too late anyway.
 const WEIGHT_MAX: usize = 16 * WEIGHT_PER_TURN;
 const FRAME_BYTES_MAX: usize = 128 << 20;
+/// A buffer that one burst made larger than this is not kept.
+const KEPT_BYTES_MAX: usize = 4 << 20;
 
 pub struct Inbox<B> {
     state: Mutex<State<B>>,
@@ -24,22 +26,49 @@ pub struct Inbox<B> {
 
 struct State<B> {
     inputs: Vec<Input<B>>,
-    frame_bytes: usize,
+    frames: Frames,
     submissions: VecDeque<Submission>,
     weight: usize,
     status_wanted: bool,
 }
 
+/// Frames back to back. Copying one costs less than a buffer that one thread allocates and another
+/// frees, and the lane then reads them all in one sweep of memory.
+#[derive(Default)]
+pub struct Frames {
+    bytes: BytesMut,
+    /// The sender and the length of each.
+    index: Vec<(Endpoint, u32)>,
+}
+
+impl Frames {
+    pub fn drain<B>(&mut self) -> impl Iterator<Item = Input<B>> {
+        let mut bytes = self.bytes.split().freeze();
+        if bytes.len() > KEPT_BYTES_MAX {
+            self.bytes = BytesMut::new();
+        }
+        let frame =
+            move |(from, length)| Input::Frame { from, frame: bytes.split_to(length as usize) };
+        self.index.drain(..).map(frame)
+    }
+}
+
 /// One turn's worth. The lane keeps it, so that its vectors are reused.
 pub struct Mail<B> {
     pub inputs: Vec<Input<B>>,
+    pub frames: Frames,
     pub submissions: Vec<Submission>,
     pub status_wanted: bool,
 }
 
 impl<B> Default for Mail<B> {
     fn default() -> Self {
-        Self { inputs: Vec::new(), submissions: Vec::new(), status_wanted: false }
+        Self {
+            inputs: Vec::new(),
+            frames: Frames::default(),
+            submissions: Vec::new(),
+            status_wanted: false,
+        }
     }
 }
 
@@ -47,7 +76,7 @@ impl<B> Default for Inbox<B> {
     fn default() -> Self {
         let state = State {
             inputs: Vec::new(),
-            frame_bytes: 0,
+            frames: Frames::default(),
             submissions: VecDeque::new(),
             weight: 0,
             status_wanted: false,
@@ -69,13 +98,13 @@ impl<B> Inbox<B> {
     }
 
     /// Returns false, and drops the frame, if the lane has too many waiting.
-    pub fn frame(&self, from: Endpoint, frame: Bytes) -> bool {
-        let mut state = self.state.lock();
-        if state.frame_bytes >= FRAME_BYTES_MAX {
+    pub fn frame(&self, from: Endpoint, frame: &[u8]) -> bool {
+        let frames = &mut self.state.lock().frames;
+        if frames.bytes.len() + size_of_val(&frames.index[..]) >= FRAME_BYTES_MAX {
             return false;
         }
-        state.frame_bytes += frame.len() + size_of::<Input<B>>();
-        state.inputs.push(Input::Frame { from, frame });
+        frames.bytes.extend_from_slice(frame);
+        frames.index.push((from, frame.len().try_into().expect("the transport limits a frame")));
         true
     }
 
@@ -94,7 +123,9 @@ impl<B> Inbox<B> {
     pub fn collect(&self, mail: &mut Mail<B>) -> bool {
         let mut state = self.state.lock();
         std::mem::swap(&mut state.inputs, &mut mail.inputs);
-        state.frame_bytes = 0;
+        // Back to the start of the buffer, now that the last turn has let go of it.
+        let _ = mail.frames.bytes.try_reclaim(mail.frames.bytes.capacity() + 1);
+        std::mem::swap(&mut state.frames, &mut mail.frames);
         mail.status_wanted = std::mem::take(&mut state.status_wanted);
         let mut taken = 0;
         while taken < WEIGHT_PER_TURN
@@ -122,25 +153,29 @@ mod tests {
         let taken =
             (0..2 * WEIGHT_MAX).filter(|_| inbox.submit(Submission::one(Request::Now).0).is_ok());
         assert_eq!(taken.count(), WEIGHT_MAX);
-        assert!(inbox.frame(PEER, Bytes::from_static(b"heartbeat")));
+        assert!(inbox.frame(PEER, b"heartbeat"));
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
         inbox.collect(&mut mail);
-        assert_eq!((mail.inputs.len(), mail.submissions.len()), (2, WEIGHT_PER_TURN));
+        assert_eq!((mail.inputs.len(), mail.submissions.len()), (1, WEIGHT_PER_TURN));
+        let frames: Vec<Input<()>> = mail.frames.drain().collect();
+        assert!(
+            matches!(&frames[..], [Input::Frame { from: PEER, frame }] if frame == "heartbeat")
+        );
         assert!(inbox.submit(Submission::one(Request::Now).0).is_ok());
     }
 
     #[test]
     fn a_flood_of_frames_is_dropped_but_the_log_is_still_heard() {
         let inbox = Inbox::<()>::default();
-        let frame = Bytes::from(vec![0; FRAME_BYTES_MAX / 4]);
-        assert_eq!((0..9).filter(|_| inbox.frame(PEER, frame.clone())).count(), 4);
+        let frame = vec![0; FRAME_BYTES_MAX / 4];
+        assert_eq!((0..9).filter(|_| inbox.frame(PEER, &frame)).count(), 4);
         inbox.tell(Input::Persisted { batch: 1 });
 
         let mut mail = Mail::default();
         inbox.collect(&mut mail);
         assert!(matches!(mail.inputs.last(), Some(Input::Persisted { batch: 1 })));
-        assert!(inbox.frame(PEER, frame));
+        assert!(inbox.frame(PEER, &frame));
     }
 }

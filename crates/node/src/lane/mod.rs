@@ -13,7 +13,6 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use meridian_engine::{Input, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
@@ -118,7 +117,7 @@ impl Lanes {
     }
 
     /// Returns false if the frame was dropped.
-    pub fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool {
+    pub fn frame(&self, from: Endpoint, lane: u16, frame: &[u8]) -> bool {
         let lane = usize::from(lane);
         let taken = self.lanes.get(lane).is_some_and(|lane| lane.inbox.frame(from, frame));
         self.crew.summon(taken.then_some(lane));

@@ -5,6 +5,7 @@
 //! cross, that of the lower-numbered node is kept.
 
 use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -78,7 +79,7 @@ impl Link {
     }
 
     /// Returns false, and drops the frame, if too much is waiting already.
-    pub fn queue(&self, frame: &Frame) -> bool {
+    pub fn queue(&self, frame: &Frame<impl Deref<Target = [u8]>>) -> bool {
         let mut queued = self.queued.lock();
         let waiting = queued.len();
         if waiting > QUEUED_BYTES_MAX {

@@ -19,6 +19,7 @@ mod wire;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
@@ -151,7 +152,7 @@ impl Transport {
         links.filter(|link| link.connected.load(Relaxed)).count()
     }
 
-    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: Bytes, direct: bool) {
+    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: &[u8], direct: bool) {
         let from = Endpoint { node: self.credentials.me, lane: from_lane };
         let way = if direct { Way::Direct } else { Way::Any { relays_left: RELAYS_MAX } };
         let frame = Frame { from, to, way, payload };
@@ -161,13 +162,15 @@ impl Transport {
             None => false,
             Some(_) if cut || frame.payload.len() > FRAME_BYTES_MAX => false,
             Some(Duration::ZERO) => self.dispatch(frame),
-            Some(delay) => self.wan().hold(frame, delay),
+            Some(delay) => self
+                .wan()
+                .hold(Frame { from, to, way, payload: Bytes::copy_from_slice(payload) }, delay),
         };
         self.count_drop(taken);
     }
 
     /// Queues a frame, our own or one passing through, on the next link of its way.
-    fn dispatch(self: &Arc<Self>, mut frame: Frame) -> bool {
+    fn dispatch(self: &Arc<Self>, mut frame: Frame<impl Deref<Target = [u8]>>) -> bool {
         let mut next = frame.to.node;
         match &mut frame.way {
             Way::Direct => self.keep_direct(next),

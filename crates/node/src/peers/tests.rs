@@ -74,11 +74,11 @@ impl End {
     }
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into(), true);
+        self.transport.send(1, Endpoint { node, lane: 2 }, &payload.into(), true);
     }
 
     fn send_any_way(&self, node: NodeId, payload: &'static str) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, payload.into(), false);
+        self.transport.send(1, Endpoint { node, lane: 2 }, payload.as_bytes(), false);
     }
 
     fn next(&self) -> Bytes {

@@ -4,6 +4,8 @@
 //! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a sign of
 //! life and goes to no lane.
 
+use std::ops::Deref;
+
 use bytes::{Buf, Bytes, BytesMut};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
@@ -77,14 +79,14 @@ pub enum Way {
 const DIRECT: u8 = u8::MAX;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Frame {
+pub struct Frame<Payload = Bytes> {
     pub from: Endpoint,
     pub to: Endpoint,
     pub way: Way,
-    pub payload: Bytes,
+    pub payload: Payload,
 }
 
-impl Frame {
+impl<Payload: Deref<Target = [u8]>> Frame<Payload> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         assert!(self.payload.len() <= FRAME_BYTES_MAX, "a frame that no peer would accept");
         out.extend_from_slice(&(self.payload.len() as u32).to_le_bytes());
