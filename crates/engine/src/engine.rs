@@ -157,6 +157,15 @@ impl<D: Disk> Engine<D> {
                 Ok(message) if !message.fits(self.lane.config.topology.sharding.groups) => {
                     malformed = true
                 }
+                // A vote or a commit comes of an earlier round, so it has nothing to overtake.
+                Ok(
+                    message @ Message::Ledger {
+                        message:
+                            LedgerMessage::Vote { .. }
+                            | LedgerMessage::Resolve { committed: Some(_), .. },
+                        ..
+                    },
+                ) => self.deliver(from, message),
                 Ok(message @ Message::Ledger { .. }) => self.lane.inbox.push_back((from, message)),
                 Ok(message) => self.deliver(from, message),
                 Err(_) => malformed = true,

@@ -36,7 +36,7 @@ pub fn decode_all(bytes: &[u8]) {
     if let Some((_, messages)) = wire::Header::split(bytes) {
         wire::decode_each::<wire::Message>(messages).take_while(Result::is_ok).for_each(drop);
     }
-    wire::decode_each::<ledger::Record>(bytes).take_while(Result::is_ok).for_each(drop);
+    ledger::decode_all(bytes);
     drop(<(replica::Base, ledger::State)>::try_from_slice(bytes));
 }
 

@@ -21,6 +21,8 @@ pub use set::Groups;
 
 /// Further lanes that ask who leads find out by asking again.
 const ASKERS_MAX: usize = 1_024;
+/// A record takes about this many more bytes in a book than packed in the log.
+const UNPACKING: u64 = 32;
 
 pub struct Group<B> {
     pub replica: Replica,
@@ -198,7 +200,7 @@ impl<B: Book> Group<B> {
             for entry in self.replica.advance(lane) {
                 self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
                 if self.replica.apply(&entry) {
-                    self.ledger.apply(&entry.data);
+                    self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
                     }

@@ -14,7 +14,7 @@ use meridian_model::{
 use meridian_time::{Monotonic, Timestamp};
 
 use super::holds::{Age, Ruling, Waiter};
-use super::{Leader, Then, Unfit};
+use super::{Leader, Rare, Then, Unfit};
 use crate::lane::{Caller, Lane, Passenger, Sent};
 use crate::ledger::{Posting, PrepareNumber, Record};
 use crate::ports::{Book, Decision, Serial};
@@ -135,7 +135,7 @@ impl<B: Book> Leader<'_, B> {
             Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
             Err(Unfit::Invalid(why)) => {
-                let then = Then::Answer(caller, stamp, Answer::Invalid(why));
+                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
                 self.tenure.log_then(&Record::Close(stamp), then);
             }
         }
@@ -183,13 +183,13 @@ impl<B: Book> Leader<'_, B> {
                 let outcome = Outcome { verdict, timestamp: stamp };
                 let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
                 let record = Record::Decline(Decision { transfer, outcome, attempt });
-                self.tenure.log_then(&record, Then::Declined(identity));
+                self.tenure.log_then(&record, Rare::Declined(identity));
             }
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 let why = Invalid::Overflow { wallet };
                 let record = underway.rejection(self.next_serial(), why);
-                self.tenure.log_then(&record, Then::Rejected(identity, why));
+                self.tenure.log_then(&record, Rare::Rejected(identity, why));
             }
         }
         self.tenure.transfers.insert(identity, underway);
@@ -211,10 +211,9 @@ impl<B: Book> Leader<'_, B> {
 
     fn begin(&mut self, underway: &Underway, stamp: Timestamp, participants: Few<Participant>) {
         let serial = self.next_serial();
-        let (postings, transfer) = (underway.postings.clone(), underway.transfer.clone());
-        let (identity, begin) =
-            (transfer.identity, Record::Begin { serial, stamp, postings, transfer });
-        let prepare = self.tenure.log_prepare(&begin, Then::Begun(serial));
+        let identity = underway.transfer.identity;
+        self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
+        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
         let mut attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
         let (id, watermark) = (self.ledger.own(serial), self.tenure.watermark);
         for participant in attempt.participants.iter_mut() {
@@ -227,9 +226,9 @@ impl<B: Book> Leader<'_, B> {
         self.lane.counters.attempts_inherited += 1;
         let prepared = self.ledger.prepared(prepare);
         let serial = prepared.attempt.serial;
-        let transfer = *prepared.transfer.clone().expect("the owner keeps an undecided transfer");
+        let transfer = prepared.body.transfer();
         let (identity, stamp, postings) =
-            (prepared.identity, prepared.stamp, prepared.postings.clone());
+            (transfer.identity, prepared.stamp, prepared.body.postings());
         let mut attempt =
             Attempt::new(prepare, identity, stamp, self.participants(&transfer), self.lane.now);
         attempt.inherited = true;
@@ -337,7 +336,7 @@ impl<B: Book> Leader<'_, B> {
         };
         // Both go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
-        self.tenure.log_then(&abort, Then::Aborted(serial));
+        self.tenure.log_then(&abort, Rare::Aborted(serial));
         verdict.inspect(|record| self.tenure.log(record));
     }
 
@@ -359,7 +358,7 @@ impl<B: Book> Leader<'_, B> {
     /// those queued behind it would starve, and drain this wallet too.
     fn step_aside(&mut self, underway: Box<Underway>) {
         let identity = underway.transfer.identity;
-        self.tenure.log_then(&Record::Close(underway.stamp), Then::SteppedAside(identity));
+        self.tenure.log_then(&Record::Close(underway.stamp), Rare::SteppedAside(identity));
         self.tenure.transfers.insert(identity, underway);
     }
 

@@ -79,8 +79,14 @@ pub enum Ruling {
     Overflow(Slot),
 }
 
+/// Most wallets have one claim and no waiter, which needs no memory beyond the table's.
+enum Hold {
+    Lone { change: i64, stamp: Timestamp, age: Age },
+    Crowded(Box<Crowd>),
+}
+
 #[derive(Default)]
-struct Hold {
+struct Crowd {
     debits: i128,
     credits: i128,
     /// In order of stamp. A released claim loses its age, and the first is never a released one.
@@ -104,17 +110,27 @@ pub struct Holds {
     admission: Admission,
     starving: Span,
     holds: FxHashMap<Slot, Hold>,
+    /// Emptied ones. A popular wallet's crowd comes and goes with every wave.
+    #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
+    spare: Vec<Box<Crowd>>,
     /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
 }
 
 impl Holds {
     pub fn new(admission: Admission, starving: Span) -> Self {
-        Self { admission, starving, holds: FxHashMap::default(), woken: vec![] }
+        Self { admission, starving, holds: FxHashMap::default(), spare: vec![], woken: vec![] }
     }
 
-    pub fn shrink(&mut self) {
-        super::tables::shrink_after_burst(&mut self.holds);
+    /// `needed` is about the most claims that there have lately been.
+    pub fn shrink(&mut self, needed: usize) {
+        super::tables::shrink_after_burst(&mut self.holds, needed);
+        self.spare.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
+        self.spare.truncate(needed);
+    }
+
+    fn crowd(&self, slot: Slot) -> Option<&Crowd> {
+        self.holds.get(&slot)?.crowd()
     }
 
     pub fn rule(&self, book: &impl Book, postings: &[Posting], age: Age) -> Ruling {
@@ -122,13 +138,14 @@ impl Holds {
         for &Posting { slot, change } in postings {
             let account = book.account(slot);
             let hold = self.holds.get(&slot);
-            let (debits, credits) = hold.map_or((0, 0), |hold| (hold.debits, hold.credits));
+            let (debits, credits) = hold.map_or((0, 0), Hold::sums);
+            let crowd = hold.and_then(Hold::crowd);
             let after = i128::from(account.balance) + i128::from(change);
             let lowest = -i128::from(account.terms.overdraft_limit);
-            let behind_older = hold.and_then(Hold::first).is_some_and(|first| first.0 < age);
-            let starves_it = change > 0 && hold.is_some_and(|hold| hold.pauses_credits_of(age));
+            let behind_older = crowd.and_then(Crowd::first).is_some_and(|first| first.0 < age);
+            let starves_it = change > 0 && crowd.is_some_and(|crowd| crowd.pauses_credits_of(age));
             let must_wait = match self.admission {
-                Admission::Locks => behind_older || hold.is_some_and(|hold| hold.live_claims > 0),
+                Admission::Locks => behind_older || hold.and_then(Hold::oldest).is_some(),
                 Admission::Escrow => change < 0 && (behind_older || after - debits < lowest),
             };
             if change < 0 && after + credits < lowest {
@@ -146,29 +163,41 @@ impl Holds {
 
     /// `stamp` is above that of every earlier claim.
     pub fn claim(&mut self, postings: &[Posting], stamp: Timestamp, age: Age) {
-        for posting in postings {
-            let hold = self.holds.entry(posting.slot).or_default();
-            *hold.side(posting.change) += i128::from(posting.change).abs();
-            hold.claims.push_back((stamp, Some(age)));
-            hold.live_claims += 1;
-            if hold.guests_queued > 0 {
-                self.woken.push(posting.slot);
+        for &Posting { slot, change } in postings {
+            match self.holds.entry(slot) {
+                Entry::Vacant(entry) => {
+                    entry.insert(Hold::Lone { change, stamp, age });
+                }
+                Entry::Occupied(entry) => {
+                    let crowd = entry.into_mut().crowded(&mut self.spare);
+                    crowd.add(change, stamp, age);
+                    if crowd.guests_queued > 0 {
+                        self.woken.push(slot);
+                    }
+                }
             }
         }
     }
 
     pub fn release(&mut self, postings: &[Posting], stamp: Timestamp) {
-        for posting in postings {
-            let Entry::Occupied(mut entry) = self.holds.entry(posting.slot) else {
+        for &Posting { slot, change } in postings {
+            let Entry::Occupied(mut entry) = self.holds.entry(slot) else {
                 panic!("released a claim that was never made");
             };
-            let hold = entry.get_mut();
-            *hold.side(posting.change) -= i128::from(posting.change).abs();
-            hold.forget(stamp);
-            if !hold.queue.is_empty() {
-                self.woken.push(posting.slot);
-            } else if hold.live_claims == 0 {
-                entry.remove();
+            let is_free = match entry.get_mut() {
+                Hold::Lone { stamp: claimed, .. } => {
+                    assert_eq!(*claimed, stamp, "released another attempt's claim");
+                    true
+                }
+                Hold::Crowded(crowd) => {
+                    *crowd.side(change) -= i128::from(change).abs();
+                    crowd.forget(stamp);
+                    self.woken.extend((!crowd.queue.is_empty()).then_some(slot));
+                    crowd.queue.is_empty() && crowd.live_claims == 0
+                }
+            };
+            if is_free && let Hold::Crowded(crowd) = entry.remove() {
+                self.spare.push(crowd);
             }
         }
     }
@@ -176,7 +205,7 @@ impl Holds {
     /// The stamp of the oldest undecided Prepare on this wallet.
     #[inline]
     pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
-        Some(self.holds.get(&slot)?.claims.front()?.0)
+        self.holds.get(&slot)?.oldest()
     }
 
     /// The wallets on which these postings can be made to wait.
@@ -192,7 +221,8 @@ impl Holds {
 
     pub fn park(&mut self, postings: &[Posting], age: Age, waiter: Waiter, now: Monotonic) {
         for slot in self.contested(postings) {
-            let hold = self.holds.entry(slot).or_default();
+            let empty = || Hold::Crowded(Box::default());
+            let hold = self.holds.entry(slot).or_insert_with(empty).crowded(&mut self.spare);
             if hold.guests_queued > 0 {
                 self.woken.push(slot);
             }
@@ -203,7 +233,7 @@ impl Holds {
 
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
         for slot in self.contested(postings) {
-            let hold = self.holds.get_mut(&slot).expect("it was parked");
+            let hold = self.holds.get_mut(&slot).expect("it was parked").crowded(&mut self.spare);
             hold.queue.remove(&(age, waiter));
             hold.guests_queued -= usize::from(matches!(waiter, Waiter::Guest(_)));
             if !hold.queue.is_empty() {
@@ -219,7 +249,7 @@ impl Holds {
     /// Starts or ends the wallet's drain. What counts is the wait in this queue, and not the age: a
     /// transfer that has been held up elsewhere would spread the drain to each wallet it came to.
     pub fn review(&mut self, slot: Slot, now: Monotonic, time: Timestamp) {
-        let Some(hold) = self.holds.get_mut(&slot) else { return };
+        let Some(Hold::Crowded(hold)) = self.holds.get_mut(&slot) else { return };
         let Some((&(Age(since, _), _), &came)) = hold.queue.first_key_value() else { return };
         let starves = self.admission == Admission::Escrow && now - came > self.starving;
         let begun = hold.drain.filter(|drain| since <= drain.began);
@@ -229,17 +259,17 @@ impl Holds {
     /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
     /// payments pass every other drain. Otherwise two could each wait for the other to end.
     pub fn lend_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let drains = self.contested(postings).filter_map(|slot| self.holds.get(&slot)?.drain);
+        let drains = self.contested(postings).filter_map(|slot| self.crowd(slot)?.drain);
         drains.fold(since, |since, drain| since.min(drain.since))
     }
 
     pub fn first_waiter(&self, slot: Slot) -> Option<(Age, Waiter)> {
-        self.holds.get(&slot)?.first()
+        self.crowd(slot)?.first()
     }
 
     /// A parked guest that an older attempt has since got in front of.
     pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
-        let hold = self.holds.get(&slot)?;
+        let hold = self.crowd(slot)?;
         let guests = hold.queue.keys().filter_map(|&(age, waiter)| match waiter {
             Waiter::Guest(attempt) => Some((age, attempt)),
             Waiter::Own(_) => None,
@@ -249,6 +279,56 @@ impl Holds {
 }
 
 impl Hold {
+    #[inline]
+    fn crowd(&self) -> Option<&Crowd> {
+        if let Self::Crowded(crowd) = self { Some(crowd) } else { None }
+    }
+
+    #[inline]
+    #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
+    fn crowded(&mut self, spare: &mut Vec<Box<Crowd>>) -> &mut Crowd {
+        if let Self::Lone { change, stamp, age } = *self {
+            let mut crowd = spare.pop().unwrap_or_default();
+            crowd.add(change, stamp, age);
+            *self = Self::Crowded(crowd);
+        }
+        let Self::Crowded(crowd) = self else { unreachable!("it was just made so") };
+        crowd
+    }
+
+    /// Of the debits and of the credits.
+    #[inline]
+    fn sums(&self) -> (i128, i128) {
+        match self {
+            &Self::Lone { change, .. } => (-i128::from(change.min(0)), change.max(0).into()),
+            Self::Crowded(crowd) => (crowd.debits, crowd.credits),
+        }
+    }
+
+    #[inline]
+    fn oldest(&self) -> Option<Timestamp> {
+        match self {
+            Self::Lone { stamp, .. } => Some(*stamp),
+            Self::Crowded(crowd) => crowd.claims.front().map(|claim| claim.0),
+        }
+    }
+
+    fn lets_wait(&self, age: Age) -> bool {
+        match self {
+            Self::Lone { age: claimed, .. } => age < *claimed,
+            Self::Crowded(crowd) => crowd.lets_wait(age),
+        }
+    }
+}
+
+impl Crowd {
+    #[inline]
+    fn add(&mut self, change: i64, stamp: Timestamp, age: Age) {
+        *self.side(change) += i128::from(change).abs();
+        self.claims.push_back((stamp, Some(age)));
+        self.live_claims += 1;
+    }
+
     fn side(&mut self, change: i64) -> &mut i128 {
         if change < 0 { &mut self.debits } else { &mut self.credits }
     }

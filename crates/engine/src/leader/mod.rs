@@ -20,7 +20,7 @@ use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::lane::{Caller, Lane};
-use crate::ledger::{Ledger, Posting, PrepareNumber, Prepared, Record};
+use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
 use crate::ports::{Book, Safeguard, Serial};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::{Attempt, Underway};
@@ -36,16 +36,33 @@ const ENTRY_BYTES_SOFT: usize = 256 << 10;
 /// What to do once a record is committed.
 enum Then {
     Begun(Serial),
+    Prepared(AttemptId),
+    /// Boxed, so that the common two take little room.
+    Rarely(Box<Rare>),
+}
+
+enum Rare {
     Aborted(Serial),
     Declined(Identity),
     SteppedAside(Identity),
     Rejected(Identity, Invalid),
-    Prepared(AttemptId),
     Fenced(AttemptId),
     Vote(Endpoint, AttemptId, Vote),
     Answer(Caller, Timestamp, Answer),
     Opened,
     Leased(Timestamp),
+}
+
+impl Then {
+    /// Who waits for it, if no table of the tenure says so.
+    fn waiter(&self) -> Option<Endpoint> {
+        let Self::Rarely(rare) = self else { return None };
+        match **rare {
+            Rare::Answer(caller, ..) => Some(caller.front),
+            Rare::Vote(to, ..) => Some(to),
+            _ => None,
+        }
+    }
 }
 
 pub struct Tenure {
@@ -67,12 +84,14 @@ pub struct Tenure {
     transfers: FxHashMap<Identity, Box<Underway>>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     guests: FxHashMap<AttemptId, Guest>,
+    /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
+    most_under_way: usize,
     openings: Openings,
     reads: BlockedReads,
     /// Something has happened that a blocked read may have been waiting for.
     reads_stirred: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
-    batch: Vec<u8>,
+    batch: Draft,
     batch_awaited: bool,
     batches_proposed: u64,
     batches_applied: u64,
@@ -110,10 +129,11 @@ impl Tenure {
             transfers: FxHashMap::default(),
             attempts: FxHashMap::default(),
             guests: FxHashMap::default(),
+            most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
             reads_stirred: false,
-            batch: vec![],
+            batch: Draft::default(),
             batch_awaited: false,
             batches_proposed: 0,
             batches_applied: 0,
@@ -138,7 +158,7 @@ impl Tenure {
     }
 
     pub fn has_proposal(&self) -> bool {
-        !self.batch.is_empty() && (self.batch_awaited || self.batch_is_full())
+        self.batch.len() > 0 && (self.batch_awaited || self.batch_is_full())
     }
 
     /// The next entry. It must be proposed, or the tenure ended.
@@ -148,30 +168,43 @@ impl Tenure {
         }
         self.batch_awaited = false;
         self.batches_proposed += 1;
-        // The log keeps the entry, so it gets no more room than it needs.
-        let entry = self.batch.clone();
-        self.batch.clear();
-        Some(entry)
+        self.most_under_way = self.most_under_way.max(self.transfers.len() + self.guests.len());
+        Some(self.batch.take())
     }
 
     #[inline]
+    fn close_at(&mut self, timestamp: Timestamp) {
+        self.closing = self.closing.max(timestamp);
+        self.floor = self.floor.max(timestamp);
+    }
+
     fn log(&mut self, record: &Record) {
-        self.closing = self.closing.max(record.closes());
-        self.floor = self.floor.max(self.closing);
-        wire::encode(record, &mut self.batch);
+        self.close_at(record.closes());
+        self.batch.other(record);
+    }
+
+    fn log_then(&mut self, record: &Record, then: Rare) {
+        self.log(record);
+        self.await_batch(Then::Rarely(Box::new(then)));
     }
 
     #[inline]
-    fn log_then(&mut self, record: &Record, then: Then) {
-        self.log(record);
+    fn await_batch(&mut self, then: Then) {
         self.batch_awaited = true;
         self.then.push_back((self.batches_proposed + 1, then));
     }
 
-    /// Logs a Begin or a Prepare, and returns the number that the ledger will give it.
     #[inline]
-    fn log_prepare(&mut self, record: &Record, then: Then) -> PrepareNumber {
-        self.log_then(record, then);
+    fn log_commit(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        self.close_at(timestamp);
+        self.batch.commit(prepare, timestamp);
+    }
+
+    /// For a Begin or a Prepare just put in the batch. Returns the number the ledger will give it.
+    #[inline]
+    fn await_prepare(&mut self, stamp: Timestamp, then: Then) -> PrepareNumber {
+        self.close_at(stamp);
+        self.await_batch(then);
         self.next_prepare += 1;
         self.next_prepare - 1
     }
@@ -198,14 +231,14 @@ impl<B: Book> Leader<'_, B> {
     fn inherit(&mut self) {
         let open: Vec<_> = self.ledger.state.prepared.iter().map(|(number, _)| number).collect();
         for prepare in open {
-            let Prepared { attempt, stamp, ref postings, committed, .. } =
+            let Prepared { attempt, stamp, ref body, committed, .. } =
                 *self.ledger.prepared(prepare);
             if let Some(timestamp) = committed {
                 self.lane.counters.commits_relogged += 1;
-                self.tenure.log(&Record::Commit { prepare, timestamp });
+                self.tenure.log_commit(prepare, timestamp);
                 continue;
             }
-            self.tenure.holds.claim(postings, stamp, Age::default());
+            self.tenure.holds.claim(&body.postings(), stamp, Age::default());
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
@@ -246,17 +279,23 @@ impl<B: Book> Leader<'_, B> {
         while let Some((_, then)) = self.tenure.then.pop_front_if(|(batch, _)| *batch <= applied) {
             match then {
                 Then::Begun(serial) => self.begun(serial),
-                Then::Aborted(serial) => self.aborted(serial),
-                Then::Declined(identity) => self.declined(identity),
-                Then::SteppedAside(identity) => self.try_again(identity),
-                Then::Rejected(identity, why) => self.rejected(identity, why),
                 Then::Prepared(attempt) => self.prepared(attempt),
-                Then::Fenced(attempt) => self.fenced(attempt),
-                Then::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
-                Then::Answer(caller, after, answer) => self.answer(caller, after, answer),
-                Then::Opened => self.tenure.openings.finish_oldest(),
-                Then::Leased(end) => self.tenure.lease_end = end,
+                Then::Rarely(rare) => self.follow_up(*rare),
             }
+        }
+    }
+
+    fn follow_up(&mut self, then: Rare) {
+        match then {
+            Rare::Aborted(serial) => self.aborted(serial),
+            Rare::Declined(identity) => self.declined(identity),
+            Rare::SteppedAside(identity) => self.try_again(identity),
+            Rare::Rejected(identity, why) => self.rejected(identity, why),
+            Rare::Fenced(attempt) => self.fenced(attempt),
+            Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
+            Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
+            Rare::Opened => self.tenure.openings.finish_oldest(),
+            Rare::Leased(end) => self.tenure.lease_end = end,
         }
     }
 
@@ -288,15 +327,16 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_attempts();
             self.sweep_guests();
             self.tenure.reads_stirred = true;
-            shrink_after_burst(&mut self.tenure.transfers);
-            shrink_after_burst(&mut self.tenure.attempts);
-            shrink_after_burst(&mut self.tenure.guests);
-            self.tenure.holds.shrink();
+            let needed = std::mem::take(&mut self.tenure.most_under_way);
+            shrink_after_burst(&mut self.tenure.transfers, needed);
+            shrink_after_burst(&mut self.tenure.attempts, needed);
+            shrink_after_burst(&mut self.tenure.guests, needed);
+            self.tenure.holds.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
         let tenure = &mut self.tenure;
         let earlier = std::mem::replace(&mut tenure.batches_at_sweep, tenure.batches_proposed);
-        tenure.batch_awaited |= earlier == tenure.batches_proposed && !tenure.batch.is_empty();
+        tenure.batch_awaited |= earlier == tenure.batches_proposed && tenure.batch.len() > 0;
     }
 
     /// Ends the tenure, and tells everyone who waits on it to look for the next. Returns its last
@@ -306,23 +346,19 @@ impl<B: Book> Leader<'_, B> {
         let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
         fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
         fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
-        fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| match then {
-            Then::Answer(caller, ..) => Some(caller.front),
-            Then::Vote(to, ..) => Some(*to),
-            _ => None,
-        }));
+        fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| then.waiter()));
         fronts.sort_unstable();
         fronts.dedup();
         for front in fronts {
             self.tell_not_leading(front, heir);
         }
-        std::mem::take(&mut self.tenure.batch)
+        self.tenure.batch.take()
     }
 
     /// Acts on a commit at once. Its record goes ahead of whatever is admitted because of it.
     fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
         self.ledger.post(prepare, timestamp);
-        self.tenure.log(&Record::Commit { prepare, timestamp });
+        self.tenure.log_commit(prepare, timestamp);
     }
 
     fn tell_not_leading(&mut self, to: Endpoint, heir: Option<NodeId>) {

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use meridian_model::{Invalid, Terms, WalletId};
 use meridian_time::Timestamp;
 
-use super::{Leader, Then};
+use super::{Leader, Rare};
 use crate::lane::Caller;
 use crate::ledger::Record;
 use crate::ports::Book;
@@ -65,8 +65,8 @@ impl<B: Book> Leader<'_, B> {
         let opened = Answer::Opened { created: wallets.len() as u32 };
         if !wallets.is_empty() {
             self.tenure.openings.0.push_back((stamp, wallets.clone()));
-            self.tenure.log_then(&Record::Open { stamp, terms, wallets }, Then::Opened);
+            self.tenure.log_then(&Record::Open { stamp, terms, wallets }, Rare::Opened);
         }
-        self.tenure.log_then(&Record::Close(stamp), Then::Answer(caller, stamp, opened));
+        self.tenure.log_then(&Record::Close(stamp), Rare::Answer(caller, stamp, opened));
     }
 }

@@ -7,7 +7,7 @@ use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::Timestamp;
 
 use super::holds::{Age, Ruling, Waiter};
-use super::{Leader, Then, Unfit};
+use super::{Leader, Rare, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Record};
 use crate::ports::Book;
@@ -85,7 +85,7 @@ impl<B: Book> Leader<'_, B> {
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
     /// anything that would have changed the verdict from landing below it.
     fn vote_as_of(&mut self, stamp: Timestamp, to: Endpoint, attempt: AttemptId, vote: Vote) {
-        self.tenure.log_then(&Record::Close(stamp), Then::Vote(to, attempt, vote));
+        self.tenure.log_then(&Record::Close(stamp), Rare::Vote(to, attempt, vote));
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: Prepare, postings: Few<Posting>) {
@@ -96,8 +96,8 @@ impl<B: Book> Leader<'_, B> {
         match self.rule(&postings, age) {
             Ruling::Admit => {
                 self.tenure.holds.claim(&postings, stamp, age);
-                let record = Record::Prepare { attempt, watermark, identity, stamp, postings };
-                let prepare = self.tenure.log_prepare(&record, Then::Prepared(attempt));
+                self.tenure.batch.prepare(attempt, watermark, stamp, &postings, identity);
+                let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
                 let stage = Stage::Proposed { prepare, doomed: false };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage });
             }
@@ -174,7 +174,7 @@ impl<B: Book> Leader<'_, B> {
             self.tenure
                 .guests
                 .insert(attempt, Guest { coordinator: Some(from), stage: Stage::Fencing });
-            self.tenure.log_then(&Record::Fence { attempt }, Then::Fenced(attempt));
+            self.tenure.log_then(&Record::Fence { attempt }, Rare::Fenced(attempt));
         }
     }
 
@@ -194,7 +194,8 @@ impl<B: Book> Leader<'_, B> {
                     None => self.tenure.log(&Record::Abort { prepare }),
                 }
                 let prepared = self.ledger.prepared(prepare);
-                self.tenure.holds.release(&prepared.postings, prepared.stamp);
+                let holds = &mut self.tenure.holds;
+                prepared.body.for_each_posting(|posting| holds.release(&[posting], prepared.stamp));
                 self.tenure.reads_stirred = true;
             }
             // A commit of what we have not seen committed means that we no longer lead.
@@ -212,7 +213,8 @@ impl<B: Book> Leader<'_, B> {
                 && self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY)
             {
                 self.lane.counters.inquiries += 1;
-                let (serial, identity) = (attempt.serial, self.ledger.prepared(*prepare).identity);
+                let (serial, identity) =
+                    (attempt.serial, self.ledger.prepared(*prepare).body.identity());
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };
                 *asked = self.lane.ask_leader(attempt.owner, inquiry);
             }

@@ -11,7 +11,7 @@ use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::{Leader, Tenure, Then};
+use super::{Leader, Rare, Tenure};
 use crate::lane::Caller;
 use crate::ledger::Record;
 use crate::ports::{Book, Safeguard, Slot};
@@ -70,7 +70,7 @@ impl BlockedReads {
             }
             !queue.is_empty()
         });
-        super::tables::shrink_after_burst(&mut self.queues);
+        super::tables::shrink_after_burst(&mut self.queues, 0);
         self.len -= taken.len();
         taken
     }
@@ -111,7 +111,7 @@ impl<B: Book> Leader<'_, B> {
     fn renew_lease(&mut self, at: Timestamp) {
         let end = self.close(at) + timing::LEASE;
         self.tenure.lease_asked = end;
-        self.tenure.log_then(&Record::Lease { end }, Then::Leased(end));
+        self.tenure.log_then(&Record::Lease { end }, Rare::Leased(end));
         self.lane.counters.leases += 1;
     }
 

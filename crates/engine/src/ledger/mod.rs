@@ -7,6 +7,9 @@
 //! a leader posts it on hearing of it. The Prepare stays, marked, until its Commit is in the log:
 //! that makes the record harmless when it comes, and tells a later tenure to log it if it never did.
 
+mod body;
+mod entry;
+mod packing;
 mod reads;
 mod record;
 mod rejections;
@@ -14,25 +17,30 @@ mod ring;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Few, GroupId, Identity, Outcome, Position, Transfer, Verdict};
+use meridian_model::{GroupId, Outcome, Position, Verdict};
 use meridian_time::{Span, Timestamp};
+use smallvec::SmallVec;
 
-use crate::ports::{Book, Decision, Serial};
-use crate::wire::{self, AttemptId};
-pub use record::{Posting, PrepareNumber, Record};
+use crate::ports::{Book, Serial};
+use crate::wire::AttemptId;
+pub use body::{Body, Posting};
+pub use entry::Draft;
+#[cfg(feature = "sabotage")]
+pub use entry::decode_all;
+use entry::{Item, Items};
+pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
 use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
 
+const COMMITS_AT_ONCE: usize = 64;
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Prepared {
     pub attempt: AttemptId,
     pub stamp: Timestamp,
-    pub identity: Identity,
-    pub postings: Few<Posting>,
-    /// Kept by the owner's group only, until it is decided.
-    pub transfer: Option<Box<Transfer>>,
+    pub body: Body,
     /// Set if it has been posted ahead of the log.
     pub committed: Option<Timestamp>,
 }
@@ -67,49 +75,57 @@ impl<B: Book> Ledger<B> {
         AttemptId { owner: self.group, serial }
     }
 
-    pub fn apply(&mut self, entry: &[u8]) {
-        for record in wire::decode_each::<Record>(entry) {
-            let record = record.expect("a committed entry passed its checksum, so it decodes");
-            let closes = record.closes();
-            self.apply_record(record);
+    /// Returns how many records the entry held.
+    pub fn apply(&mut self, entry: &[u8]) -> u64 {
+        const INTACT: &str = "a committed entry passed its checksum, so it decodes";
+        let (mut items, before) = (Items::of(entry), self.records_applied);
+        let mut commits = SmallVec::<[_; COMMITS_AT_ONCE]>::new();
+        while items.are_left() {
+            let closes = match items.next().expect(INTACT) {
+                Item::Begin { serial, stamp, body } => {
+                    assert!(serial >= self.state.next_serial, "P5: {serial:?} was begun twice");
+                    self.pass(serial);
+                    self.prepare(self.own(serial), stamp, body)
+                }
+                Item::Prepare { attempt, watermark, stamp, body } => {
+                    self.state.visitors.remember(attempt, Some(stamp), watermark);
+                    self.prepare(attempt, stamp, body)
+                }
+                Item::Commit { prepare, timestamp } => {
+                    commits.push((prepare, timestamp));
+                    timestamp
+                }
+                Item::Other(bytes) => {
+                    let record = entry::other_record(bytes).expect(INTACT);
+                    let closes = record.closes();
+                    self.apply_record(record);
+                    closes
+                }
+            };
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
+        commits.chunks(COMMITS_AT_ONCE).for_each(|commits| self.commit(commits));
         self.state.prepared.tidy();
+        self.records_applied - before
     }
 
-    #[inline]
+    /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
+    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
+    fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) {
+        for &(prepare, _) in commits {
+            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
+                body.for_each_posting(|posting| self.book.prefetch(posting.slot));
+            }
+        }
+        for &(prepare, timestamp) in commits {
+            self.post(prepare, timestamp);
+            self.state.prepared.remove(prepare);
+        }
+    }
+
     fn apply_record(&mut self, record: Record) {
         match record {
-            Record::Begin { serial, stamp, postings, transfer } => {
-                assert!(serial >= self.state.next_serial, "P5: {serial:?} was begun twice");
-                self.pass(serial);
-                let (attempt, identity) = (self.own(serial), transfer.identity);
-                let transfer = Some(Box::new(transfer));
-                self.prepare(Prepared {
-                    attempt,
-                    stamp,
-                    identity,
-                    postings,
-                    transfer,
-                    committed: None,
-                });
-            }
-            Record::Prepare { attempt, watermark, identity, stamp, postings } => {
-                self.state.visitors.remember(attempt, Some(stamp), watermark);
-                self.prepare(Prepared {
-                    attempt,
-                    stamp,
-                    identity,
-                    postings,
-                    transfer: None,
-                    committed: None,
-                });
-            }
-            Record::Commit { prepare, timestamp } => {
-                self.post(prepare, timestamp);
-                self.state.prepared.remove(prepare);
-            }
             Record::Abort { prepare } => {
                 let Prepared { attempt, committed, .. } = self.prepared(prepare);
                 assert!(committed.is_none(), "P5: {attempt:?} both committed and aborted");
@@ -142,11 +158,11 @@ impl<B: Book> Ledger<B> {
     }
 
     #[inline]
-    fn prepare(&mut self, prepared: Prepared) {
-        let Prepared { attempt, stamp, .. } = prepared;
+    fn prepare(&mut self, attempt: AttemptId, stamp: Timestamp, body: &[u8]) -> Timestamp {
         assert!(stamp > self.state.closed, "P3: {attempt:?} stamped in the settled past");
-        prepared.postings.iter().for_each(|posting| self.book.prefetch(posting.slot));
-        self.state.prepared.push(prepared);
+        let prepared = Prepared { attempt, stamp, body: Body::default(), committed: None };
+        self.state.prepared.push(prepared).body.fill(body);
+        stamp
     }
 
     #[inline]
@@ -163,13 +179,12 @@ impl<B: Book> Ledger<B> {
             return;
         }
         assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
-        let position = Position { timestamp, identity: prepared.identity };
-        for posting in prepared.postings.iter() {
-            self.book.post(posting.slot, position, posting.change);
-        }
-        if let Some(transfer) = prepared.transfer.take() {
+        let (body, book) = (&prepared.body, &mut self.book);
+        let position = Position { timestamp, identity: body.identity() };
+        body.for_each_posting(|posting| book.post(posting.slot, position, posting.change));
+        if attempt.owner == self.group {
             let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
-            self.book.decide(&Decision { transfer: *transfer, outcome, attempt: attempt.serial });
+            body.with_decision(outcome, attempt.serial, |decision| book.decide(decision));
         }
     }
 

@@ -1,45 +1,19 @@
-//! What a group's log says. An entry is many records, back to back.
+//! What a group's log says besides Prepares and Commits, which are in [`entry`](super::entry).
 //!
 //! These and the ledger's state are on disk: a change to either needs a new `FORMAT` in the store.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Few, Identity, Invalid, Terms, Transfer, WalletId};
+use meridian_model::{Invalid, Terms, WalletId};
 use meridian_time::Timestamp;
 
-use crate::ports::{Decision, Serial, Slot};
+use crate::ports::{Decision, Serial};
 use crate::wire::{AttemptId, CallId};
 
 /// A group numbers its Prepares, its own and its guests', in the order of its log.
 pub type PrepareNumber = u64;
 
-/// A leg whose wallet has been looked up.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Posting {
-    pub slot: Slot,
-    pub change: i64,
-}
-
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum Record {
-    /// The owner's Prepare.
-    Begin {
-        serial: Serial,
-        stamp: Timestamp,
-        postings: Few<Posting>,
-        transfer: Transfer,
-    },
-    /// A participant's Prepare.
-    Prepare {
-        attempt: AttemptId,
-        watermark: Serial,
-        identity: Identity,
-        stamp: Timestamp,
-        postings: Few<Posting>,
-    },
-    Commit {
-        prepare: PrepareNumber,
-        timestamp: Timestamp,
-    },
     Abort {
         prepare: PrepareNumber,
     },
@@ -79,10 +53,7 @@ impl Record {
     #[inline]
     pub fn closes(&self) -> Timestamp {
         match self {
-            Self::Begin { stamp, .. } | Self::Prepare { stamp, .. } | Self::Open { stamp, .. } => {
-                *stamp
-            }
-            Self::Commit { timestamp, .. } | Self::Close(timestamp) => *timestamp,
+            Self::Open { stamp, .. } | Self::Close(stamp) => *stamp,
             Self::Decline(decision) => decision.outcome.timestamp,
             Self::Abort { .. }
             | Self::Reject { .. }

@@ -34,9 +34,10 @@ impl<T> Ring<T> {
     }
 
     #[inline]
-    pub fn push(&mut self, item: T) {
-        self.places.push_back(Some(item));
+    pub fn push(&mut self, item: T) -> &mut T {
         self.occupied += 1;
+        self.places.push_back(None);
+        self.places.back_mut().expect("it was just added").insert(item)
     }
 
     #[inline]

@@ -23,14 +23,15 @@ pub enum Memory {
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Visitor {
     watermark: Serial,
+    /// No attempt is above this. They nearly always come in order, so the list is seldom looked at.
+    newest: Serial,
     /// Sorted. Each has its stamp, or none if it was fenced.
     attempts: VecDeque<(Serial, Option<Timestamp>)>,
 }
 
 impl Visitor {
     fn position(&self, serial: Serial) -> Result<usize, usize> {
-        // Attempts nearly always come in order.
-        if self.attempts.back().is_none_or(|last| last.0 < serial) {
+        if self.newest < serial {
             return Err(self.attempts.len());
         }
         self.attempts.binary_search_by_key(&serial, |attempt| attempt.0)
@@ -57,10 +58,15 @@ impl Visitors {
         let Err(at) = visitor.position(attempt.serial) else {
             panic!("P5: {attempt:?} was prepared or fenced twice");
         };
-        visitor.attempts.insert(at, (attempt.serial, stamp));
-        visitor.watermark = visitor.watermark.max(watermark);
-        while visitor.attempts.front().is_some_and(|oldest| oldest.0 < visitor.watermark) {
-            visitor.attempts.pop_front();
+        if at == visitor.attempts.len() {
+            visitor.attempts.push_back((attempt.serial, stamp));
+        } else {
+            visitor.attempts.insert(at, (attempt.serial, stamp));
+        }
+        visitor.newest = visitor.newest.max(attempt.serial);
+        if watermark > visitor.watermark {
+            visitor.watermark = watermark;
+            while visitor.attempts.pop_front_if(|oldest| oldest.0 < watermark).is_some() {}
         }
     }
 }

@@ -45,7 +45,7 @@ pub struct Config {
 pub struct Limits {
     /// Client requests under way. More are refused with a hint of when to retry.
     pub requests: usize,
-    /// Log bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
+    /// Bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
     /// the time to restart.
     pub unsaved_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 /// to the chunks of 40M wallets stay in cache.
 pub const CHUNK_WORDS: usize = 2_048;
 const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
+const WRITE_AHEAD_BYTES: usize = 320;
 const REGION_BYTES: usize = 16 << 20;
 /// With fewer free chunks than this, another region is made ready.
 const RESERVE_CHUNKS: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
@@ -133,6 +134,10 @@ impl<T: Pod> Arena<T> {
             self.chunks.push(take_chunk());
         }
         self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
+        // A node appends to more arenas than the processor can follow, and a store that misses the
+        // cache holds up every copy behind it.
+        let ahead = (index as usize % Self::ROWS * size_of::<T>() + WRITE_AHEAD_BYTES) / 8;
+        self.chunks[index as usize / Self::ROWS].get(ahead).map(crate::system::prefetch);
         self[index] = row;
         index
     }

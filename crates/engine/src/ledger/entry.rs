@@ -1,0 +1,216 @@
+//! How an entry spells its records.
+//!
+//! Every byte of the log is copied a dozen times, encrypted twice and synced three times. Nearly
+//! all records are Prepares and their Commits, so those are packed by hand, each timestamp and
+//! number as its distance from the one before. An entry stands alone: the distances start afresh.
+//!
+//! This is on disk: a change needs a new `FORMAT` in the store.
+
+use borsh::BorshDeserialize;
+use meridian_model::{Identity, Transfer};
+use meridian_time::Timestamp;
+
+use super::body::{self, Posting};
+use super::packing::{Unpacker, put_signed, put_unsigned};
+use super::record::{PrepareNumber, Record};
+use crate::ports::Serial;
+use crate::wire::{self, AttemptId};
+
+const BEGIN: u8 = 0;
+const PREPARE: u8 = 1;
+const COMMIT: u8 = 2;
+const OTHER: u8 = 3;
+
+pub enum Item<'a> {
+    /// The owner's Prepare.
+    Begin {
+        serial: Serial,
+        stamp: Timestamp,
+        body: &'a [u8],
+    },
+    /// A participant's Prepare.
+    Prepare {
+        attempt: AttemptId,
+        watermark: Serial,
+        stamp: Timestamp,
+        body: &'a [u8],
+    },
+    Commit {
+        prepare: PrepareNumber,
+        timestamp: Timestamp,
+    },
+    /// An encoded [`Record`].
+    Other(&'a [u8]),
+}
+
+/// What the next distances are from.
+#[derive(Default)]
+struct Latest {
+    stamp: u64,
+    sequence: u64,
+    prepare: u64,
+    timestamp: u64,
+}
+
+#[inline]
+fn put_step(out: &mut Vec<u8>, latest: &mut u64, value: u64) {
+    put_signed(out, value.wrapping_sub(std::mem::replace(latest, value)) as i64);
+}
+
+#[inline(always)]
+fn step(input: &mut Unpacker, latest: &mut u64) -> Option<u64> {
+    *latest = latest.wrapping_add_signed(input.signed()?);
+    Some(*latest)
+}
+
+/// The entry that is being put together.
+#[derive(Default)]
+pub struct Draft {
+    bytes: Vec<u8>,
+    latest: Latest,
+}
+
+impl Draft {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// The log keeps the entry, so it gets no more room than it needs.
+    pub fn take(&mut self) -> Vec<u8> {
+        let entry = self.bytes.clone();
+        self.bytes.clear();
+        self.latest = Latest::default();
+        entry
+    }
+
+    #[inline]
+    pub fn begin(&mut self, serial: Serial, stamp: Timestamp, own: &[Posting], all: &Transfer) {
+        let Self { bytes, latest } = self;
+        bytes.push(BEGIN);
+        put_unsigned(bytes, serial.term);
+        put_step(bytes, &mut latest.sequence, serial.sequence);
+        put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
+        self.put_sized(|out| body::pack_with_transfer(out, own, all));
+    }
+
+    #[inline]
+    pub fn prepare(
+        &mut self,
+        attempt: AttemptId,
+        watermark: Serial,
+        stamp: Timestamp,
+        postings: &[Posting],
+        identity: Identity,
+    ) {
+        let (Self { bytes, latest }, mut serial) = (&mut *self, attempt.serial);
+        bytes.push(PREPARE);
+        put_unsigned(bytes, attempt.owner.into());
+        put_unsigned(bytes, serial.term);
+        put_unsigned(bytes, serial.sequence);
+        put_step(bytes, &mut serial.term, watermark.term);
+        put_step(bytes, &mut serial.sequence, watermark.sequence);
+        put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
+        self.put_sized(|out| body::pack(out, postings, identity));
+    }
+
+    #[inline]
+    pub fn commit(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        let Self { bytes, latest } = self;
+        bytes.push(COMMIT);
+        put_step(bytes, &mut latest.prepare, prepare);
+        put_step(bytes, &mut latest.timestamp, timestamp.as_nanos() as u64);
+    }
+
+    pub fn other(&mut self, record: &Record) {
+        self.bytes.push(OTHER);
+        self.put_sized(|out| wire::encode(record, out));
+    }
+
+    /// Leaves one byte for the length, which is nearly always enough.
+    #[inline]
+    fn put_sized(&mut self, put: impl FnOnce(&mut Vec<u8>)) {
+        let at = self.bytes.len();
+        self.bytes.push(0);
+        put(&mut self.bytes);
+        let end = self.bytes.len();
+        put_unsigned(&mut self.bytes, (end - at - 1) as u64);
+        if let [length] = self.bytes[end..] {
+            self.bytes[at] = length;
+            self.bytes.truncate(end);
+        } else {
+            let length = self.bytes.split_off(end);
+            self.bytes.splice(at..=at, length);
+        }
+    }
+}
+
+pub struct Items<'a> {
+    input: Unpacker<'a>,
+    latest: Latest,
+}
+
+impl<'a> Items<'a> {
+    pub fn of(entry: &'a [u8]) -> Self {
+        Self { input: Unpacker(entry), latest: Latest::default() }
+    }
+
+    pub fn are_left(&self) -> bool {
+        !self.input.0.is_empty()
+    }
+
+    /// None at the end, or if the entry is malformed.
+    #[inline(always)]
+    pub fn next(&mut self) -> Option<Item<'a>> {
+        let Self { input, latest } = self;
+        let time = |nanos: u64| Timestamp::from_nanos(nanos as i64);
+        let sized = |input: &mut Unpacker<'a>| {
+            let length = input.small()?;
+            input.bytes(length as usize)
+        };
+        Some(match input.array()? {
+            [BEGIN] => Item::Begin {
+                serial: Serial {
+                    term: input.unsigned()?,
+                    sequence: step(input, &mut latest.sequence)?,
+                },
+                stamp: time(step(input, &mut latest.stamp)?),
+                body: sized(input)?,
+            },
+            [PREPARE] => {
+                let owner = input.small()?;
+                let serial = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
+                let mut watermark = serial;
+                step(input, &mut watermark.term)?;
+                step(input, &mut watermark.sequence)?;
+                let (attempt, stamp) =
+                    (AttemptId { owner, serial }, time(step(input, &mut latest.stamp)?));
+                Item::Prepare { attempt, watermark, stamp, body: sized(input)? }
+            }
+            [COMMIT] => Item::Commit {
+                prepare: step(input, &mut latest.prepare)?,
+                timestamp: time(step(input, &mut latest.timestamp)?),
+            },
+            [OTHER] => Item::Other(sized(input)?),
+            _ => return None,
+        })
+    }
+}
+
+pub fn other_record(bytes: &[u8]) -> Option<Record> {
+    Record::try_from_slice(bytes).ok()
+}
+
+/// Decodes as much as it can, for fuzzing.
+#[cfg(feature = "sabotage")]
+pub fn decode_all(entry: &[u8]) {
+    let mut items = Items::of(entry);
+    while let Some(item) = items.next() {
+        match item {
+            Item::Begin { body, .. } | Item::Prepare { body, .. } => {
+                super::Body::is_intact(body);
+            }
+            Item::Other(bytes) => drop(other_record(bytes)),
+            Item::Commit { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,81 @@
+//! Integers in as few bytes as they need, read and written without a loop.
+//!
+//! The zeros at the bottom of the first byte count the bytes that follow, each of which adds seven
+//! bits. A first byte of zero is followed by all 64. No input makes a reader panic.
+
+#[inline]
+pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
+    let length = (value | 1).ilog2() as usize / 7 + 1;
+    if length > 8 {
+        out.push(0);
+        return out.extend_from_slice(&value.to_le_bytes());
+    }
+    let end = out.len() + length;
+    out.extend_from_slice(&((value << 1 | 1) << (length - 1)).to_le_bytes());
+    out.truncate(end);
+}
+
+#[inline]
+pub fn put_signed(out: &mut Vec<u8>, value: i64) {
+    put_unsigned(out, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Bytes not yet read.
+#[derive(Clone, Copy)]
+pub struct Unpacker<'a>(pub &'a [u8]);
+
+impl<'a> Unpacker<'a> {
+    #[inline]
+    pub fn bytes(&mut self, count: usize) -> Option<&'a [u8]> {
+        self.0.split_off(..count)
+    }
+
+    #[inline]
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.bytes(N)?.try_into().ok()
+    }
+
+    #[inline(always)]
+    pub fn unsigned(&mut self) -> Option<u64> {
+        match self.0.first_chunk().copied().map(u64::from_le_bytes) {
+            Some(word) if word as u8 != 0 => {
+                let length = word.trailing_zeros() + 1;
+                self.0 = &self.0[length as usize..];
+                Some(word << (64 - 8 * length) >> (64 - 7 * length))
+            }
+            _ => self.unsigned_bytewise(),
+        }
+    }
+
+    fn unsigned_bytewise(&mut self) -> Option<u64> {
+        let length = self.0.first()?.trailing_zeros() as usize + 1;
+        let bytes = self.bytes(length)?;
+        let whole = bytes.iter().rev().fold(0, |sum, &byte| sum << 8 | u128::from(byte));
+        Some((whole >> length.min(8)) as u64)
+    }
+
+    #[inline(always)]
+    pub fn signed(&mut self) -> Option<i64> {
+        self.unsigned().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+
+    #[inline(always)]
+    pub fn small(&mut self) -> Option<u32> {
+        self.unsigned()?.try_into().ok()
+    }
+}
+
+#[test]
+fn integers_of_every_width_come_back_with_or_without_bytes_behind_them() {
+    let edges = (0..64).flat_map(|bit| [(1 << bit) - 1, 1 << bit, u64::MAX >> bit]);
+    for (value, behind) in edges.flat_map(|value| [(value, 0), (value, 9)]) {
+        let mut bytes = vec![];
+        put_unsigned(&mut bytes, value);
+        assert!(Unpacker(&bytes[..bytes.len() - 1]).unsigned().is_none());
+        put_signed(&mut bytes, value as i64);
+        bytes.resize(bytes.len() + behind, 0xff);
+        let mut input = Unpacker(&bytes);
+        assert_eq!((input.unsigned(), input.signed()), (Some(value), Some(value as i64)));
+        assert_eq!(input.0.len(), behind);
+    }
+}
