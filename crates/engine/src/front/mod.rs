@@ -247,7 +247,7 @@ impl Front {
             lane.counters.transfer_nanos += (lane.now - call.arrived).as_nanos() as u64;
         }
         reply(lane, call.ticket, answer);
-        self.window.finish();
+        self.window.finish(lane.now - call.arrived);
         self.calls.remove(id);
     }
 

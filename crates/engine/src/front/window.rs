@@ -15,6 +15,8 @@ const WINDOW_MIN: usize = 1_024;
 const WINDOW_RESTED: usize = 8_192;
 /// A fall in the rate is believed slowly, so that a failover does not leave the window shut.
 const DECAY: usize = 16;
+/// Old requests count as moving if at their pace they would finish in this many periods.
+const MOVING_PERIODS: usize = 25;
 
 pub struct Window {
     target: Span,
@@ -28,6 +30,9 @@ pub struct Window {
     /// Requests that have long been waiting for something that is down. They do not fill the
     /// window, or one lost group would starve all the others.
     pub stalled: usize,
+    /// Requests of that age that finished in this period, and the most in a recent one.
+    finished_late: usize,
+    late_pace: usize,
 }
 
 impl Window {
@@ -44,18 +49,24 @@ impl Window {
             finished: 0,
             period_ends: Monotonic::ZERO,
             stalled: 0,
+            finished_late: 0,
+            late_pace: 0,
         }
     }
 
+    /// Old requests that are finishing are not stalled but queued, behind a lane that is overloaded.
+    /// Making room beside them would lengthen that queue without end.
     pub fn has_room(&self, under_way: usize) -> bool {
-        under_way < self.size + self.stalled
+        let moving = self.late_pace.max(self.finished_late) * MOVING_PERIODS;
+        under_way < self.size + self.stalled.saturating_sub(moving)
     }
 
     pub fn counts_as_stalled(&self, age: Span) -> bool {
         age > self.target * 3
     }
 
-    pub fn finish(&mut self) {
+    pub fn finish(&mut self, age: Span) {
+        self.finished_late += usize::from(self.counts_as_stalled(age));
         self.finished += 1;
     }
 
@@ -67,6 +78,7 @@ impl Window {
             let least =
                 if self.pressed { self.size_min } else { self.size_rested.min(2 * self.size) };
             self.size = (self.size - self.size / DECAY).max(per_target as usize).max(least);
+            self.late_pace = (self.late_pace / 2).max(std::mem::take(&mut self.finished_late));
             (self.finished, self.pressed, self.period_ends) = (0, false, now + self.target);
         }
     }
@@ -80,7 +92,7 @@ mod tests {
     fn settle(window: &mut Window, now: &mut Monotonic, capacity: usize) -> usize {
         for _ in 0..5_000 {
             *now += Span::from_millis(1);
-            (0..capacity.min(window.size / 5)).for_each(|_| window.finish());
+            (0..capacity.min(window.size / 5)).for_each(|_| window.finish(Span::ZERO));
             window.adapt(*now, true);
         }
         window.size
@@ -92,6 +104,17 @@ mod tests {
         assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
         assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
         assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);
+    }
+
+    #[test]
+    fn old_requests_make_room_only_while_they_do_not_move() {
+        let mut window = Window::new(Span::from_millis(40), 1 << 15);
+        window.stalled = 10_000;
+        assert!(window.has_room(WINDOW_RESTED + 9_999));
+        (0..400).for_each(|_| window.finish(Span::from_secs(1)));
+        assert!(!window.has_room(WINDOW_RESTED));
+        (1..20).for_each(|n| window.adapt(Monotonic::ZERO + Span::from_millis(40 * n), false));
+        assert!(window.has_room(WINDOW_RESTED + 9_999));
     }
 
     #[test]
