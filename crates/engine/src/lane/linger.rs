@@ -42,9 +42,9 @@ impl Linger {
     }
 
     /// How far ahead of the clock a transfer is stamped: past the reads of its own wave, which then
-    /// need not wait for it. Its reply loses nothing, since a commit takes longer than this.
+    /// need not wait for it. Its reply loses little, since a busy commit takes about as long.
     pub fn lead(&self, clock: Interval, limits: &Limits) -> Span {
-        let spare = (limits.linger * 2).as_nanos() - clock.width().as_nanos();
+        let spare = (limits.linger * 3).as_nanos() - clock.width().as_nanos();
         if self.is_busy { Span::from_nanos(spare.max(0)) } else { Span::ZERO }
     }
 

@@ -27,7 +27,7 @@ use coordinator::{Attempt, Underway};
 use holds::{Age, Holds, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
-use reads::BlockedReads;
+use reads::{BlockedReads, Served};
 use tables::shrink_after_burst;
 
 /// A batch this large is proposed without waiting for the end of the turn.
@@ -88,6 +88,7 @@ pub struct Tenure {
     most_under_way: usize,
     openings: Openings,
     reads: BlockedReads,
+    served: Served,
     /// Something has happened that a blocked read may have been waiting for.
     reads_stirred: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
@@ -132,6 +133,7 @@ impl Tenure {
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
+            served: Served::default(),
             reads_stirred: false,
             batch: Draft::default(),
             batch_awaited: false,

@@ -76,6 +76,22 @@ impl BlockedReads {
     }
 }
 
+/// Balances that were lately read, and so can never change. The reads of a wave share a few
+/// timestamps, and a popular wallet has postings above them that are dear to sum again and again.
+#[derive(Default)]
+pub struct Served([Option<(Slot, Timestamp, i64)>; 8]);
+
+impl Served {
+    #[inline]
+    fn balance(&mut self, book: &impl Book, slot: Slot, at: Timestamp) -> i64 {
+        let place = &mut self.0[slot as usize % 8];
+        match *place {
+            Some((served, then, balance)) if (served, then) == (slot, at) => balance,
+            _ => place.insert((slot, at, book.balance_at(slot, at))).2,
+        }
+    }
+}
+
 impl<B: Book> Leader<'_, B> {
     pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: Query) {
         self.tenure.floor = self.tenure.floor.max(at);
@@ -134,7 +150,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// The answer, and the timestamp that it depends on.
-    fn try_read(&self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Obstacle> {
+    fn try_read(&mut self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Obstacle> {
         let leased = at <= self.tenure.lease_end || !self.lane.keeps(Safeguard::Lease);
         match query {
             // A scan reads every wallet, so it waits until the log itself has settled.
@@ -159,7 +175,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn balances(
-        &self,
+        &mut self,
         wallets: &[WalletId],
         at: Timestamp,
         wait: bool,
@@ -174,7 +190,7 @@ impl<B: Book> Leader<'_, B> {
             match self.tenure.holds.oldest_claim(slot) {
                 Some(stamp) if stamp <= at && wait => return Err(Obstacle::Claim(slot)),
                 Some(stamp) if stamp <= at => return Ok(Answer::Blocked(stamp)),
-                _ => balances.push(self.ledger.book.balance_at(slot, at)),
+                _ => balances.push(self.tenure.served.balance(&self.ledger.book, slot, at)),
             }
         }
         Ok(Answer::Balances(balances))
