@@ -40,7 +40,7 @@ rate=10000 seconds=30 warmup=2 wallets=1000000 shards=2000 bench_flags=()
 [[ $name != trace ]] || warmup=0
 while [[ $# -gt 0 && $1 != -- ]]; do
     case $1 in
-        --rate | --seconds | --warmup | --wallets | --shards | --workload)
+        --rate | --seconds | --trace | --warmup | --wallets | --shards | --workload)
             printf -v "${1#--}" %s "${2:?$1 needs a value}"; shift ;;
         *) bench_flags+=("$1") ;;
     esac
@@ -132,7 +132,10 @@ mapfile -t node_pids < <(listed nodes pid)
 note case "\"$name\""; note label "\"${LABEL:-$MERIDIAN}\""; note workload "\"$workload\""
 note shards "$shards"; note warmup_s "$warmup"
 note up_flags "\"${up_flags[*]}\""; note host_cores "$(nproc)"
-if [[ $name != trace ]]; then
+if [[ $name == trace ]]; then
+    note case "\"$(basename "${trace:?the trace case needs --trace FILE}" .jsonl)\""
+    bench_flags+=(--trace "$trace")
+else
     note rate "$rate"; note wallets "$wallets"
     bench_flags+=(--workload "$workload" --wallets "$wallets" --rate "$rate" --seconds "$seconds")
 fi

@@ -5,8 +5,7 @@
 //! completes it. It counts the tries that were sent and not ruled out by a node's word: a transfer
 //! that fails with any such try is unknown, whatever the last one said.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 use std::mem;
 
 use meridian_api::{Malformed, pb};
@@ -14,9 +13,10 @@ use meridian_model::{
     Failure, Invalid, LEGS_MAX, NodeId, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply,
 };
 use meridian_time::{Monotonic, Span};
-use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
+use super::alarms::{Alarm, Alarms};
 use super::link::{Link, State, Try};
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
@@ -76,12 +76,6 @@ struct Pending<T> {
     paid: bool,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Alarm {
-    Deadline,
-    Retry,
-}
-
 pub struct Dispatcher<T> {
     now: Monotonic,
     wake_at: Option<Monotonic>,
@@ -95,7 +89,7 @@ pub struct Dispatcher<T> {
     to_dial: Vec<NodeId>,
     table: Table<Pending<T>>,
     /// Only items that have failed are here. A first try is timed by its place in a link's queues.
-    alarms: BinaryHeap<Reverse<(Monotonic, Alarm, Key)>>,
+    alarms: Alarms,
     parked: VecDeque<Key>,
     budget: Budget,
     rng: SmallRng,
@@ -118,7 +112,7 @@ impl<T> Dispatcher<T> {
             routes_asked_at: Monotonic::ZERO,
             to_dial,
             table: Table::new(),
-            alarms: BinaryHeap::new(),
+            alarms: Alarms::default(),
             parked: VecDeque::new(),
             budget: Budget::new(Monotonic::ZERO),
             rng: SmallRng::seed_from_u64(seed),
@@ -153,6 +147,7 @@ impl<T> Dispatcher<T> {
             self.watch(node, wires);
         }
         self.ring_alarms();
+        self.retry_parked();
         submitted.into_iter().for_each(|(tag, item)| self.admit(tag, item));
         self.to_dial.drain(..).for_each(|node| wires.open(node));
         self.ask_routes(wires);
@@ -166,7 +161,7 @@ impl<T> Dispatcher<T> {
             self.alarms.clear();
             self.parked.clear();
         }
-        let next_alarm = self.alarms.peek().map_or(Monotonic::MAX, |alarm| alarm.0.0);
+        let next_alarm = self.alarms.next();
         self.wake_at = (!self.table.is_empty()).then(|| next_flush.min(next_alarm).min(now + TICK));
         self.wake_at
     }
@@ -373,12 +368,12 @@ impl<T> Dispatcher<T> {
             return self.give_up(key);
         }
         if pending.failures == 1 {
-            self.alarms.push(Reverse((pending.deadline, Alarm::Deadline, key)));
+            self.alarms.set(pending.deadline, Alarm::Deadline, key);
         }
         if move_now && pending.failures <= FREE_MOVES {
             self.enqueue(key);
         } else {
-            self.alarms.push(Reverse((self.now + wait, Alarm::Retry, key)));
+            self.alarms.set(self.now + wait, Alarm::Retry, key);
         }
     }
 
@@ -392,24 +387,30 @@ impl<T> Dispatcher<T> {
     }
 
     fn ring_alarms(&mut self) {
-        while let Some(&Reverse((at, alarm, key))) = self.alarms.peek()
-            && at <= self.now
-        {
-            self.alarms.pop();
-            match alarm {
-                Alarm::Deadline => self.give_up(key),
-                Alarm::Retry => self.parked.push_back(key),
+        while let Some(due) = self.alarms.take_due(self.now) {
+            for (alarm, key) in due {
+                match alarm {
+                    Alarm::Deadline => self.give_up(key),
+                    Alarm::Retry => self.parked.push_back(key),
+                }
             }
         }
-        while let Some(&key) = self.parked.front() {
-            if self.table.is_current(key) {
-                if !self.budget.spend(self.now) {
-                    break;
-                }
-                self.table.get_mut(key).expect("the key is current").paid = true;
-                self.enqueue(key);
+    }
+
+    /// Retries as many as the budget allows, from either end. The oldest are about to miss
+    /// their deadline. The newest can still be quick, and should not all wait out an old backlog.
+    fn retry_parked(&mut self) {
+        loop {
+            while self.parked.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
+            while self.parked.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
+            if self.parked.is_empty() || !self.budget.spend(self.now) {
+                return;
             }
-            self.parked.pop_front();
+            let key =
+                if self.rng.random() { self.parked.pop_front() } else { self.parked.pop_back() };
+            let key = key.expect("it is not empty");
+            self.table.get_mut(key).expect("the key is current").paid = true;
+            self.enqueue(key);
         }
     }
 

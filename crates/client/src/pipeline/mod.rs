@@ -5,6 +5,7 @@
 //! [`wires`] carries its batches; [`pump`] joins the two to the caller, who may also run it on a
 //! thread of its own, so that nothing crosses at all.
 
+mod alarms;
 mod dispatch;
 mod link;
 mod pump;

@@ -9,6 +9,7 @@ const TRY_ONE: u64 = 1 << SLOT_BITS;
 const TRY_MASK: u64 = ((1 << TRY_BITS) - 1) << SLOT_BITS;
 const TENANT_ONE: u64 = 1 << (SLOT_BITS + TRY_BITS);
 
+const PAGE: usize = 1 << 10;
 const SLOTS: usize = 1 << SLOT_BITS;
 pub const ITEMS_MAX: usize = SLOTS / 2;
 
@@ -27,7 +28,8 @@ impl Key {
 pub struct Table<V> {
     /// Kept apart from the values, so that checking a stale key touches little memory.
     current: Vec<Key>,
-    values: Vec<Option<V>>,
+    /// In pages, because moving a backlog of a million to a larger array stalls the pipeline.
+    values: Vec<Box<[Option<V>]>>,
     len: usize,
     /// Where the search for a free slot goes on.
     cursor: usize,
@@ -53,16 +55,20 @@ impl<V> Table<V> {
         assert!(self.len < ITEMS_MAX, "the backlog is limited to this");
         let swept = 2 * self.len + 1;
         let mut slot = self.cursor;
-        while slot >= swept || self.values.get(slot).is_some_and(Option::is_some) {
+        while slot >= swept || (slot < self.current.len() && self.value(slot).is_some()) {
             slot = if slot >= swept { 0 } else { slot + 1 };
         }
-        if slot == self.values.len() {
-            self.current.push(Key(slot as u64));
-            self.values.push(None);
+        if slot == self.current.len() {
+            self.current.extend((slot..slot + PAGE).map(|slot| Key(slot as u64)));
+            self.values.push((0..PAGE).map(|_| None).collect());
         }
-        self.values[slot] = Some(value);
+        *self.value(slot) = Some(value);
         (self.len, self.cursor) = (self.len + 1, slot + 1);
         self.current[slot]
+    }
+
+    fn value(&mut self, slot: usize) -> &mut Option<V> {
+        &mut self.values[slot / PAGE][slot % PAGE]
     }
 
     /// Whether `key` is the newest try of an item that is still here.
@@ -73,7 +79,7 @@ impl<V> Table<V> {
     /// The item, by the key of any of its tries.
     pub fn get_mut(&mut self, key: Key) -> Option<&mut V> {
         let same_tenant = self.current.get(key.slot())?.0 / TENANT_ONE == key.0 / TENANT_ONE;
-        self.values[key.slot()].as_mut().filter(|_| same_tenant)
+        self.value(key.slot()).as_mut().filter(|_| same_tenant)
     }
 
     /// Makes the current `key` stale, and returns the key of the item's next try.
@@ -87,6 +93,6 @@ impl<V> Table<V> {
         self.get_mut(key)?;
         self.current[key.slot()] = Key((key.0 & !TRY_MASK).wrapping_add(TENANT_ONE));
         self.len -= 1;
-        self.values[key.slot()].take()
+        self.value(key.slot()).take()
     }
 }

@@ -62,7 +62,9 @@ impl Front {
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
         if let Err(invalid) = check(&request, lane.config.topology.sharding) {
             reply(lane, ticket, Reply::Failed(invalid.into()));
-        } else if self.under_way() >= lane.config.limits.requests {
+        } else if self.under_way() >= lane.config.limits.requests
+            || !self.window.lets_queue(self.queue.len())
+        {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         } else if self.queue.is_empty() && self.has_room(lane) {
             self.admit(lane, ticket, request);

@@ -7,6 +7,9 @@
 //!
 //! A lane that was offered little has learned nothing of what it could finish. So the window closes
 //! only while requests queue for it, and otherwise stands open for a burst.
+//!
+//! A long queue is right for a burst, which it saves a refusal and a retry. One that never empties
+//! only makes everything late, so it is then kept short and the excess is refused at the door.
 
 use meridian_time::{Monotonic, Span};
 
@@ -17,6 +20,8 @@ const WINDOW_RESTED: usize = 8_192;
 const DECAY: usize = 16;
 /// Old requests count as moving if at their pace they would finish in this many periods.
 const MOVING_PERIODS: usize = 25;
+/// A queue that has stood for this many periods is overload. The backlog of a failover is gone sooner.
+const STANDING_PERIODS: u32 = 12;
 
 pub struct Window {
     target: Span,
@@ -25,6 +30,8 @@ pub struct Window {
     size_rested: usize,
     /// Whether requests were seen waiting in this period.
     pressed: bool,
+    /// In how many periods before it, without a break.
+    pressed_periods: u32,
     finished: usize,
     period_ends: Monotonic,
     /// Requests that have long been waiting for something that is down. They do not fill the
@@ -46,6 +53,7 @@ impl Window {
             size_min,
             size_rested,
             pressed: false,
+            pressed_periods: 0,
             finished: 0,
             period_ends: Monotonic::ZERO,
             stalled: 0,
@@ -59,6 +67,10 @@ impl Window {
     pub fn has_room(&self, under_way: usize) -> bool {
         let moving = self.late_pace.max(self.finished_late) * MOVING_PERIODS;
         under_way < self.size + self.stalled.saturating_sub(moving)
+    }
+
+    pub fn lets_queue(&self, queued: usize) -> bool {
+        self.pressed_periods < STANDING_PERIODS || queued < self.size / 2
     }
 
     pub fn counts_as_stalled(&self, age: Span) -> bool {
@@ -79,6 +91,8 @@ impl Window {
                 if self.pressed { self.size_min } else { self.size_rested.min(2 * self.size) };
             self.size = (self.size - self.size / DECAY).max(per_target as usize).max(least);
             self.late_pace = (self.late_pace / 2).max(std::mem::take(&mut self.finished_late));
+            self.pressed_periods =
+                if self.pressed { self.pressed_periods.saturating_add(1) } else { 0 };
             (self.finished, self.pressed, self.period_ends) = (0, false, now + self.target);
         }
     }
@@ -115,6 +129,17 @@ mod tests {
         assert!(!window.has_room(WINDOW_RESTED));
         (1..20).for_each(|n| window.adapt(Monotonic::ZERO + Span::from_millis(40 * n), false));
         assert!(window.has_room(WINDOW_RESTED + 9_999));
+    }
+
+    #[test]
+    fn a_queue_may_be_long_only_until_it_has_stood_for_a_while() {
+        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        window.adapt(now, true);
+        assert!(window.lets_queue(20_000));
+        let size = settle(&mut window, &mut now, 100);
+        assert!(window.lets_queue(size / 4) && !window.lets_queue(size));
+        (1..=2).for_each(|period| window.adapt(now + Span::from_millis(40 * period), false));
+        assert!(window.lets_queue(20_000));
     }
 
     #[test]
