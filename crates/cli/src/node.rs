@@ -26,9 +26,9 @@ pub struct Args {
     /// Under load, let a wave's records gather this long, so that they share an entry and a sync.
     #[arg(long, env = "MERIDIAN_LINGER_US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
     linger_us: u32,
-    /// A busy thread wakes at most this often.
-    #[arg(long, env = "MERIDIAN_PACE_US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    pace_us: u32,
+    /// A busy thread wakes at most this often [default: 250, 500 above 5 nodes, 1000 with relays].
+    #[arg(long, env = "MERIDIAN_PACE_US", value_parser = clap::value_parser!(u32).range(..=20_000))]
+    pace_us: Option<u32>,
     /// Threads for clients' connections [default: one for every four lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
     api_threads: Option<usize>,
@@ -36,7 +36,7 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_DIRECT_PEERS", default_value_t = 32)]
     direct_peers: usize,
     /// Packets a second to other nodes, apart from replication. Fewer saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(500..))]
+    #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(500..))]
     peer_writes_per_s: u32,
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
@@ -54,11 +54,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
+    // The more links a node has, the more often one of them would wake it.
+    let pace_us = args.pace_us.unwrap_or(match cluster.active_nodes().count() {
+        nodes if nodes > args.direct_peers + 1 => 1_000,
+        6.. => 500,
+        _ => 250,
+    });
     let options = Options {
         insecure: args.insecure,
         wave: Duration::from_micros(args.wave_us.into()),
         linger: Duration::from_micros(args.linger_us.into()),
-        pace: Duration::from_micros(args.pace_us.into()),
+        pace: Duration::from_micros(pace_us.into()),
         api_threads: args.api_threads,
         direct_peers: args.direct_peers,
         peer_writes_per_s: args.peer_writes_per_s,
