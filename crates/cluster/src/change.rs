@@ -11,12 +11,22 @@ use crate::{ClusterFile, Error, Node, Pin, Result};
 pub struct Change {
     pub add: Vec<Node>,
     pub retire: Vec<String>,
-    /// Groups, and the nodes that are to lead them.
-    pub pin: Vec<(GroupId, NodeId)>,
+    pub pin: Vec<Lead>,
 }
 
-/// A leader is moved only if that takes this share off its node's load. Less is noise.
-const GAIN_MIN: f64 = 0.05;
+/// A group, and the node that is to lead it. It becomes a [`Pin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lead {
+    pub group: GroupId,
+    pub node: NodeId,
+    pub extra_load: u16,
+}
+
+/// What makes a group hot is mostly credits, and such a record costs about this part of an ordinary
+/// one, which brings a client's request and reads with it.
+const HOT_RECORD_SHARE: f64 = 0.25;
+/// A group is pinned anew only if its load has changed by more than this part. Less is noise.
+const CHANGE_MIN: u16 = 4;
 
 impl ClusterFile {
     /// The next epoch. Nothing is written.
@@ -29,8 +39,9 @@ impl ClusterFile {
             let (id, _) = next.node(name)?;
             next.nodes[usize::from(id)].retired.get_or_insert(epoch);
         }
-        for &(group, node) in &change.pin {
-            next.pins.push(Pin { epoch, group, node: next.nodes[usize::from(node)].name.clone() });
+        for &Lead { group, node, extra_load } in &change.pin {
+            let node = next.nodes[usize::from(node)].name.clone();
+            next.pins.push(Pin { epoch, group, node, extra_load });
         }
         next.validate()?;
         Ok(next)
@@ -51,39 +62,40 @@ impl ClusterFile {
         Ok(next)
     }
 
-    /// Up to `limit` pins that even out `load`, which is indexed by group, over the nodes' weights.
-    /// The hottest group goes first, to the node of its region that it would burden least.
-    pub fn pins_for(&self, load: &[u64], limit: usize) -> Vec<(GroupId, NodeId)> {
+    /// Up to `limit` pins that even out `records`, which is indexed by group, over the nodes' weights.
+    ///
+    /// Placement moves ordinary groups out of a hot one's way. So the pins say how hot each is, and
+    /// keep the hot ones apart: the hottest first, on the node of its region that it burdens least.
+    pub fn pins_for(&self, records: &[u64], limit: usize) -> Vec<Lead> {
         let topology = self.topology();
-        let leader = |group: GroupId| topology.placement[group as usize].wanted[0];
-        let mut led = vec![0; self.nodes.len()];
-        for (group, load) in (0..).zip(load) {
-            led[usize::from(leader(group))] += load;
-        }
-        // Placement evens out the number of leaders again after a pin, so the node that takes a hot
-        // group gives up an ordinary one. Only what is above the ordinary moves.
         let mut groups: Vec<GroupId> = (0..self.groups).collect();
-        groups.sort_by_key(|&group| Reverse(load[group as usize]));
-        let ordinary = load[groups[groups.len() / 2] as usize];
+        groups.sort_by_key(|&group| Reverse(records[group as usize]));
+        let ordinary = records[groups[groups.len() / 2] as usize].max(1);
+        let mut hot_load = vec![0; self.nodes.len()];
         let mut pins = Vec::new();
-        for group in groups.into_iter().take_while(|&it| load[it as usize] > ordinary * 3 / 2) {
-            let (from, excess) = (leader(group), load[group as usize] - ordinary);
-            let burden = |node: NodeId, extra: u64| {
-                let weight = self.nodes[usize::from(node)].weight;
-                (led[usize::from(node)] + extra) as f64 / f64::from(weight)
-            };
-            let home = topology.sharding.home_region(group);
-            let others = self.active_nodes().filter(|&(id, it)| it.region == home && id != from);
-            let to = others
-                .map(|(id, _)| id)
-                .min_by(|&a, &b| burden(a, excess).total_cmp(&burden(b, excess)))
-                .filter(|&to| burden(to, excess) < burden(from, 0) * (1.0 - GAIN_MIN));
-            if let Some(to) = to.filter(|_| pins.len() < limit) {
-                led[usize::from(from)] -= excess;
-                led[usize::from(to)] += excess;
-                pins.push((group, to));
+        for group in groups {
+            let excess = records[group as usize].saturating_sub(ordinary) as f64 / ordinary as f64;
+            let extra_load = (excess * HOT_RECORD_SHARE).round().min(self.groups.into()) as u16;
+            let before = self.pins.iter().rfind(|pin| pin.group == group);
+            let before = before.map_or(0, |pin| pin.extra_load);
+            let leader = topology.placement[group as usize].wanted[0];
+            let (mut node, size) = (leader, 1 + u64::from(extra_load));
+            if extra_load > 0 {
+                let home = topology.sharding.home_region(group);
+                let cost = |&(id, it): &(NodeId, &Node)| {
+                    let burden = ((hot_load[usize::from(id)] + size) << 32) / u64::from(it.weight);
+                    (burden, id != leader)
+                };
+                let candidates = self.active_nodes().filter(|(_, it)| it.region == home);
+                let Some((best, _)) = candidates.min_by_key(cost) else { continue };
+                node = best;
+                hot_load[usize::from(node)] += size;
+            }
+            if node != leader || extra_load.abs_diff(before) > before / CHANGE_MIN {
+                pins.push(Lead { group, node, extra_load });
             }
         }
+        pins.truncate(limit);
         pins
     }
 }

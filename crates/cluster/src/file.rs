@@ -158,6 +158,9 @@ pub struct Pin {
     pub epoch: u32,
     pub group: GroupId,
     pub node: String,
+    /// It counts as this many more ordinary groups, so its nodes are given that many fewer.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub extra_load: u16,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {

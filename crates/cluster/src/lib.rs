@@ -12,7 +12,7 @@ mod secrets;
 mod validate;
 
 pub use address::Address;
-pub use change::Change;
+pub use change::{Change, Lead};
 pub use file::*;
 pub use layout::*;
 pub use secrets::*;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use meridian_cluster::{Change, ClusterFile, LOOPBACK, LocalLayout, Shape};
+use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, LocalLayout, Shape};
 use meridian_model::{NodeId, Topology, scatter};
 
 fn cluster(nodes: u16, regions: u32, groups: u32, lanes: u16) -> ClusterFile {
@@ -146,7 +146,7 @@ fn any_history_stays_sound_and_keeps_its_founders() {
             let mut change = Change::default();
             match below(3) {
                 0 if at_home.len() > 3 => change.retire.push(node.name.clone()),
-                1 => change.pin.push((group, id)),
+                1 => change.pin.push(Lead { group, node: id, extra_load: 0 }),
                 _ => change.add.push(cluster.next_node(home, LOOPBACK)),
             }
             let next = cluster.with(&change).unwrap();
@@ -180,9 +180,33 @@ fn a_hot_group_is_pinned_to_the_large_node_and_even_load_to_none() {
     let hot = cluster.topology().placement.iter().position(|it| it.wanted[0] == 0).unwrap();
     load[hot] = 2000;
     let pin = cluster.pins_for(&load, 8);
-    assert_eq!(pin, [(hot as u32, 3)]);
+    assert_eq!(pin, [Lead { group: hot as u32, node: 3, extra_load: 5 }]);
     let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
     assert_eq!(pinned.pins_for(&load, 8), []);
+}
+
+#[test]
+fn the_nodes_of_a_hot_group_shed_their_other_groups_and_get_them_back_when_it_cools() {
+    let cluster = cluster(48, 1, 192, 1);
+    let rebalanced = |cluster: &ClusterFile, records: &[u64]| {
+        let pin = cluster.pins_for(records, 8);
+        let next = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+        assert_eq!(next.pins_for(records, 8), []);
+        next
+    };
+    // These two start on the same node.
+    let mut records = vec![100; 192];
+    (records[4], records[52]) = (5_000, 4_500);
+    let hot = rebalanced(&cluster, &records);
+    let placement = hot.topology().placement;
+    for node in [4, 52].into_iter().flat_map(|group| &placement[group].wanted) {
+        let holds = placement.iter().filter(|group| group.wanted.contains(node)).count();
+        assert!(holds <= 6, "node {node} still holds {holds} groups, where 12 is usual");
+    }
+    for leader in [4, 52].map(|group| placement[group].wanted[0]) {
+        assert_eq!(placement.iter().filter(|group| group.wanted[0] == leader).count(), 1);
+    }
+    assert_sound(&rebalanced(&hot, &[100; 192]));
 }
 
 /// If this fails, existing clusters would look for their groups on the wrong nodes.
@@ -190,7 +214,11 @@ fn a_hot_group_is_pinned_to_the_large_node_and_even_load_to_none() {
 fn the_answers_never_change() {
     let mut cluster = cluster(14, 3, 200, 3);
     cluster.nodes[4].weight = 3;
-    let change = Change { retire: vec!["node1".into()], pin: vec![(0, 3)], ..Change::default() };
+    let change = Change {
+        retire: vec!["node1".into()],
+        pin: vec![Lead { group: 0, node: 3, extra_load: 0 }],
+        ..Change::default()
+    };
     let topology = grown(&cluster, 2).with(&change).unwrap().topology();
     let nodes = topology.placement.iter().flat_map(|it| it.founders.iter().chain(&it.wanted));
     assert_eq!(

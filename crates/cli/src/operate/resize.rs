@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meridian_cluster::{Change, ClusterFile, LOOPBACK, Node};
+use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, Node};
 use meridian_fleet::{Fleet, Goal, Lifetime, Survey, Surveyor};
 use serde_json::json;
 
@@ -151,16 +151,17 @@ pub fn rebalance(args: RebalanceArgs) -> Result<()> {
     };
     let load = (0..cluster.groups).map(load_of).collect::<Result<Vec<_>>>()?;
     let pin = cluster.pins_for(&load, args.limit);
-    let rows = pin.iter().map(|&(group, to)| {
+    let rows = pin.iter().map(|&Lead { group, node: to, extra_load }| {
         let from = after.topology.placement[group as usize].wanted[0];
         let rate = load[group as usize] / u64::from(args.seconds.max(1));
-        [group.to_string(), rate.to_string(), after.name(from).into(), after.name(to).into()]
+        let [from, to] = [from, to].map(|node| after.name(node).into());
+        [group.to_string(), rate.to_string(), (1 + u32::from(extra_load)).to_string(), from, to]
     });
-    let moves = table(["GROUP", "RECORDS/S", "FROM", "TO"], rows);
+    let moves = table(["GROUP", "RECORDS/S", "COUNTS AS", "FROM", "TO"], rows);
     if pin.is_empty() || args.dry_run {
-        let pins: Vec<_> = pin.iter().map(|&(group, to)| (group, after.name(to))).collect();
+        let pins: Vec<_> = pin.iter().map(|it| (it.group, after.name(it.node))).collect();
         return args.follow.output.print(&json!({ "pins": pins }), |_| match pin.is_empty() {
-            true => "No move of a leader would even out the load.".to_owned(),
+            true => "No move would even out the load.".to_owned(),
             false => moves,
         });
     }

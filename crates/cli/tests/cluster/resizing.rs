@@ -64,7 +64,8 @@ fn a_pinned_group_is_led_where_it_is_pinned() {
     let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
     let wanted = cluster.fleet.cluster().topology().placement[0].wanted.clone();
     let outsider = (0..4).find(|node| !wanted.contains(node)).unwrap();
-    cluster.fleet.change(&Change { pin: vec![(0, outsider)], ..Change::default() }).unwrap();
+    let pin = vec![meridian_cluster::Lead { group: 0, node: outsider, extra_load: 0 }];
+    cluster.fleet.change(&Change { pin, ..Change::default() }).unwrap();
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     let surveyor = cluster.surveyor();
     eventually("it leads", || surveyor.survey().leader(0).is_some_and(|it| it.0 == outsider));

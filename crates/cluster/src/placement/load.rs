@@ -1,7 +1,7 @@
 //! A tally of the groups on each node and lane, compared in proportion to the nodes' weights.
 //! The arithmetic is in integers so that every machine gets the same answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{Endpoint, GroupId, NodeId};
 
@@ -13,14 +13,20 @@ type Share = i64;
 struct Tally {
     weight: i64,
     groups: BTreeSet<GroupId>,
+    /// In ordinary groups: on each lane, and on all.
     lanes: Vec<i64>,
+    total: i64,
 }
 
-pub(super) struct Load(Vec<Tally>);
+pub(super) struct Load {
+    tallies: Vec<Tally>,
+    /// The groups that count as more than one, and by how many.
+    extra: BTreeMap<GroupId, u16>,
+}
 
 impl Tally {
     fn share(&self, extra_halves: i64) -> Share {
-        ((2 * self.groups.len() as i64 + extra_halves) << 32) / self.weight
+        ((2 * self.total + extra_halves) << 32) / self.weight
     }
 }
 
@@ -29,23 +35,43 @@ impl Load {
         let tally = |node: &Node| Tally {
             weight: node.weight.into(),
             groups: BTreeSet::new(),
+            total: 0,
             lanes: vec![0; node.lanes.into()],
         };
-        Self(nodes.iter().map(tally).collect())
+        Self { tallies: nodes.iter().map(tally).collect(), extra: BTreeMap::new() }
     }
 
     fn of(&self, node: NodeId) -> &Tally {
-        &self.0[usize::from(node)]
+        &self.tallies[usize::from(node)]
+    }
+
+    fn size(&self, group: GroupId) -> i64 {
+        1 + self.extra.get(&group).map_or(0, |&extra| i64::from(extra))
+    }
+
+    /// The group must be on no node meanwhile.
+    pub fn set_extra(&mut self, group: GroupId, extra: u16) {
+        self.extra.insert(group, extra);
     }
 
     pub fn add(&mut self, at: Endpoint, group: GroupId) {
-        let tally = &mut self.0[usize::from(at.node)];
-        tally.lanes[usize::from(at.lane)] += i64::from(tally.groups.insert(group));
+        let (size, tally) = (self.size(group), &mut self.tallies[usize::from(at.node)]);
+        if tally.groups.insert(group) {
+            tally.lanes[usize::from(at.lane)] += size;
+            tally.total += size;
+        }
     }
 
     pub fn remove(&mut self, at: Endpoint, group: GroupId) {
-        let tally = &mut self.0[usize::from(at.node)];
-        tally.lanes[usize::from(at.lane)] -= i64::from(tally.groups.remove(&group));
+        let (size, tally) = (self.size(group), &mut self.tallies[usize::from(at.node)]);
+        if tally.groups.remove(&group) {
+            tally.lanes[usize::from(at.lane)] -= size;
+            tally.total -= size;
+        }
+    }
+
+    pub fn evens_out(&self, group: GroupId, from: NodeId, to: NodeId) -> bool {
+        self.of(from).share(-self.size(group)) > self.of(to).share(self.size(group))
     }
 
     pub fn groups_of(&self, node: NodeId) -> impl Iterator<Item = GroupId> {

@@ -122,12 +122,21 @@ impl<'a> Placer<'a> {
         for pin in cluster.pins.iter().filter(|pin| pin.epoch == epoch) {
             let (node, _) = cluster.node(&pin.node).expect("the file was validated");
             self.pinned.insert(pin.group, node);
+            self.set_extra_load(pin.group, pin.extra_load);
             self.promote(pin.group, node);
         }
         for region in 0..self.active.len() {
             while self.move_one(region, Duty::Leading) {}
             while self.move_one(region, Duty::Holding) {}
         }
+    }
+
+    fn set_extra_load(&mut self, group: GroupId, extra: u16) {
+        let wanted = self.wanted(group).to_vec();
+        self.edit(group, Vec::clear);
+        self.leading.set_extra(group, extra);
+        self.holding.set_extra(group, extra);
+        self.edit(group, |empty| *empty = wanted);
     }
 
     /// A node that joins a region in the epoch in which another leaves it takes over its places.
@@ -283,7 +292,8 @@ impl<'a> Placer<'a> {
             Duty::Leading => !self.pinned.contains_key(&group) && (holds(group) || spread(group)),
             Duty::Holding => self.wanted(group)[0] != from && !holds(group) && spread(group),
         };
-        load.groups_of(from).filter(movable).min_by_key(|&group| {
+        let helps = |&group: &GroupId| load.evens_out(group, from, to);
+        load.groups_of(from).filter(movable).filter(helps).min_by_key(|&group| {
             let on_lane = |node| load.on_lane(self.topology.endpoint(node, group));
             // A node that has the data already takes the lead without a copy.
             (!holds(group), on_lane(to), Reverse(on_lane(from)))

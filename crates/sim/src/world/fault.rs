@@ -192,7 +192,7 @@ impl World {
             }
             Fault::Pin { group, node } => {
                 let node = self.file.nodes[usize::from(node)].name.clone();
-                self.file.pins.push(Pin { epoch: self.file.epoch + 1, group, node });
+                self.file.pins.push(Pin { epoch: self.file.epoch + 1, group, node, extra_load: 0 });
                 self.publish_file();
             }
             Fault::WriteOff { node, group, lost } => {
