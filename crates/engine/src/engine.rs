@@ -310,6 +310,8 @@ impl<D: Disk> Engine<D> {
                 self.deliver(from, message);
             }
         }
+        // Back to the start of its buffer, which is still in the cache.
+        self.lane.inbox.clear();
     }
 
     fn unlock(&mut self, group: GroupId, serial: Serial) {

@@ -13,7 +13,7 @@ use meridian_model::{
 };
 use meridian_time::{Monotonic, Timestamp};
 
-use super::holds::{Age, Ruling, Waiter};
+use super::holds::{Age, Place, Ruling, Waiter};
 use super::{Leader, Rare, Then, Unfit};
 use crate::lane::{Caller, Lane, Passenger, Sent};
 use crate::ledger::{Posting, PrepareNumber, Record};
@@ -38,6 +38,7 @@ pub struct Underway {
     transfer: Transfer,
     currency: Option<Currency>,
     postings: Few<Posting>,
+    place: Place,
     /// Later requests with this identity. Their content is judged only against a final outcome.
     joiners: Vec<(Caller, Timestamp, Transfer)>,
 }
@@ -129,6 +130,7 @@ impl<B: Book> Leader<'_, B> {
                     transfer,
                     currency,
                     postings,
+                    place: Place::default(),
                     joiners,
                 }));
             }
@@ -151,7 +153,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn admit(&mut self, underway: Box<Underway>) {
+    fn admit(&mut self, mut underway: Box<Underway>) {
         let identity = underway.transfer.identity;
         let age = Age::new(underway.since, identity);
         let stamp = self.tenure.stamp_above_floor(underway.stamp);
@@ -162,7 +164,7 @@ impl<B: Book> Leader<'_, B> {
                 if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
-                self.tenure.holds.claim(&underway.postings, stamp, age);
+                underway.place = self.tenure.holds.claim(&underway.postings, stamp, age);
                 self.begin(&underway, stamp, participants);
             }
             Ruling::Wait => {
@@ -241,6 +243,7 @@ impl<B: Book> Leader<'_, B> {
             transfer,
             currency: None,
             postings,
+            place: Place::default(),
             joiners: vec![],
         };
         let other = self.tenure.transfers.insert(identity, Box::new(underway));
@@ -394,7 +397,7 @@ impl<B: Book> Leader<'_, B> {
         committed: Option<Timestamp>,
     ) -> Box<Underway> {
         let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
-        self.tenure.holds.release(&underway.postings, attempt.stamp);
+        self.tenure.holds.release(&underway.postings, attempt.stamp, underway.place);
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
             if let Some(leader) = self.lane.route(group) {

@@ -79,6 +79,10 @@ pub enum Ruling {
     Overflow(Slot),
 }
 
+/// Where a claim is likely to be among its wallet's, which spares a hot wallet the search.
+#[derive(Clone, Copy, Default)]
+pub struct Place(u32);
+
 /// Most wallets have one claim and no waiter, which needs no memory beyond the table's.
 enum Hold {
     Lone { change: i64, stamp: Timestamp, age: Age },
@@ -92,6 +96,8 @@ struct Crowd {
     /// In order of stamp. A released claim loses its age, and the first is never a released one.
     claims: VecDeque<(Timestamp, Option<Age>)>,
     live_claims: usize,
+    /// How many have left the front of `claims`.
+    passed: u32,
     /// With the time at which each came.
     queue: BTreeMap<(Age, Waiter), Monotonic>,
     guests_queued: usize,
@@ -162,7 +168,8 @@ impl Holds {
     }
 
     /// `stamp` is above that of every earlier claim.
-    pub fn claim(&mut self, postings: &[Posting], stamp: Timestamp, age: Age) {
+    pub fn claim(&mut self, postings: &[Posting], stamp: Timestamp, age: Age) -> Place {
+        let mut place = Place::default();
         for &Posting { slot, change } in postings {
             match self.holds.entry(slot) {
                 Entry::Vacant(entry) => {
@@ -170,6 +177,7 @@ impl Holds {
                 }
                 Entry::Occupied(entry) => {
                     let crowd = entry.into_mut().crowded(&mut self.spare);
+                    place = Place(crowd.passed.wrapping_add(crowd.claims.len() as u32));
                     crowd.add(change, stamp, age);
                     if crowd.guests_queued > 0 {
                         self.woken.push(slot);
@@ -177,9 +185,11 @@ impl Holds {
                 }
             }
         }
+        place
     }
 
-    pub fn release(&mut self, postings: &[Posting], stamp: Timestamp) {
+    #[inline]
+    pub fn release(&mut self, postings: &[Posting], stamp: Timestamp, place: Place) {
         for &Posting { slot, change } in postings {
             let Entry::Occupied(mut entry) = self.holds.entry(slot) else {
                 panic!("released a claim that was never made");
@@ -191,7 +201,7 @@ impl Holds {
                 }
                 Hold::Crowded(crowd) => {
                     *crowd.side(change) -= i128::from(change).abs();
-                    crowd.forget(stamp);
+                    crowd.forget(stamp, place);
                     self.woken.extend((!crowd.queue.is_empty()).then_some(slot));
                     crowd.queue.is_empty() && crowd.live_claims == 0
                 }
@@ -347,12 +357,16 @@ impl Crowd {
             && self.claims.iter().filter_map(|claim| claim.1).all(|claimed| age < claimed)
     }
 
-    fn forget(&mut self, stamp: Timestamp) {
-        let at = self.claims.binary_search_by_key(&stamp, |claim| claim.0).expect("it was claimed");
+    fn forget(&mut self, stamp: Timestamp, place: Place) {
+        let mut at = place.0.wrapping_sub(self.passed) as usize;
+        if self.claims.get(at).is_none_or(|claim| claim.0 != stamp) {
+            at = self.claims.binary_search_by_key(&stamp, |claim| claim.0).expect("it was claimed");
+        }
         self.claims[at].1.take().expect("a claim is released once");
         self.live_claims -= 1;
         while self.claims.front().is_some_and(|claim| claim.1.is_none()) {
             self.claims.pop_front();
+            self.passed = self.passed.wrapping_add(1);
         }
         // One claim that is stuck at the front must not keep all the later ones in memory.
         if self.claims.len() > 4 * self.live_claims + 1_024 {

@@ -6,7 +6,7 @@
 use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::Timestamp;
 
-use super::holds::{Age, Ruling, Waiter};
+use super::holds::{Age, Place, Ruling, Waiter};
 use super::{Leader, Rare, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Record};
@@ -18,6 +18,7 @@ pub struct Guest {
     /// Who waits for our vote.
     coordinator: Option<Endpoint>,
     stage: Stage,
+    place: Place,
 }
 
 enum Stage {
@@ -35,8 +36,12 @@ enum Stage {
 }
 
 impl Guest {
+    fn new(coordinator: Option<Endpoint>, stage: Stage) -> Self {
+        Self { coordinator, stage, place: Place::default() }
+    }
+
     pub fn inherited(prepare: PrepareNumber) -> Self {
-        Self { coordinator: None, stage: Stage::Prepared { prepare, asked: None } }
+        Self::new(None, Stage::Prepared { prepare, asked: None })
     }
 
     pub fn coordinator(&self) -> Option<Endpoint> {
@@ -95,17 +100,17 @@ impl<B: Book> Leader<'_, B> {
         let coordinator = Some(from);
         match self.rule(&postings, age) {
             Ruling::Admit => {
-                self.tenure.holds.claim(&postings, stamp, age);
+                let place = self.tenure.holds.claim(&postings, stamp, age);
                 self.tenure.batch.prepare(attempt, watermark, stamp, &postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
                 let stage = Stage::Proposed { prepare, doomed: false };
-                self.tenure.guests.insert(attempt, Guest { coordinator, stage });
+                self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
             }
             Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
                 self.lane.counters.legs_parked += 1;
                 self.tenure.holds.park(&postings, age, Waiter::Guest(attempt), self.lane.now);
                 let stage = Stage::Parked(Box::new((prepare, postings)));
-                self.tenure.guests.insert(attempt, Guest { coordinator, stage });
+                self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
             }
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
             Ruling::Decline(slot) => {
@@ -136,7 +141,7 @@ impl<B: Book> Leader<'_, B> {
     /// Does nothing to a guest that is not parked.
     fn unpark_guest(&mut self, attempt: AttemptId) -> Option<(Endpoint, Prepare, Few<Posting>)> {
         self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
-        let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked) }) =
+        let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
             self.tenure.guests.remove(&attempt)
         else {
             unreachable!("a parked guest has a coordinator");
@@ -171,9 +176,7 @@ impl<B: Book> Leader<'_, B> {
             guest.coordinator = Some(from);
         } else {
             self.lane.counters.fences += 1;
-            self.tenure
-                .guests
-                .insert(attempt, Guest { coordinator: Some(from), stage: Stage::Fencing });
+            self.tenure.guests.insert(attempt, Guest::new(Some(from), Stage::Fencing));
             self.tenure.log_then(&Record::Fence { attempt }, Rare::Fenced(attempt));
         }
     }
@@ -188,6 +191,7 @@ impl<B: Book> Leader<'_, B> {
         let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
         match &mut guest.stage {
             &mut Stage::Prepared { prepare, .. } => {
+                let place = guest.place;
                 self.tenure.guests.remove(&attempt);
                 match committed {
                     Some(timestamp) => self.post(prepare, timestamp),
@@ -195,7 +199,9 @@ impl<B: Book> Leader<'_, B> {
                 }
                 let prepared = self.ledger.prepared(prepare);
                 let holds = &mut self.tenure.holds;
-                prepared.body.for_each_posting(|posting| holds.release(&[posting], prepared.stamp));
+                prepared
+                    .body
+                    .for_each_posting(|posting| holds.release(&[posting], prepared.stamp, place));
                 self.tenure.reads_stirred = true;
             }
             // A commit of what we have not seen committed means that we no longer lead.
