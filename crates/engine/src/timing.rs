@@ -54,6 +54,8 @@ pub const QUORUM: Span = ms(800);
 pub const HANDOVER: Span = ms(500);
 /// A peer must have been well this long before it is handed a group.
 pub const STEADY: Span = ms(2_000);
+/// Its groups then come back over this long, so that no one second has all their delays.
+pub const HANDBACK_SPREAD: Span = ms(2_500);
 /// A leader whose clock has refused this long hands over. Resynchronising usually takes less.
 pub const CLOCK_GRACE: Span = ms(300);
 /// A replica with no leader for this long asks whether it has been removed.

@@ -55,6 +55,8 @@ pub struct Lane {
     /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
     pub unsaved_bytes: u64,
     pub books: Books,
+    /// Until then, one of its replicas counts as far behind its leader.
+    pub catching_up_until: Monotonic,
     /// The node is about to stop.
     pub is_leaving: bool,
     pub rng: SmallRng,
@@ -83,6 +85,7 @@ impl Lane {
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
             books: Books::Current,
+            catching_up_until: Monotonic::ZERO,
             is_leaving: false,
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
@@ -135,7 +138,7 @@ impl Lane {
     pub fn fitness(&self) -> Fitness {
         match self.books {
             _ if self.is_leaving || self.clock.is_err() => Fitness::Unfit,
-            Books::Current => Fitness::Fit,
+            Books::Current if self.now >= self.catching_up_until => Fitness::Fit,
             _ => Fitness::Strained,
         }
     }

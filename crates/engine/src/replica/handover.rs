@@ -1,7 +1,7 @@
 //! Giving the lead to a chosen peer: back to the node that is first in line, or away from one that
 //! is unfit. Raft's election still decides, so nothing here can do worse than cost time.
 
-use meridian_model::NodeId;
+use meridian_model::{GroupId, NodeId};
 use meridian_time::{Monotonic, Span};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
@@ -16,6 +16,13 @@ pub struct Handover {
     to: ReplicaId,
     term: u64,
     at: Monotonic,
+}
+
+/// A node that returns is given its groups one by one. Steps of the golden ratio spread any set of
+/// group numbers that a node is likely to hold, with no word among their leaders.
+fn turn_in_spread(group: GroupId) -> Span {
+    let fraction = group.wrapping_mul(0x9E37_79B9);
+    Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * i64::from(fraction >> 16)) >> 16)
 }
 
 impl Replica {
@@ -37,7 +44,8 @@ impl Replica {
         } else if lane.books >= Books::Overflowing {
             others.find_map(steady)
         } else {
-            line.take_while(|&node| node != me).find_map(steady)
+            let wait = timing::STEADY + turn_in_spread(self.group);
+            line.take_while(|&node| node != me).find_map(|node| ready(node, Fitness::Fit, wait))
         }
     }
 
@@ -91,7 +99,6 @@ impl Replica {
     pub(super) fn accept_lead(&mut self, lane: &Lane, word: &Message) -> bool {
         let accepts = word.term == self.term()
             && self.has_rejoined()
-            && !lane.is_leaving
             && self.log_end() >= LogEnd { term: word.log_term, index: word.index };
         if accepts {
             self.taking_over_until = lane.now + timing::HANDOVER;

@@ -18,7 +18,7 @@ use crate::lane::Lane;
 use crate::wire::{Members, ReplicaId, ReplicaMessage};
 
 /// A follower this few entries behind the leader's commits counts as caught up.
-const LAG_MAX: u64 = 64;
+pub(super) const LAG_MAX: u64 = 64;
 
 /// What a leader knows of its peers beyond their logs. It is dropped with the lead.
 #[derive(Default)]

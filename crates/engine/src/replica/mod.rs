@@ -23,6 +23,7 @@ use raft::{INVALID_ID, RawNode, StateRole};
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
+use crate::timing;
 use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
 use handover::Handover;
 pub use log::{EntryReader, Log, cost};
@@ -235,6 +236,10 @@ impl Replica {
                 return None;
             }
             MessageType::MsgTimeoutNow if !self.accept_lead(lane, &message) => return None,
+            // Catching up fills the lane and the disk, for all its groups and not only this one.
+            MessageType::MsgAppend if message.commit > message.index + members::LAG_MAX => {
+                lane.catching_up_until = lane.now + timing::HEARTBEAT;
+            }
             MessageType::MsgSnapshot => {
                 let offered = LogEnd { term: message.log_term, index: message.index };
                 copy_from =
