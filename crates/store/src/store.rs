@@ -208,7 +208,11 @@ fn load_books(
         let book = Book::load(Shelf::staged(services, group, archive))?;
         Ok(Stored { group, state, entries, book })
     };
-    let load_all = || std::iter::from_fn(next).map(load).collect::<Vec<io::Result<_>>>();
+    let load_all = || {
+        // Whatever else runs on this host is serving, and we are not yet.
+        system::lower_priority(19);
+        std::iter::from_fn(next).map(load).collect::<Vec<io::Result<_>>>()
+    };
     let mut stored: Vec<_> = thread::scope(|scope| {
         let threads: Vec<_> = (0..threads).map(|_| scope.spawn(load_all)).collect();
         let loaded = threads.into_iter().flat_map(|thread| thread.join().expect("a load panicked"));

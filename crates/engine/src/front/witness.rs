@@ -150,7 +150,12 @@ impl Witnesses {
                 let (old, new) = (self.round_trip.as_nanos(), (lane.now - since).as_nanos());
                 self.round_trip = Span::from_nanos(old + (new - old) / 8);
             }
-            (self.favourite, self.hedges) = (witness, 0);
+            // One that is catching up may win a race, and then stall for its next long turn.
+            let fitness = |witness: usize| lane.links.fitness(self.candidates[witness], lane.now).0;
+            if fitness(witness) >= fitness(self.favourite) {
+                self.favourite = witness;
+            }
+            self.hedges = 0;
             self.waiting_since = (round < self.round).then_some(lane.now);
         }
         Some(asked.latest.max(theirs.latest))

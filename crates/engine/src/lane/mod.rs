@@ -56,7 +56,7 @@ pub struct Lane {
     pub unsaved_bytes: u64,
     pub books: Books,
     /// Until then, one of its replicas counts as far behind its leader.
-    pub catching_up_until: Monotonic,
+    catching_up_until: Monotonic,
     /// The node is about to stop.
     pub is_leaving: bool,
     pub rng: SmallRng,
@@ -141,6 +141,11 @@ impl Lane {
             Books::Current if self.now >= self.catching_up_until => Fitness::Fit,
             _ => Fitness::Strained,
         }
+    }
+
+    /// Catching up fills the lane and the disk, for all its groups and not only the one.
+    pub fn mark_catching_up(&mut self) {
+        self.catching_up_until = self.now + timing::LOYALTY;
     }
 
     /// Whether its groups would soon have no leader at all.

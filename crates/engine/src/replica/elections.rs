@@ -3,7 +3,7 @@
 
 use meridian_time::Span;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, ProgressState, SnapshotStatus};
+use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
 
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
@@ -74,11 +74,13 @@ impl Replica {
             return self.await_leader(lane);
         }
         self.abandon_overdue_handover(lane);
-        self.log().renew_allowance();
+        self.log_mut().renew_allowance();
         let first_cached = self.raft.store().first_cached();
         let is_near = |voter: &&ReplicaId| {
             let progress = self.raft.raft.prs().get(voter.0);
-            self.is_live(lane, **voter) && progress.is_some_and(|p| p.matched + 1 >= first_cached)
+            let is_near =
+                |p: &Progress| p.matched + 1 >= first_cached && !self.log().is_far_back(p.next_idx);
+            **voter == self.id || self.is_live(lane, **voter) && progress.is_some_and(is_near)
         };
         let near = self.members.voters.iter().filter(is_near).count();
         self.raft.mut_store().hurried = near <= self.members.voters.len() / 2;

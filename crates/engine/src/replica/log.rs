@@ -17,11 +17,13 @@ const ENTRY_OVERHEAD: u64 = 192;
 /// Applied entries are kept this far back for a slow follower. Beyond it, they are read from disk.
 const CACHE_BYTES: u64 = 4 << 20;
 
-/// A follower that is catching up is read to in pieces this small, and only so many times faster
-/// than the log grows. Reading is done on the lane, so it would otherwise starve live traffic.
+/// A follower this few entries behind counts as caught up.
+pub const LAG_MAX: u64 = 64;
+/// One that is further behind is sent pieces this small, and only so many times faster than the log
+/// grows. That keeps the work in step with live traffic, which a burst of it would hold up.
 const CATCH_UP_PIECE: u64 = 32 << 10;
-const CATCH_UP_SPEED: u64 = 2;
-/// What a log that does not grow may read between two heartbeats.
+const CATCH_UP_SPEED: u64 = 4;
+/// What it may be sent between two heartbeats however little the log grows.
 const CATCH_UP_ALLOWANCE: u64 = 256 << 10;
 
 /// Reads persisted entries: group, low, high, most bytes.
@@ -39,8 +41,10 @@ pub struct Log {
     /// A suffix of the log.
     cache: VecDeque<Entry>,
     cache_bytes: u64,
-    /// The bytes that may now be read from disk for followers.
+    /// The bytes that may now be sent to followers that are far behind, and those that the log's
+    /// growth has earned them since the last heartbeat.
     allowance: Cell<u64>,
+    earned: u64,
     /// No majority is near the end of the log, so there is no live traffic to spare.
     pub hurried: bool,
     /// Whether the book has a checkpoint that a peer could copy, and whether a peer needs one.
@@ -81,6 +85,7 @@ impl Log {
             cache: VecDeque::new(),
             cache_bytes: 0,
             allowance: Cell::new(0),
+            earned: 0,
             hurried: false,
             has_checkpoint: false,
             checkpoint_wanted: Cell::new(false),
@@ -94,6 +99,11 @@ impl Log {
     /// The lowest index that needs no disk.
     pub fn first_cached(&self) -> u64 {
         self.last() + 1 - self.cache.len() as u64
+    }
+
+    /// Whether a follower that needs this entry next is on an allowance.
+    pub fn is_far_back(&self, index: u64) -> bool {
+        index < self.first_cached() || index + LAG_MAX <= self.last()
     }
 
     pub fn append(&mut self, entries: &[Entry]) {
@@ -111,12 +121,14 @@ impl Log {
             self.cache.push_back(entry.clone());
             self.bytes += bytes;
             self.cache_bytes += bytes;
+            self.earned += CATCH_UP_SPEED * bytes;
             self.allow(CATCH_UP_SPEED * bytes);
         }
     }
 
-    pub fn renew_allowance(&self) {
-        self.allow(CATCH_UP_ALLOWANCE);
+    pub fn renew_allowance(&mut self) {
+        let earned = std::mem::take(&mut self.earned);
+        self.allow(CATCH_UP_ALLOWANCE.saturating_sub(earned));
     }
 
     fn allow(&self, bytes: u64) {
@@ -163,7 +175,7 @@ impl raft::Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         let (mut max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
-        if low < first_cached && context.can_async() && !self.hurried {
+        if self.is_far_back(low) && context.can_async() && !self.hurried {
             // Raft asks again with the next append, acknowledgement or heartbeat.
             let left = self.allowance.get().checked_sub(CATCH_UP_PIECE);
             self.allowance.set(left.ok_or(StorageError::LogTemporarilyUnavailable)?);

@@ -13,12 +13,10 @@ use protobuf::Message as _;
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType, Message, MessageType};
 use raft::{GetEntriesContext, Progress, ProgressState, StateRole};
 
+use super::log::LAG_MAX;
 use super::{IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
 use crate::wire::{Members, ReplicaId, ReplicaMessage};
-
-/// A follower this few entries behind the leader's commits counts as caught up.
-pub(super) const LAG_MAX: u64 = 64;
 
 /// What a leader knows of its peers beyond their logs. It is dropped with the lead.
 #[derive(Default)]

@@ -23,7 +23,6 @@ use raft::{INVALID_ID, RawNode, StateRole};
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
-use crate::timing;
 use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
 use handover::Handover;
 pub use log::{EntryReader, Log, cost};
@@ -236,9 +235,8 @@ impl Replica {
                 return None;
             }
             MessageType::MsgTimeoutNow if !self.accept_lead(lane, &message) => return None,
-            // Catching up fills the lane and the disk, for all its groups and not only this one.
-            MessageType::MsgAppend if message.commit > message.index + members::LAG_MAX => {
-                lane.catching_up_until = lane.now + timing::HEARTBEAT;
+            MessageType::MsgAppend if message.commit > message.index + log::LAG_MAX => {
+                lane.mark_catching_up();
             }
             MessageType::MsgSnapshot => {
                 let offered = LogEnd { term: message.log_term, index: message.index };
@@ -256,6 +254,9 @@ impl Replica {
         if led && !self.leads() {
             self.leader_heard_at = Some(lane.now);
             self.await_leader(lane);
+        } else if !led && self.leads() {
+            // At once, because a tick may follow in this turn and find that no majority has answered.
+            self.led_since = lane.now;
         }
         self.check_caught_up(lane);
         copy_from
@@ -272,11 +273,14 @@ impl Replica {
             self.find_leaver();
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
-            (self.led_since, self.roster) = (lane.now, Roster::default());
+            self.roster = Roster::default();
             lane.note(self.group, self.term(), "elected");
         }
         self.send(lane, ready.take_messages());
         let committed = ready.take_committed_entries();
+        if !committed.is_empty() && !self.has_rejoined() {
+            lane.mark_catching_up();
+        }
         let entries = ready.take_entries();
         if !entries.is_empty() {
             self.log_mut().append(&entries);

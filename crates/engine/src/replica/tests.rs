@@ -127,12 +127,15 @@ impl Scene {
         })
     }
 
-    /// Wins an election with B, and commits all that it has proposed.
-    fn lead(&mut self) {
+    fn win_election(&mut self) {
         self.replica.raft.campaign().unwrap();
         let term = self.replica.term() + 1;
         self.step(B, MessageType::MsgRequestPreVoteResponse, term, Message::default());
         self.step(B, MessageType::MsgRequestVoteResponse, term, Message::default());
+    }
+
+    fn lead(&mut self) {
+        self.win_election();
         self.commit();
     }
 
@@ -274,4 +277,14 @@ fn a_voter_that_is_being_removed_counts_only_where_the_rest_are_a_majority_anywa
     assert_eq!(scene.replica.waiting_for(&scene.lane), [B.node()]);
     assert!(scene.write_off(&[B.node()]));
     assert!(scene.canvasses(C));
+}
+
+#[test]
+fn a_leader_outlasts_a_tick_in_the_turn_of_its_election() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.rejoin();
+    scene.lane.now += timing::QUORUM * 2;
+    scene.win_election();
+    scene.replica.tick(&mut scene.lane);
+    assert!(scene.replica.leads());
 }

@@ -1,14 +1,16 @@
 //! A lane's turn: collect, read the clock, turn the engine, and carry out its effects.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Reading, Stored};
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, GroupId, NodeId, Refusal, Reply};
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_timekeeper::Clock;
 
 use super::inbox::Mail;
+use super::waking::Waking;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
 use crate::peers::Transport;
@@ -37,6 +39,7 @@ pub struct Driver {
     mail: Mail<Book>,
     effects: Vec<Effect>,
     callers: Callers,
+    waking: Waking,
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
@@ -49,6 +52,11 @@ impl Work for Driver {
         let lanes = self.node.lanes.clone();
         let lane = &lanes.lanes[usize::from(self.me.lane)];
         let has_more = lane.inbox.collect(&mut self.mail);
+        if self.waking.refuses(began) {
+            let refusal = Reply::Failed(Refusal::NoWitness.into());
+            let shed = self.mail.submissions.drain(..).map(|it| it.answer_all(refusal.clone()));
+            lanes.shed.fetch_add(shed.sum::<usize>() as u64, Relaxed);
+        }
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
         let reading = Reading { counter: clock.counter, interval: clock.interval };
@@ -99,6 +107,7 @@ impl Driver {
             mail: Mail::default(),
             effects: Vec::new(),
             callers: Callers::default(),
+            waking: Waking::default(),
             batches: Vec::new(),
             has_replied: false,
             turns: 0,

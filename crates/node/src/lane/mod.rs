@@ -7,6 +7,7 @@ mod callers;
 mod driver;
 mod inbox;
 mod latency;
+mod waking;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
