@@ -186,7 +186,7 @@ impl<D: Disk> Engine<D> {
             lane.counters.peer_restarts += 1;
             self.groups.each(|group| {
                 if lane.endpoint(from.node, group.replica.group) == Some(from) {
-                    group.replica.peer_restarted(from.node);
+                    group.peer_restarted(lane, from.node);
                 }
                 false
             });

@@ -144,6 +144,14 @@ impl<B: Book> Group<B> {
         self.end_lost_tenure(lane);
     }
 
+    pub fn peer_restarted(&mut self, lane: &mut Lane, node: NodeId) {
+        self.replica.peer_restarted(node);
+        // It takes every group to be led by the first in line, and for some that is the node itself.
+        if self.tenure.is_some() && lane.clock.is_ok() {
+            lane.announce_to(node, self.id());
+        }
+    }
+
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
     fn end_lost_tenure(&mut self, lane: &mut Lane) {
         let replica = &self.replica;

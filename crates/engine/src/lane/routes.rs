@@ -145,10 +145,14 @@ impl Lane {
     /// Tells every lane of the cluster that we have begun to lead the group.
     pub fn announce(&mut self, group: GroupId) {
         let topology = self.config.topology.clone();
-        for (node, info) in (0..).zip(&topology.nodes).filter(|(_, info)| !info.retired) {
-            for lane in 0..info.lanes {
-                self.send(Endpoint { node, lane }, Message::Leading { group });
-            }
+        for (node, _) in (0..).zip(&topology.nodes).filter(|(_, info)| !info.retired) {
+            self.announce_to(node, group);
+        }
+    }
+
+    pub fn announce_to(&mut self, node: NodeId, group: GroupId) {
+        for lane in 0..self.config.topology.nodes[usize::from(node)].lanes {
+            self.send(Endpoint { node, lane }, Message::Leading { group });
         }
     }
 
