@@ -15,6 +15,7 @@
 
 mod background;
 mod book;
+mod cache;
 mod codec;
 mod copy;
 mod failure;

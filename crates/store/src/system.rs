@@ -1,32 +1,28 @@
 //! What the store asks of Linux and of the processor beyond the standard library.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
-
-use crate::EXIT_DISK_FAILED;
 use crate::background::Closing;
 
 const DELETION_STEP_BYTES: u64 = 2 << 20;
 const DELETION_STEP_PAUSE: Duration = Duration::from_millis(2);
 
-/// Turns the two signals that a disk can raise into clear stops, and lifts the limit on open files
+/// Turns the signal that a full disk can raise into an error, and lifts the limit on open files
 /// as far as is allowed. Returns that limit.
 pub fn prepare_process() -> u64 {
     static OPEN_FILES_MAX: OnceLock<u64> = OnceLock::new();
     *OPEN_FILES_MAX.get_or_init(|| {
         let mut limit = libc::rlimit { rlim_cur: 1024, rlim_max: 1024 };
-        // SAFETY: the handler makes only async-signal-safe calls, and `limit` outlives its uses.
+        // SAFETY: no handler is installed, and `limit` outlives its uses.
         unsafe {
             // A write past the file size limit then fails like one to a full disk.
             libc::signal(libc::SIGXFSZ, libc::SIG_IGN);
-            libc::signal(libc::SIGBUS, on_unreadable_page as *const () as libc::sighandler_t);
             // An allocator that is told to avoid huge pages turns them off for our arenas too.
             libc::prctl(libc::PR_SET_THP_DISABLE, 0, 0, 0, 0);
             libc::getrlimit(libc::RLIMIT_NOFILE, &mut limit);
@@ -37,16 +33,6 @@ pub fn prepare_process() -> u64 {
         }
         limit.rlim_cur
     })
-}
-
-extern "C" fn on_unreadable_page(_: libc::c_int) {
-    const MESSAGE: &str = "meridian: stopping, because a mapped file is corrupt or the disk \
-        failed. Empty the data folder and start the node again: it rebuilds from its peers.\n";
-    // SAFETY: both calls are async-signal-safe, and the message is static.
-    unsafe {
-        libc::write(libc::STDERR_FILENO, MESSAGE.as_ptr().cast(), MESSAGE.len());
-        libc::_exit(EXIT_DISK_FAILED);
-    }
 }
 
 /// Makes the calling thread give way to the others.
@@ -68,18 +54,6 @@ pub fn write_back(file: &File, offset: u64, bytes: usize) -> io::Result<()> {
     match io::Error::last_os_error() {
         error if error.kind() == io::ErrorKind::Unsupported => Ok(()),
         error => Err(error),
-    }
-}
-
-/// Fills `buffer` if that takes no waiting for the disk, and otherwise fails with `WouldBlock`.
-pub fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    let wanted = buffer.len();
-    match preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(bytes) if bytes == wanted => Ok(()),
-        // Some file systems cannot tell, such as those that are in memory anyway.
-        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
-        // A read that waits will meet any real error again.
-        _ => Err(io::ErrorKind::WouldBlock.into()),
     }
 }
 

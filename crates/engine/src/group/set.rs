@@ -38,8 +38,9 @@ impl<D: Disk> Groups<D> {
         let shared = disk.clone();
         let mut groups = Self {
             disk,
-            reader: Arc::new(move |group, low, high, max| {
-                lock(&shared).entries(group, low, high, max)
+            reader: Arc::new(move |group, low, high, max, at_hand| {
+                let read = if at_hand { D::entries_at_hand } else { D::entries };
+                read(&lock(&shared), group, low, high, max)
             }),
             groups: (0..lane.config.topology.sharding.groups).map(|_| None).collect(),
             hosted: vec![],

@@ -165,6 +165,8 @@ pub trait Disk: Send + 'static {
     /// Persisted entries from `low` up to but not including `high`: at least one, and then as
     /// many as fit in `bytes_max`.
     fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry>;
+    /// The same without waiting for the device, so perhaps none. They are then fetched meanwhile.
+    fn entries_at_hand(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry>;
     /// Durably drops whatever book the group has here, and returns an empty one in its place.
     fn reset(&mut self, group: GroupId) -> Self::Book;
     /// Durably and atomically makes a fetched book the group's own. Dropping it instead discards it.

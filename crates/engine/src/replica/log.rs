@@ -26,8 +26,8 @@ const CATCH_UP_SPEED: u64 = 4;
 /// What it may be sent between two heartbeats however little the log grows.
 const CATCH_UP_ALLOWANCE: u64 = 256 << 10;
 
-/// Reads persisted entries: group, low, high, most bytes.
-pub type EntryReader = Arc<dyn Fn(GroupId, u64, u64, u64) -> Vec<Entry> + Send + Sync>;
+/// Reads persisted entries: group, low, high, most bytes, and whether only those at hand will do.
+pub type EntryReader = Arc<dyn Fn(GroupId, u64, u64, u64, bool) -> Vec<Entry> + Send + Sync>;
 
 pub struct Log {
     group: GroupId,
@@ -175,7 +175,8 @@ impl raft::Storage for Log {
             return Err(StorageError::Compacted.into());
         }
         let (mut max, first_cached) = (max.into().unwrap_or(u64::MAX), self.first_cached());
-        if self.is_far_back(low) && context.can_async() && !self.hurried {
+        let can_wait = self.is_far_back(low) && context.can_async() && !self.hurried;
+        if can_wait {
             // Raft asks again with the next append, acknowledgement or heartbeat.
             let left = self.allowance.get().checked_sub(CATCH_UP_PIECE);
             self.allowance.set(left.ok_or(StorageError::LogTemporarilyUnavailable)?);
@@ -189,13 +190,14 @@ impl raft::Storage for Log {
             if next >= first_cached {
                 entries.push(self.cache[(next - first_cached) as usize].clone());
             } else {
-                entries.extend((self.reader)(
-                    self.group,
-                    next,
-                    high.min(first_cached),
-                    max - bytes,
-                ));
-                assert_eq!(entries.get((next - low) as usize).map(|e| e.index), Some(next));
+                let end = high.min(first_cached);
+                let read = (self.reader)(self.group, next, end, max - bytes, can_wait);
+                match read.first() {
+                    None if can_wait && next > low => break,
+                    None if can_wait => return Err(StorageError::LogTemporarilyUnavailable.into()),
+                    first => assert_eq!(first.map(|entry| entry.index), Some(next)),
+                }
+                entries.extend(read);
             }
             bytes +=
                 entries[(next - low) as usize..].iter().map(|e| cost(e.data.len())).sum::<u64>();

@@ -54,7 +54,7 @@ impl Scene {
         let state = ReplicaState { replica: ME.0, term: BASE.term, vote: 0, commit: BASE.index };
         let members =
             Members { changed_at: BASE.index, voters: voters.into(), learners: learners.into() };
-        let reader: EntryReader = Arc::new(|_, _, _, _| unreachable!("nothing is evicted"));
+        let reader: EntryReader = Arc::new(|_, _, _, _, _| unreachable!("nothing is evicted"));
         let base = Base { applied: BASE, members };
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[], true);
         let mut scene = Self { lane, replica };

@@ -56,6 +56,7 @@ struct Platter {
     queued: u64,
     books: BTreeMap<GroupId, MemoryBook>,
     swapped_a_book: bool,
+    tries: u64,
 }
 
 impl Platter {
@@ -167,6 +168,14 @@ impl Disk for MemoryDisk {
         };
         let wanted = held.range((low - first) as usize..(high - first) as usize);
         wanted.take_while(fits).cloned().collect()
+    }
+
+    /// One try in four finds nothing.
+    fn entries_at_hand(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {
+        let entries = self.entries(group, low, high, bytes_max);
+        let tries = &mut self.0.lock().tries;
+        *tries += 1;
+        if meridian_model::scatter(*tries).is_multiple_of(4) { vec![] } else { entries }
     }
 
     fn reset(&mut self, group: GroupId) -> MemoryBook {

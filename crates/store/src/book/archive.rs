@@ -11,9 +11,10 @@ use meridian_model::{Commit, GroupId, Identity, Position};
 use super::Firsts;
 use crate::Kind;
 use crate::background::{Background, Closing};
+use crate::cache::Patience;
 use crate::lsm::{Database, LsmArchive};
 use crate::memory::Wallets;
-use crate::runs::{Bookmarks, Patience, RunArchive, RunFolder};
+use crate::runs::{Bookmarks, RunArchive, RunFolder};
 use crate::stats::Counters;
 
 /// Where all of a node's archives are.

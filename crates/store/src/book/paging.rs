@@ -13,7 +13,7 @@ use meridian_model::{Commit, Identity, Position, Scan};
 use meridian_time::Timestamp;
 
 use super::{Book, Firsts, Past};
-use crate::runs::Patience::{CacheOnly, Wait};
+use crate::cache::Patience::{CacheOnly, Wait};
 use crate::runs::{Bookmarks, RunArchive};
 
 /// The part of a read that may need the disk.
@@ -52,6 +52,7 @@ impl Book {
             }
             Read::Balances(_, at) if newest <= at => None,
             Read::Balances(wallets, at) => {
+                runs.note_interest();
                 let slots = wallets.iter().filter_map(|wallet| self.wallets.find(*wallet));
                 let is_cold = |slot: &Slot| {
                     runs.sum_above(*slot, Position::end_of(at), bookmarks, CacheOnly).is_err()
@@ -60,7 +61,14 @@ impl Book {
                 let first = changed.find(is_cold)?;
                 Some(Missing::Balances([first].into_iter().chain(changed).collect(), at))
             }
-            Read::Page(scan, at, limit) => self.missing_page(scan, at, limit, newest),
+            Read::Page(scan, at, limit) => {
+                let missing = self.missing_page(scan, at, limit, newest)?;
+                // An audit comes once in a while, and reads nothing twice.
+                if !matches!(missing, Missing::Balances(..)) {
+                    runs.note_interest();
+                }
+                Some(missing)
+            }
         }
     }
 

@@ -6,22 +6,21 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::index::Place;
 use crate::background::Closing;
+use crate::cache::{self, Bypass, PAGE_BYTES, PIECE_BYTES, Patience, Piece};
 use crate::failure::Outcome;
 use crate::folder::LOG;
-use crate::system::{delete_gently, sync_folder, write_back};
+use crate::system::{delete_gently, sync_folder};
 
 pub type FileNumber = u32;
 
 const SPARE: &str = "spare";
 const DRAFT_SPARE: &str = "spare.draft";
-const ZEROS_BYTES: usize = 256 << 10;
 
 pub struct LogFile {
     pub number: FileNumber,
@@ -30,10 +29,15 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    pub fn read(&self, place: Place) -> io::Result<Vec<u8>> {
-        let mut spelled = vec![0; place.bytes as usize];
-        self.file.read_exact_at(&mut spelled, place.offset.into()).in_file(&self.path)?;
-        Ok(spelled)
+    pub fn read(&self, place: Place, patience: Patience) -> io::Result<Vec<u8>> {
+        let (mut spelled, offset) = (vec![0; place.bytes as usize], place.offset.into());
+        let mut read = cache::read(&self.file, &mut spelled, offset, Patience::CacheOnly);
+        if read.is_err() && patience == Patience::Wait {
+            // Whoever wants this entry will want the next, and so will the other groups.
+            cache::fetch_piece(&self.file, offset);
+            read = cache::read(&self.file, &mut spelled, offset, patience);
+        }
+        read.map(|()| spelled).in_file(&self.path)
     }
 
     pub fn bytes(&self) -> io::Result<u64> {
@@ -70,6 +74,7 @@ impl Files {
     pub fn open(&self, number: FileNumber) -> io::Result<LogFile> {
         let path = self.path(number);
         let file = File::options().read(true).write(true).open(&path).in_file(&path)?;
+        cache::never_read_ahead(&file);
         Ok(LogFile { number, path, file })
     }
 
@@ -93,11 +98,12 @@ impl Files {
 
     pub fn make_spare(&self, bytes: u64, closing: &Closing) -> io::Result<()> {
         let path = self.folder.join(DRAFT_SPARE);
-        let (draft, zeros) = (File::create(&path)?, vec![0; ZEROS_BYTES.min(bytes as usize)]);
-        for offset in (0..bytes).step_by(zeros.len()) {
+        let (draft, mut zeros) = (File::create(&path)?, Piece::zeroed());
+        let bypass = Bypass::open(&path, true)?;
+        for offset in (0..bytes).step_by(PIECE_BYTES) {
             closing.check()?;
-            draft.write_all_at(&zeros, offset)?;
-            write_back(&draft, offset, zeros.len())?;
+            let count = PIECE_BYTES.min((bytes - offset) as usize).next_multiple_of(PAGE_BYTES);
+            bypass.write(&zeros.bytes()[..count], offset)?;
         }
         draft.sync_all()?;
         self.keep_as_spare(&path)
@@ -112,6 +118,7 @@ impl Files {
     /// Takes a file that the log no longer needs. One of `full_bytes` can become the spare.
     pub fn recycle(&self, old: LogFile, full_bytes: u64, closing: &Closing) -> io::Result<()> {
         if !self.has_spare() && old.bytes()? >= full_bytes {
+            cache::forget(&old.file, 0..0);
             return self.keep_as_spare(&old.path);
         }
         delete_gently(&old.path, closing)

@@ -126,6 +126,8 @@ pub struct Index {
     pub files: BTreeMap<FileNumber, Arc<LogFile>>,
     /// The first file that is still needed.
     pub oldest: FileNumber,
+    /// The newest frame's file and offset.
+    pub newest: (FileNumber, u32),
     /// Whether every file has been read, so that no log may have a hole any more.
     whole: bool,
 }
@@ -138,6 +140,7 @@ impl Index {
             offset: offset + bytes.start as u32,
             bytes: bytes.len() as u32,
         };
+        self.newest = (file, offset);
         for record in records(frame) {
             match record? {
                 Record::Follows(_) => {}
@@ -193,9 +196,8 @@ impl Index {
         self.groups.values().map(|held| held.entries.bytes + manifest(held)).sum()
     }
 
-    pub fn locate(&self, group: GroupId, index: u64) -> io::Result<(Arc<LogFile>, Place)> {
-        let place = self.groups.get(&group).and_then(|held| held.entries.get(index));
-        let found = place.and_then(|place| Some((self.files.get(&place.file)?.clone(), place)));
-        found.ok_or_else(|| damaged(format_args!("the log lacks entry {index} of group {group}")))
+    pub fn locate(&self, group: GroupId, index: u64) -> Option<(Arc<LogFile>, Place)> {
+        let place = self.groups.get(&group)?.entries.get(index)?;
+        Some((self.files.get(&place.file)?.clone(), place))
     }
 }

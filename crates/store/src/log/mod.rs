@@ -11,6 +11,7 @@ mod files;
 mod index;
 #[cfg(test)]
 mod power_cuts;
+mod read;
 mod record;
 mod recover;
 mod upkeep;
@@ -20,11 +21,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use meridian_engine::{Entry, LogBatch};
+use meridian_engine::LogBatch;
 use meridian_model::GroupId;
 use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 
-use crate::failure::Outcome;
 use crate::stats::Counters;
 use files::Files;
 use index::Index;
@@ -40,6 +41,7 @@ pub struct LogFiles {
     files: Files,
     /// Never held across I/O, except at start.
     index: Mutex<Index>,
+    fetching: Mutex<FxHashSet<GroupId>>,
     wanted_bytes: u64,
     /// A file is left once it has this much.
     file_bytes: u64,
@@ -49,37 +51,13 @@ pub struct LogFiles {
 impl LogFiles {
     fn new(folder: &Path, wanted_bytes: u64, counters: Arc<Counters>) -> Self {
         let file_bytes = (wanted_bytes / 8).clamp(FILE_BYTES_MIN, FILE_BYTES_MAX);
-        let (files, index) = (Files::new(folder), Mutex::default());
-        Self { folder: folder.into(), files, index, wanted_bytes, file_bytes, counters }
+        let (files, index, fetching) = (Files::new(folder), Mutex::default(), Mutex::default());
+        Self { folder: folder.into(), files, index, fetching, wanted_bytes, file_bytes, counters }
     }
 
     pub fn format(folder: &Path, founding: LogBatch) -> io::Result<()> {
         let mut tail = Tail::begin(Arc::new(Self::new(folder, 0, Arc::default())), 0, 0)?;
         tail.add(founding);
         tail.write()
-    }
-
-    fn entry(&self, group: GroupId, index: u64) -> io::Result<Entry> {
-        let (file, place) = self.index.lock().locate(group, index)?;
-        record::entry(group, index, &file.read(place)?).in_file(&file.path)
-    }
-
-    pub fn entries(
-        &self,
-        group: GroupId,
-        low: u64,
-        high: u64,
-        bytes_max: u64,
-    ) -> io::Result<Vec<Entry>> {
-        let (mut entries, mut bytes) = (Vec::new(), 0);
-        for index in low..high {
-            let entry = self.entry(group, index)?;
-            bytes += entry.data.len() as u64;
-            if bytes > bytes_max && index > low {
-                break;
-            }
-            entries.push(entry);
-        }
-        Ok(entries)
     }
 }

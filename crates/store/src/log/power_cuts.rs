@@ -15,6 +15,7 @@ use rand::{Rng, SeedableRng};
 
 use super::{FILE_BYTES_MIN, LogFiles, Writer};
 use crate::background::Closing;
+use crate::cache::Patience::Wait;
 use crate::folder::LOG;
 
 const SECTOR_BYTES: usize = 512;
@@ -40,7 +41,7 @@ impl Life {
         let (log, writer, found) =
             LogFiles::recover(folder, 3 * FILE_BYTES_MIN, &Arc::default()).unwrap();
         let read = |(group, found): (GroupId, super::Recovered)| {
-            let entries = found.entries.iter().map(|it| log.entry(group, it.index).unwrap());
+            let entries = found.entries.iter().map(|it| log.entry(group, it.index, Wait).unwrap());
             let entries = entries.collect();
             (group, Replica { state: found.state, manifest: found.manifest, entries })
         };

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 
-use memmap2::{Advice, Mmap};
+use memmap2::MmapMut;
 use meridian_engine::{EntryInfo, ReplicaState};
 use meridian_model::GroupId;
 
@@ -18,6 +18,7 @@ use super::LogFiles;
 use super::files::{FileNumber, LogFile};
 use super::record::{ALIGNMENT, Record, frame_at, records};
 use super::writer::{Tail, Writer};
+use crate::cache::{Bypass, PAGE_BYTES, Patience};
 use crate::failure::{Outcome, damaged, ensure};
 use crate::stats::Counters;
 
@@ -66,15 +67,19 @@ impl LogFiles {
         // A power cut may have undone some deletions and not others. Reading a few files more than
         // are needed is harmless, but not across a gap.
         let unbroken = numbers.chunk_by(|a, b| a + 1 == *b).last().unwrap_or_default();
-        let mut newest = None;
-        for number in unbroken {
-            let file = Arc::new(self.files.open(*number)?);
-            let is_last = Some(number) == unbroken.last();
+        let files = unbroken.iter().map(|number| self.files.open(*number));
+        let files = files.collect::<io::Result<Vec<_>>>()?;
+        let longest = files.iter().try_fold(0, |most, file| file.bytes().map(|it| it.max(most)))?;
+        ensure(longest <= u32::MAX.into(), "a file of the log is too long")?;
+        // A map is aligned for the device, and goes back to the kernel afterwards.
+        let (mut buffer, mut newest) = (MmapMut::map_anon(longest as usize + PAGE_BYTES)?, None);
+        for file in files {
+            let (number, is_last) = (file.number, Some(&file.number) == unbroken.last());
             let previous_bytes = newest.map(|(_, bytes)| bytes);
-            let bytes = self.replay_file(&file, previous_bytes).in_file(&file.path)?;
+            let bytes = self.replay_file(&file, &mut buffer, previous_bytes).in_file(&file.path)?;
             if bytes > 0 {
-                newest = Some((*number, bytes));
-                self.index.lock().files.insert(*number, file);
+                newest = Some((number, bytes));
+                self.index.lock().files.insert(number, Arc::new(file));
             } else {
                 ensure(is_last, "the file has no sound frame").in_file(&file.path)?;
             }
@@ -93,15 +98,17 @@ impl LogFiles {
     }
 
     /// Returns the length of the file's frames.
-    fn replay_file(&self, file: &LogFile, previous_bytes: Option<u32>) -> io::Result<u32> {
-        ensure(file.bytes()? <= u32::MAX.into(), "the file is too long")?;
-        // SAFETY: this process alone uses the folder, and is not writing yet. A page that cannot
-        // be read raises SIGBUS, which stops the process with advice.
-        let contents = unsafe { Mmap::map(&file.file) }?;
-        // Only a hint: it takes the page faults in bulk.
-        let _ = contents.advise(Advice::PopulateRead);
+    fn replay_file(
+        &self,
+        file: &LogFile,
+        buffer: &mut [u8],
+        previous_bytes: Option<u32>,
+    ) -> io::Result<u32> {
+        let bytes = file.bytes()? as usize;
+        Bypass::open(&file.path, false)?.read(buffer, 0, bytes)?;
+        let contents = &buffer[..bytes];
         let (mut index, mut offset) = (self.index.lock(), 0);
-        while let Some(frame) = frame_at(file.number, &contents, offset) {
+        while let Some(frame) = frame_at(file.number, contents, offset) {
             if let (0, Some(bytes)) = (offset, previous_bytes) {
                 let follows = records(frame).next().transpose()? == Some(Record::Follows(bytes));
                 ensure(follows, "the file before this one has lost its end")?;
@@ -110,7 +117,7 @@ impl LogFiles {
             offset += frame.len();
         }
         let mut beyond = (offset..contents.len()).step_by(ALIGNMENT);
-        let is_end = beyond.all(|later| frame_at(file.number, &contents, later).is_none());
+        let is_end = beyond.all(|later| frame_at(file.number, contents, later).is_none());
         ensure(is_end, "a frame fails its checksum")?;
         Ok(offset as u32)
     }
@@ -118,8 +125,8 @@ impl LogFiles {
     /// Terms never fall, so a stretch whose ends agree needs no more reading.
     fn fill_terms(&self, group: GroupId, entries: &mut [EntryInfo]) -> io::Result<()> {
         let (Some(first), Some(last)) = (entries.first(), entries.last()) else { return Ok(()) };
-        let term = self.entry(group, first.index)?.term;
-        if term == self.entry(group, last.index)?.term {
+        let term = self.entry(group, first.index, Patience::Wait)?.term;
+        if term == self.entry(group, last.index, Patience::Wait)?.term {
             entries.iter_mut().for_each(|entry| entry.term = term);
             return Ok(());
         }

@@ -13,6 +13,7 @@ use super::index::{Index, Place};
 use super::record::{self, Frame};
 use super::{LogFiles, Writer};
 use crate::background::Closing;
+use crate::cache::{self, Patience};
 use crate::failure::Outcome;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -20,6 +21,11 @@ const PERIOD: Duration = Duration::from_millis(100);
 const CARRY_BYTES: usize = 128 << 10;
 /// A reader is done with a file within a read's time.
 const READER_PAUSE: Duration = Duration::from_millis(1);
+
+/// The page cache keeps so many files' worth of the log's end.
+const CACHED_FILES: FileNumber = 2;
+/// No page of the cache, however large, lies across a multiple of this.
+const FORGETTING_STEP: u32 = 2 << 20;
 
 /// One step in emptying the oldest file.
 pub struct Carry {
@@ -58,7 +64,9 @@ impl Carry {
 impl LogFiles {
     /// Keeps a spare file ready and gives up old ones, until the store closes.
     pub fn keep_up(&self, writer: &Writer, closing: &Closing) -> io::Result<()> {
+        let mut forgotten = (self.index.lock().newest.0, 0);
         loop {
+            self.forget_old_pages(&mut forgotten);
             let (excess, wants_spare) = (self.excess_files(), !self.files.has_spare());
             // While there is a spare, one file too many waits to become the next.
             if excess > u64::from(!wants_spare) {
@@ -70,6 +78,20 @@ impl LogFiles {
             } else {
                 closing.pause(PERIOD)?;
             }
+        }
+    }
+
+    /// A little at a time, so that the writer is given the same pages again.
+    fn forget_old_pages(&self, forgotten: &mut (FileNumber, u32)) {
+        let (newest, offset) = self.index.lock().newest;
+        let Some(file) = newest.checked_sub(CACHED_FILES) else { return };
+        let goal = (file, offset - offset % FORGETTING_STEP);
+        while *forgotten < goal {
+            let (number, start) = *forgotten;
+            *forgotten = goal.min((number + 1, 0));
+            let end = if number == goal.0 { goal.1 } else { start };
+            let file = self.index.lock().files.get(&number).cloned();
+            file.inspect(|file| cache::forget(&file.file, start.into()..end.into()));
         }
     }
 
@@ -111,7 +133,7 @@ impl LogFiles {
         let places: Vec<_> = held.take_while(fits).collect();
         drop(index);
         let read = |(group, at, place)| {
-            let spelled = from.read(place)?;
+            let spelled = from.read(place, Patience::Wait)?;
             record::entry(group, at, &spelled).in_file(&from.path)?;
             Ok((group, at, place, spelled))
         };

@@ -20,13 +20,13 @@ use super::LogFiles;
 use super::files::{FileNumber, LogFile};
 use super::record::Frame;
 use super::upkeep::Carry;
+use crate::cache::PAGE_BYTES;
 use crate::failure::Outcome;
 
 /// A lane that is this far ahead of a stalled disk waits for it.
 const QUEUED_JOBS_MAX: usize = 16_384;
 /// A backlog is written in pieces, which bounds the frame's buffer.
 const FRAME_BYTES_MAX: usize = 4 << 20;
-const PAGE_BYTES: u64 = 4_096;
 
 /// Called with the number of a lane's newest written batch.
 pub type Persisted = Arc<dyn Fn(u64) + Send + Sync>;
@@ -85,7 +85,7 @@ impl Tail {
         let bytes = self.frame.seal(*number, self.secret ^ offset);
         let end = offset + bytes as u64;
         // Writing part of a page that is not in the cache would first read it from the disk.
-        let padded_end = end.next_multiple_of(PAGE_BYTES).min(self.ready_bytes).max(end);
+        let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
         file.write_all_at(padded, offset).and_then(|()| file.sync_data()).in_file(path)?;
         let counters = &self.log.counters;

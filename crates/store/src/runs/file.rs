@@ -3,25 +3,29 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_model::GroupId;
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
 use crate::background::Closing;
+use crate::cache::{self, Bypass, PAGE_BYTES, PIECE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
 use crate::folder::BOOKS;
 use crate::stats::Counters;
 use crate::system;
 
-/// The most that one writer ever has in the device's queue ahead of the log.
-pub const PIECE_BYTES: usize = 256 << 10;
+/// After a client's read of the past, new runs are written through the cache for this long.
+const INTEREST: Duration = Duration::from_secs(60);
+/// Reading a smaller file past the cache would save nothing.
+const BYPASSED_BYTES_MIN: u64 = 4 * PIECE_BYTES as u64;
 const DELETION_PERIOD: Duration = Duration::from_millis(200);
 
 /// Open runs of every store in the process. They may take a quarter of its descriptors.
@@ -39,6 +43,9 @@ pub struct RunFolder {
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
     unwanted: Unwanted,
     pub sieves: Arc<Sieves>,
+    /// Whether a client has read from a run since a writer last looked, and when one last saw so.
+    asked: AtomicBool,
+    asked_at: Mutex<Option<Instant>>,
     counters: Arc<Counters>,
     closing: Arc<Closing>,
 }
@@ -70,6 +77,8 @@ impl RunFolder {
             unclaimed,
             unwanted,
             sieves: Arc::new(Sieves::new(filter_bytes, counters.clone())),
+            asked: AtomicBool::new(false),
+            asked_at: Mutex::default(),
             counters,
             closing,
         }))
@@ -112,8 +121,33 @@ impl RunFolder {
     pub fn create(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
         let file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
         let descriptor = File::create_new(&file.path).in_file(&file.path)?;
-        let (buffer, checksum) = (Vec::new(), crc32fast::Hasher::new());
-        Ok(FileWriter { folder: self.clone(), file, descriptor, buffer, checksum })
+        cache::never_read_ahead(&descriptor);
+        Ok(FileWriter {
+            folder: self.clone(),
+            file,
+            descriptor,
+            piece: Piece::zeroed(),
+            filled: 0,
+            is_cached: self.is_of_interest(),
+            bypass: None,
+            checksum: crc32fast::Hasher::new(),
+        })
+    }
+
+    /// Tells that clients read the past here, and so probably will again.
+    #[inline]
+    pub fn note_interest(&self) {
+        if !self.asked.load(Relaxed) {
+            self.asked.store(true, Relaxed);
+        }
+    }
+
+    fn is_of_interest(&self) -> bool {
+        let mut asked_at = self.asked_at.lock();
+        if self.asked.swap(false, Relaxed) {
+            *asked_at = Some(Instant::now());
+        }
+        asked_at.is_some_and(|at| at.elapsed() < INTEREST)
     }
 }
 
@@ -130,7 +164,7 @@ pub struct RunFile {
 
 impl RunFile {
     pub fn open(&self) -> io::Result<File> {
-        File::open(&self.path).in_file(&self.path)
+        File::open(&self.path).inspect(cache::never_read_ahead).in_file(&self.path)
     }
 
     fn hold(&mut self, descriptor: File) {
@@ -144,13 +178,6 @@ impl RunFile {
     }
 }
 
-/// Whether a read may wait for the disk. If not, and it would have to, it fails with `WouldBlock`.
-#[derive(Clone, Copy)]
-pub enum Patience {
-    Wait,
-    CacheOnly,
-}
-
 #[derive(Clone, Copy)]
 pub struct Source<'a> {
     pub file: &'a RunFile,
@@ -159,15 +186,51 @@ pub struct Source<'a> {
 
 impl Source<'_> {
     pub fn read(self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        let mut read = |descriptor: &File| match self.patience {
-            Patience::Wait => descriptor.read_exact_at(buffer, offset),
-            Patience::CacheOnly => system::read_cached(descriptor, buffer, offset),
-        };
+        let mut read = |descriptor: &File| cache::read(descriptor, buffer, offset, self.patience);
         match &self.file.descriptor {
             Some(descriptor) => read(descriptor),
             None => read(&self.file.open()?),
         }
         .in_file(&self.file.path)
+    }
+}
+
+/// Reads much of one file, in order and once.
+pub struct Stream {
+    bypass: Bypass,
+    piece: Piece,
+    /// The part of the file that is in the piece.
+    held: Range<u64>,
+}
+
+impl Stream {
+    /// None for a file that is better read in the ordinary way.
+    pub fn open(file: &RunFile) -> io::Result<Option<Self>> {
+        if file.bytes < BYPASSED_BYTES_MIN {
+            return Ok(None);
+        }
+        let bypass = Bypass::open(&file.path, false).in_file(&file.path)?;
+        Ok(Some(Self { bypass, piece: Piece::zeroed(), held: 0..0 }))
+    }
+
+    pub fn read(&mut self, file: &RunFile, mut offset: u64, mut rest: &mut [u8]) -> io::Result<()> {
+        while !rest.is_empty() {
+            ensure(offset < file.bytes, "a block lies outside its file").in_file(&file.path)?;
+            if !self.held.contains(&offset) {
+                let start = offset - offset % PAGE_BYTES as u64;
+                let bytes = (file.bytes - start).min(PIECE_BYTES as u64);
+                self.held = 0..0;
+                self.bypass.read(self.piece.bytes(), start, bytes as usize).in_file(&file.path)?;
+                self.held = start..start + bytes;
+            }
+            let count = rest.len().min((self.held.end - offset) as usize);
+            let (part, later) = rest.split_at_mut(count);
+            part.copy_from_slice(
+                &self.piece.bytes()[(offset - self.held.start) as usize..][..count],
+            );
+            (offset, rest) = (offset + count as u64, later);
+        }
+        Ok(())
     }
 }
 
@@ -186,41 +249,57 @@ pub struct FileWriter {
     pub folder: Arc<RunFolder>,
     file: RunFile,
     descriptor: File,
-    buffer: Vec<u8>,
+    /// What has been appended and not yet written.
+    piece: Piece,
+    filled: usize,
+    /// Whether what is written from now on is to stay in the page cache.
+    pub is_cached: bool,
+    bypass: Option<Bypass>,
     checksum: crc32fast::Hasher,
 }
 
 impl FileWriter {
     pub fn offset(&self) -> u64 {
-        self.file.bytes + self.buffer.len() as u64
+        self.file.bytes + self.filled as u64
     }
 
-    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.buffer.extend_from_slice(bytes);
-        // Pieces end on round offsets, so that the kernel can use large pages and writes each once.
-        let piece = PIECE_BYTES - self.file.bytes as usize % PIECE_BYTES;
-        if self.buffer.len() >= piece {
-            let offset = self.file.bytes;
-            self.write_out(piece)?;
-            system::write_back(&self.descriptor, offset, piece).in_file(&self.file.path)?;
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while !bytes.is_empty() {
+            // Pieces end on round offsets, so that the kernel can use large pages and writes each once.
+            let room = PIECE_BYTES - self.offset() as usize % PIECE_BYTES;
+            let (part, rest) = bytes.split_at(room.min(bytes.len()));
+            self.piece.bytes()[self.filled..][..part.len()].copy_from_slice(part);
+            (self.filled, bytes) = (self.filled + part.len(), rest);
+            if part.len() == room {
+                self.write_out()?;
+            }
         }
         Ok(())
     }
 
-    fn write_out(&mut self, bytes: usize) -> io::Result<()> {
+    fn write_out(&mut self) -> io::Result<()> {
         self.folder.closing.check()?;
-        let piece = &self.buffer[..bytes];
-        self.descriptor.write_all_at(piece, self.file.bytes).in_file(&self.file.path)?;
+        let (offset, path) = (self.file.bytes, &self.file.path);
+        let piece = &self.piece.bytes()[..std::mem::take(&mut self.filled)];
+        let end = offset + piece.len() as u64;
+        if piece.len() == PIECE_BYTES && !self.is_cached {
+            let bypass = self.bypass.take().map_or_else(|| Bypass::open(path, true), Ok);
+            self.bypass.insert(bypass.in_file(path)?).write(piece, offset).in_file(path)?;
+        } else {
+            self.descriptor.write_all_at(piece, offset).in_file(path)?;
+            if !piece.is_empty() && end.is_multiple_of(PIECE_BYTES as u64) {
+                system::write_back(&self.descriptor, offset, piece.len()).in_file(path)?;
+            }
+        }
         self.checksum.update(piece);
-        self.file.bytes += bytes as u64;
-        self.folder.counters.book_bytes_written.add(bytes as u64);
-        self.buffer.drain(..bytes);
+        self.file.bytes = end;
+        self.folder.counters.book_bytes_written.add(piece.len() as u64);
         Ok(())
     }
 
     /// A second way into the file, to read what has been appended so far.
     pub fn reader(&mut self) -> io::Result<RunFile> {
-        self.write_out(self.buffer.len())?;
+        self.write_out()?;
         let RunFile { number, bytes, .. } = self.file;
         let (path, kept) = (self.file.path.clone(), AtomicBool::new(true));
         let unwanted = self.file.unwanted.clone();
@@ -231,7 +310,7 @@ impl FileWriter {
 
     /// Makes the file durable, and returns it with its checksum.
     pub fn finish(mut self) -> io::Result<(RunFile, u32)> {
-        self.write_out(self.buffer.len())?;
+        self.write_out()?;
         self.descriptor.sync_data().in_file(&self.file.path)?;
         system::sync_folder(&self.folder.path)?;
         self.file.hold(self.descriptor);

@@ -29,10 +29,10 @@ use meridian_time::Timestamp;
 
 use crate::background::Closing;
 use crate::book::Firsts;
+use crate::cache::{PIECE_BYTES, Patience};
 use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable, Wallets};
-use file::PIECE_BYTES;
-pub use file::{Patience, RunFolder};
+pub use file::RunFolder;
 use run::{Run, Summary, Table};
 use sieve::Sieve;
 use table::Cursor;
@@ -110,6 +110,11 @@ impl RunArchive {
     /// The runs that may hold something above `after`.
     fn reaching(&self, after: Position) -> impl Iterator<Item = (usize, &Arc<Run>)> {
         self.runs.iter().enumerate().filter(move |(_, run)| run.summary.newest >= after.timestamp)
+    }
+
+    #[inline]
+    pub fn note_interest(&self) {
+        self.folder.note_interest();
     }
 
     /// No posting or decision is above this.

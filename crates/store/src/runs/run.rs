@@ -8,11 +8,12 @@ use meridian_engine::{Decision, Slot};
 use meridian_model::{Commit, Identity, Position, TransferId};
 use meridian_time::Timestamp;
 
-use super::file::{PIECE_BYTES, Patience, RunFile, Source};
+use super::file::{RunFile, Source, Stream};
 use super::filter::Filter;
 use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Layout, Root};
 use crate::book::Firsts;
+use crate::cache::{PIECE_BYTES, Patience};
 use crate::codec::{self, Input, Opening, POSITION_BYTES, POSTING_KEY_BYTES};
 use crate::failure::{Outcome, ensure};
 use crate::memory::Wallets;
@@ -104,8 +105,15 @@ impl Run {
         Ok(cursor)
     }
 
+    /// A cursor at the first row, for going through them all.
+    pub fn scan(&self, table: Table) -> io::Result<Cursor> {
+        let mut cursor = self.cursor(table).streaming(&self.file)?;
+        cursor.seek(self.source(), &[])?;
+        Ok(cursor)
+    }
+
     pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
-        let mut openings = self.seek(Table::Openings, &[])?;
+        let mut openings = self.scan(Table::Openings)?;
         while let Some((key, value)) = openings.row() {
             wallets.restore_opening(&Opening::decode(Input(key).slot()?, value)?)?;
             openings.advance(self.source())?;
@@ -196,10 +204,14 @@ impl Run {
         mut take: impl FnMut(&[u8]) -> io::Result<()>,
     ) -> io::Result<io::Result<()>> {
         let (mut buffer, mut checksum) = (vec![0; PIECE_BYTES], crc32fast::Hasher::new());
+        let mut stream = Stream::open(&self.file)?;
         for offset in (0..self.summary.bytes).step_by(PIECE_BYTES) {
             let piece =
                 &mut buffer[..(self.summary.bytes - offset).min(PIECE_BYTES as u64) as usize];
-            self.source().read(offset, piece)?;
+            match &mut stream {
+                Some(stream) => stream.read(&self.file, offset, piece)?,
+                None => self.source().read(offset, piece)?,
+            }
             checksum.update(piece);
             if let Err(error) = take(piece) {
                 return Ok(Err(error));

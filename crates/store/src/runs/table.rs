@@ -8,7 +8,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::file::{FileWriter, Source};
+use super::file::{FileWriter, RunFile, Source, Stream};
 use crate::codec::{self, Input};
 use crate::failure::{Outcome, ensure};
 
@@ -150,13 +150,21 @@ struct Level {
 }
 
 impl Level {
-    fn load(&mut self, source: Source, pointer: Pointer) -> io::Result<()> {
+    fn load(
+        &mut self,
+        source: Source,
+        stream: Option<&mut Stream>,
+        pointer: Pointer,
+    ) -> io::Result<()> {
         if self.pointer != Some(pointer) {
             self.pointer = None;
             let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
             ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
             self.block.resize(pointer.bytes as usize, 0);
-            source.read(pointer.offset, &mut self.block)?;
+            match stream {
+                Some(stream) => stream.read(source.file, pointer.offset, &mut self.block)?,
+                None => source.read(pointer.offset, &mut self.block)?,
+            }
             let holds = crc32fast::hash(&self.block) == pointer.checksum;
             ensure(holds, "a block fails its checksum").in_file(&source.file.path)?;
             self.pointer = Some(pointer);
@@ -175,11 +183,18 @@ pub struct Cursor {
     levels: Vec<Level>,
     /// The value's place in the leaf. `None` past the end, and before the first seek.
     value: Option<(usize, usize)>,
+    /// For the leaves of a table that is read whole.
+    stream: Option<Stream>,
 }
 
 impl Cursor {
     pub fn new(layout: Layout, root: Option<Root>) -> Self {
-        Self { layout, root, levels: Vec::new(), value: None }
+        Self { layout, root, levels: Vec::new(), value: None, stream: None }
+    }
+
+    /// For a cursor that will go through all of the table.
+    pub fn streaming(self, file: &RunFile) -> io::Result<Self> {
+        Ok(Self { stream: Stream::open(file)?, ..self })
     }
 
     /// The key and the value.
@@ -215,7 +230,7 @@ impl Cursor {
         for number in (0..=top).rev() {
             let layout = if number == 0 { self.layout } else { self.layout.of_inner_blocks() };
             let level = &mut self.levels[number];
-            level.load(source, pointer)?;
+            level.load(source, self.stream.as_mut().filter(|_| number == 0), pointer)?;
             if !key.is_empty() {
                 level.at = layout.search(&level.block, key)?;
             }
@@ -265,7 +280,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::runs::Patience::Wait;
+    use crate::cache::Patience::Wait;
     use crate::runs::RunFolder;
     use crate::testing::mutations;
 

@@ -7,10 +7,11 @@ use meridian_engine::Slot;
 use meridian_model::TransferId;
 use meridian_time::Timestamp;
 
-use super::file::{FileWriter, Patience};
+use super::file::FileWriter;
 use super::filter::FilterWriter;
 use super::run::{Run, Summary, Table, remaining};
 use super::table::{Cursor, TableWriter};
+use crate::cache::Patience;
 use crate::codec::{self, Input, POSTING_KEY_BYTES};
 use crate::memory::{IdentityHasher, Memtable};
 
@@ -45,6 +46,8 @@ impl RunWriter {
 
     #[inline]
     fn push(&mut self, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
+        // Any new transfer may look among the identities, whether or not clients read the past.
+        self.file.is_cached |= matches!(table, Table::Identities);
         self.tables[table as usize].push(&mut self.file, key, value)
     }
 
@@ -146,8 +149,7 @@ fn prefix(cursor: &Cursor) -> u128 {
 
 impl<'a> Inputs<'a> {
     fn new(runs: &'a [Arc<Run>], table: Table) -> io::Result<Self> {
-        let cursors =
-            runs.iter().map(|run| run.seek(table, &[])).collect::<io::Result<Vec<_>>>()?;
+        let cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
         Ok(Self { runs, prefixes: cursors.iter().map(prefix).collect(), cursors })
     }
 

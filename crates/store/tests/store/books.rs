@@ -110,11 +110,6 @@ fn filters_keep_to_their_budget_and_no_decision_is_forgotten() {
     wait_until("the memory is given back", || node.store.stats().filter_bytes == 0);
 }
 
-fn evict(file: &std::path::Path) {
-    let file = std::fs::File::open(file).unwrap();
-    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
-}
-
 /// What this thread has made the disk read.
 fn blocks_read() -> u64 {
     let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
@@ -155,6 +150,22 @@ fn a_read_that_was_paged_in_does_not_touch_the_disk() {
         assert_eq!(blocks_read(), before, "{read:?}");
     }
     assert!(book.page_in(Read::Balances(&[wallet], end)).is_none());
+}
+
+/// Runs this large are written, merged, copied and loaded past the page cache.
+#[test]
+fn large_runs_are_merged_and_copied_right() {
+    let folder = create(Kind::Runs);
+    let (node, mut book) = Node::open(folder.path(), Kind::Runs);
+    let (mut model, mut random) = (Model::new(7), SmallRng::seed_from_u64(7));
+    for number in 0..8 {
+        model.write(Some(&mut book), 8_000);
+        save(&mut book, number);
+    }
+    wait_until("they are merged", || node.store.stats().merges == 1);
+    let copied = node.store.receive_copy(GROUP, &node.copy()[..]).unwrap();
+    (0..100).for_each(|_| model.check_some(&copied, &mut random));
+    model.check_all(&copied);
 }
 
 #[test]

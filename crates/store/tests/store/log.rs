@@ -105,3 +105,20 @@ fn the_log_agrees_with_the_model() {
         replicas.iter().for_each(|(group, replica)| replica.check(*group, &node));
     }
 }
+
+#[test]
+fn entries_that_are_not_in_the_cache_come_to_hand() {
+    let folder = create(Kind::Runs);
+    let (mut node, _) = Node::open(folder.path(), Kind::Runs);
+    let entries: Vec<_> = (1..=300).map(|index| entry(index, 1, 9_000)).collect();
+    for some in entries.chunks(10) {
+        node.write(vec![(GROUP, LogWrite::Append(some.to_vec()))]);
+    }
+    files(folder.path(), ".raftlog").iter().for_each(|file| evict(file));
+    let (disk, mut read) = (node.store.disk(), Vec::new());
+    wait_until("all are read", || {
+        read.extend(disk.entries_at_hand(GROUP, read.len() as u64 + 1, 301, 50_000));
+        read.len() == entries.len()
+    });
+    assert_eq!(read, entries);
+}

@@ -105,3 +105,10 @@ pub fn files(folder: &Path, ending: &str) -> Vec<PathBuf> {
     found.sort();
     found
 }
+
+/// Takes a file out of the page cache.
+pub fn evict(file: &Path) {
+    if let Ok(file) = std::fs::File::open(file) {
+        rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+}
