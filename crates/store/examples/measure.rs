@@ -279,7 +279,7 @@ fn empty_page_cache(args: &Args) {
 fn measure_reads(lane: &[Group], end: Timestamp) {
     let mut random = SmallRng::seed_from_u64(u64::MAX);
     let book = &lane[0].book;
-    for millis in [2, 1_000, 30_000] {
+    for millis in [2, 50, 1_000, 30_000] {
         time_each(&format!("the hot wallet {millis} ms ago"), || {
             let ago = Span::from_nanos(random.random_range(900_000..1_100_000) * millis);
             book.balance_at(0, end - ago)

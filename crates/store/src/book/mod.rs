@@ -23,7 +23,7 @@ use meridian_time::Timestamp;
 
 use crate::codec::Opening;
 use crate::failure::Outcome;
-use crate::memory::{Amounts, Guide, Memtable, Visitor, Wallets};
+use crate::memory::{Guide, Memtable, Visitor, Wallets};
 use crate::runs::{Bookmarks, RunArchive};
 pub(crate) use archive::{Archive, Archives};
 pub(crate) use firsts::Firsts;
@@ -71,14 +71,14 @@ impl Visitor for SumAbove {
     }
 
     #[inline]
-    fn opens_block(&mut self, amounts: &Amounts) -> bool {
+    fn takes_sum(&mut self, sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
         let Position { timestamp, .. } = self.position;
         // In the middle of a timestamp the identities matter.
-        if self.position != Position::end_of(timestamp) {
-            return true;
+        let is_enough = self.position == Position::end_of(timestamp);
+        if is_enough {
+            self.sum = self.sum.wrapping_add(sum_above(timestamp));
         }
-        self.sum = self.sum.wrapping_add(amounts.sum_above(timestamp));
-        false
+        is_enough
     }
 
     #[inline]

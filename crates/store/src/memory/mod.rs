@@ -13,7 +13,7 @@ use crate::codec::Opening;
 pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher};
 pub use postings::Postings;
-pub use summaries::{Amounts, Summaries, Visitor};
+pub use summaries::{Summaries, Visitor};
 pub use wallets::Wallets;
 
 /// The writes between two checkpoints, in the order they came.

@@ -2,8 +2,11 @@
 //!
 //! A read of the past needs the sum of a wallet's postings above some position. For most wallets
 //! that is a step or two along the chain. A hot wallet has a million, so every [`BLOCK`] of them
-//! gets a summary, as does every [`BLOCK`] of summaries, and a read opens only those that straddle
-//! its position. Nothing is kept sorted, so a posting that comes late costs no more than another.
+//! gets a summary, as does every [`FAN`] of summaries, and a read opens only those that straddle
+//! its position. So a posting that comes late costs no more than another.
+//!
+//! But when all come late, hundreds of blocks straddle each read. So a summary gets a sorted copy
+//! of its amounts once the reads below it have done as much work as sorting would.
 
 use bytemuck::{Pod, Zeroable};
 use meridian_engine::Slot;
@@ -14,6 +17,11 @@ use rustc_hash::FxHashMap;
 use super::arena::Arena;
 use super::postings::{BLOCK, Link, Posting, Postings};
 
+const FAN: usize = 8;
+/// Sorting any more than a summary of this level covers would be felt in a lane's turn.
+const SORTED_LEVEL_MAX: usize = 2;
+/// Sorting a block costs about as much as summing it so many times.
+const SORTING_COST: u32 = 24;
 /// A read that ends within this many postings does without summaries.
 const SHORT_STEPS: usize = BLOCK;
 /// Each step along a chain is a cache miss, and so many chains can wait for memory together.
@@ -24,35 +32,59 @@ struct Summary {
     oldest: i64,
     newest: i64,
     sum: i64,
+    /// How many blocks below it reads have summed.
+    work: u32,
+    /// Its place among the [`Sorted`].
+    sorted: Option<u32>,
 }
 
 impl Summary {
-    const EMPTY: Self = Self { oldest: i64::MAX, newest: i64::MIN, sum: 0 };
+    const EMPTY: Self = Self { oldest: i64::MAX, newest: i64::MIN, sum: 0, work: 0, sorted: None };
 
     fn join(self, other: Self) -> Self {
         Self {
             oldest: self.oldest.min(other.oldest),
             newest: self.newest.max(other.newest),
             sum: self.sum.wrapping_add(other.sum),
+            ..Self::EMPTY
         }
     }
 }
 
-/// A second copy of a block's amounts, side by side. Under overload postings come seconds late and
-/// thousands of blocks straddle a read, which is too many chains to follow.
+/// A second copy of a block's amounts, side by side. A chain is too slow to follow at every read.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
-pub struct Amounts {
+struct Amounts {
     timestamps: [i64; BLOCK],
     changes: [i64; BLOCK],
 }
 
 impl Amounts {
     #[inline]
-    pub fn sum_above(&self, at: Timestamp) -> i64 {
+    fn sum_above(&self, at: Timestamp) -> i64 {
         let above =
             |(timestamp, change): (&i64, &i64)| change & -i64::from(*timestamp > at.as_nanos());
         self.timestamps.iter().zip(&self.changes).map(above).fold(0, i64::wrapping_add)
+    }
+}
+
+/// Timestamps in order, each with the sum of its change and the later ones.
+struct Sorted(Vec<(i64, i64)>);
+
+impl Sorted {
+    fn new<'a>(blocks: impl Iterator<Item = &'a Amounts>) -> Self {
+        let pairs = |block: &'a Amounts| block.timestamps.into_iter().zip(block.changes);
+        let mut rows: Vec<_> = blocks.flat_map(pairs).collect();
+        rows.sort_unstable_by_key(|(timestamp, _)| *timestamp);
+        for at in (1..rows.len()).rev() {
+            rows[at - 1].1 = rows[at - 1].1.wrapping_add(rows[at].1);
+        }
+        Self(rows)
+    }
+
+    fn sum_above(&self, at: Timestamp) -> i64 {
+        let first = self.0.partition_point(|(timestamp, _)| *timestamp <= at.as_nanos());
+        self.0.get(first).map_or(0, |(_, sum)| *sum)
     }
 }
 
@@ -62,16 +94,17 @@ struct Hot {
     first: Link,
     /// The last posting of each block, and the number of its [`Amounts`].
     blocks: Vec<(Link, u32)>,
-    /// Level 0 has a summary for each block, and each further level one for [`BLOCK`] of those below.
+    /// Level 0 has a summary for each block, and each further level one for [`FAN`] of those below.
     levels: Vec<Vec<Summary>>,
+    sorted: Vec<Sorted>,
 }
 
 pub trait Visitor {
     /// Whether to be shown the postings that lie between these timestamps and sum to `sum`.
     fn opens(&mut self, oldest: Timestamp, newest: Timestamp, sum: i64) -> bool;
-    /// The same for a block that was opened, knowing its amounts.
-    fn opens_block(&mut self, _amounts: &Amounts) -> bool {
-        true
+    /// Whether it makes do with the sum of some opened postings above a timestamp of its choice.
+    fn takes_sum(&mut self, _sum_above: impl FnOnce(Timestamp) -> i64) -> bool {
+        false
     }
     fn posting(&mut self, position: Position, change: i64);
 }
@@ -134,20 +167,26 @@ impl Summaries {
             // The rest of the block is in an older memtable.
             let Some(posting) = postings.follow(slot, link, below) else { return };
             let Posting { timestamp, change, previous, .. } = *posting;
-            summary = summary.join(Summary { oldest: timestamp, newest: timestamp, sum: change });
+            summary = summary.join(Summary {
+                oldest: timestamp,
+                newest: timestamp,
+                sum: change,
+                ..Summary::EMPTY
+            });
             (amounts.timestamps[at], amounts.changes[at]) = (timestamp, change);
             (below, link) = (link, previous);
         }
-        let first = || Hot { first: below, blocks: Vec::new(), levels: Vec::new() };
+        let first =
+            || Hot { first: below, blocks: Vec::new(), levels: Vec::new(), sorted: Vec::new() };
         let hot = self.hot.entry(slot).or_insert_with(first);
         hot.blocks.push((last, self.amounts.push(amounts)));
         for level in &mut hot.levels {
             level.push(summary);
-            if level.len() % BLOCK != 0 {
+            if level.len() % FAN != 0 {
                 return;
             }
             summary =
-                level[level.len() - BLOCK..].iter().copied().fold(Summary::EMPTY, Summary::join);
+                level[level.len() - FAN..].iter().copied().fold(Summary::EMPTY, Summary::join);
         }
         hot.levels.push(vec![summary]);
     }
@@ -166,7 +205,7 @@ impl Summaries {
         let mut hot = None;
         if !is_short(postings, slot, link, floor) {
             self.catch_up(postings);
-            hot = self.hot.get(&slot);
+            hot = self.hot.get_mut(&slot);
         }
         let mut below = postings.rows.len();
         while let Some(posting) = postings.follow(slot, link, below) {
@@ -174,14 +213,15 @@ impl Summaries {
                 return None;
             }
             if let Some(hot) =
-                hot.filter(|hot| hot.blocks.last().is_some_and(|last| last.0 == link))
+                hot.take_if(|hot| hot.blocks.last().is_some_and(|last| last.0 == link))
             {
                 // From the top down, the summaries that no higher one covers run from old to new.
                 let mut covered = 0;
-                for (level, summaries) in hot.levels.iter().enumerate().rev() {
-                    (covered..summaries.len())
-                        .for_each(|at| self.descend(postings, hot, level, at, visitor));
-                    covered = summaries.len() * BLOCK;
+                for level in (0..hot.levels.len()).rev() {
+                    for at in covered..hot.levels[level].len() {
+                        hot.descend((postings, &self.amounts), level, at, visitor);
+                    }
+                    covered = hot.levels[level].len() * FAN;
                 }
                 (below, link) = (hot.first, postings.rows[hot.first].previous);
             } else {
@@ -191,32 +231,57 @@ impl Summaries {
         }
         Some(link)
     }
+}
 
+impl Hot {
+    /// Returns how many blocks it summed.
     fn descend(
-        &self,
-        postings: &Postings,
-        hot: &Hot,
+        &mut self,
+        (postings, amounts): (&Postings, &Arena<Amounts>),
         level: usize,
         at: usize,
         visitor: &mut impl Visitor,
-    ) {
-        let Summary { oldest, newest, sum } = hot.levels[level][at];
+    ) -> u32 {
+        let Summary { oldest, newest, sum, work, sorted } = self.levels[level][at];
         if !visitor.opens(Timestamp::from_nanos(oldest), Timestamp::from_nanos(newest), sum) {
-            return;
+            return 0;
+        } else if level == 0 {
+            return self.open_block((postings, amounts), at, visitor);
+        } else if let Some(sorted) = sorted
+            && visitor.takes_sum(|at| self.sorted[sorted as usize].sum_above(at))
+        {
+            return 1;
         }
-        if level > 0 {
-            (at * BLOCK..(at + 1) * BLOCK)
-                .for_each(|at| self.descend(postings, hot, level - 1, at, visitor));
-            return;
+        let below = |at| self.descend((postings, amounts), level - 1, at, visitor);
+        let more = (at * FAN..(at + 1) * FAN).map(below).sum();
+        let (summary, blocks) = (&mut self.levels[level][at], FAN.pow(level as u32));
+        summary.work = work.saturating_add(more);
+        if level <= SORTED_LEVEL_MAX
+            && sorted.is_none()
+            && summary.work > SORTING_COST * blocks as u32
+        {
+            summary.sorted = Some(self.sorted.len() as u32);
+            let blocks = self.blocks[at * blocks..][..blocks].iter();
+            self.sorted.push(Sorted::new(blocks.map(|block| &amounts[block.1])));
         }
-        let (mut link, amounts) = hot.blocks[at];
-        if !visitor.opens_block(&self.amounts[amounts]) {
-            return;
+        more
+    }
+
+    fn open_block(
+        &self,
+        (postings, amounts): (&Postings, &Arena<Amounts>),
+        at: usize,
+        visitor: &mut impl Visitor,
+    ) -> u32 {
+        let (mut link, number) = self.blocks[at];
+        if visitor.takes_sum(|at| amounts[number].sum_above(at)) {
+            return 1;
         }
         for _ in 0..BLOCK {
             let posting = &postings.rows[link];
             visitor.posting(posting.position(), posting.change);
             link = posting.previous;
         }
+        0
     }
 }

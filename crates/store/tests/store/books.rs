@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use meridian_engine::{Book as _, Disk as _, LogWrite, Read};
-use meridian_model::{Position, Scan};
+use meridian_model::{Identity, Position, Scan};
 use meridian_store::Kind;
 use meridian_time::Timestamp;
 use rand::rngs::SmallRng;
@@ -74,6 +74,26 @@ fn a_hot_wallet_is_read_right_in_memory_while_frozen_and_on_disk() {
     (0..300).for_each(|_| model.check_some(&book, &mut random));
     wait_until("the checkpoint is saved", || saved(&book) == Some(1));
     (0..300).for_each(|_| model.check_some(&book, &mut random));
+}
+
+/// So many reads, among postings that are all late, that summaries of every level get sorted.
+#[test]
+fn a_hot_wallet_whose_postings_are_late_is_read_right_however_often() {
+    let folder = create(Kind::Runs);
+    let (_node, mut book) = Node::open(folder.path(), Kind::Runs);
+    Model::new(8).write(Some(&mut book), 1);
+    let (mut random, mut postings) = (SmallRng::seed_from_u64(8), Vec::new());
+    let opening = book.account(0).balance;
+    for now in 0..12_000i64 {
+        let (nanos, change) = (now - random.random_range(0..5_000), random.random::<i64>());
+        let identity = Identity { owner: 0, id: now as u128 };
+        book.post(0, Position { timestamp: Timestamp::from_nanos(nanos), identity }, change);
+        postings.push((nanos, change));
+        let at = now - random.random_range(0..7_000);
+        let sum = |sum: i64, posting: &(i64, i64)| sum.wrapping_add(posting.1);
+        let expected = postings.iter().filter(|posting| posting.0 <= at).fold(opening, sum);
+        assert_eq!(book.balance_at(0, Timestamp::from_nanos(at)), expected);
+    }
 }
 
 #[test]
