@@ -1,6 +1,5 @@
 //! A run from start to end: prepare the wallets, send the load, settle what is in doubt, and check.
 
-mod alarm;
 mod prepare;
 mod recorder;
 mod sender;

@@ -6,15 +6,16 @@
 use std::io;
 use std::iter::Peekable;
 use std::sync::Arc;
+use std::time::Instant;
 
 use meridian_client::{Client, Completion, Feed, Item};
 use meridian_history::{Answer, Op};
 use meridian_model::ReadAt;
 use meridian_time::{Monotonic, Span};
+use meridian_timekeeper::Alarm;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::Semaphore;
 
-use super::alarm::Alarm;
 use super::recorder::{Recorder, Sent, answer_of};
 use crate::load::Requests;
 use crate::now;
@@ -32,8 +33,8 @@ struct Sender<'a> {
     runtime: &'a Handle,
     recorder: &'a Recorder,
     requests: Peekable<Requests<'a>>,
-    /// When the next batch is made.
-    due: Monotonic,
+    /// When the next batch is made, by the history's counter and by the alarm's.
+    due: (Monotonic, Instant),
     alarm: Alarm,
     audits: Arc<Semaphore>,
 }
@@ -48,11 +49,16 @@ pub(super) fn send(
     Builder::new_current_thread().enable_all().build()?.block_on(async {
         let all_audits = Arc::new(Semaphore::new(AUDITS_AT_ONCE as usize));
         let (requests, audits) = (requests.peekable(), all_audits.clone());
-        let (due, alarm) = (recorder.origin.counter, Alarm::new()?);
+        let (due, alarm) = (by_both(recorder.origin.counter), Alarm::new()?);
         client.drive(Sender { client, runtime, recorder, requests, due, alarm, audits }).await;
         drop(all_audits.acquire_many(AUDITS_AT_ONCE).await);
         Ok(())
     })
+}
+
+fn by_both(at: Monotonic) -> (Monotonic, Instant) {
+    let left = (at - now()).max(Span::ZERO);
+    (at, Instant::now() + left.to_duration())
 }
 
 impl Feed for Sender<'_> {
@@ -60,7 +66,7 @@ impl Feed for Sender<'_> {
 
     fn take(&mut self, room: usize, items: &mut Vec<(Sent, Item)>) -> bool {
         let (origin, start) = (self.recorder.origin, now());
-        if start < self.due {
+        if start < self.due.0 {
             return true;
         }
         let (now_us, mut taken, mut shed) = (origin.micros_to(start), 0, Vec::new());
@@ -84,7 +90,7 @@ impl Feed for Sender<'_> {
         }
         let Some(next) = self.requests.peek() else { return false };
         let rested = if taken == 0 || taken == BATCH_MAX { start } else { start + TICK };
-        self.due = origin.after_us(next.at_us).max(rested);
+        self.due = by_both(origin.after_us(next.at_us).max(rested));
         true
     }
 
@@ -93,7 +99,7 @@ impl Feed for Sender<'_> {
     }
 
     async fn wait(&mut self) {
-        self.alarm.sleep_until(self.due).await;
+        self.alarm.ring_by(self.due.1).await;
     }
 }
 

@@ -8,8 +8,8 @@
 //! A lane is turned by one thread at a time, under its seat's lock. A summons is never lost: it
 //! raises the seat's flag and then rings its worker, and a move does the same for the new worker.
 
-mod alarm;
 mod plan;
+mod relief;
 
 use std::io;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+use meridian_timekeeper::Alarm;
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
@@ -25,8 +26,8 @@ use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::pace::Pacer;
-use alarm::Alarm;
 use plan::{Planner, SOCKETS, Worker};
+pub use relief::Relief;
 
 /// How often the load is weighed.
 const WEIGHING: Duration = Duration::from_millis(20);
@@ -63,6 +64,7 @@ pub struct Crew {
     sockets_bell: Notify,
     /// Worker `n` is hand `n - 1`.
     hands: OnceLock<Vec<Thread>>,
+    relief: Mutex<Option<Relief>>,
 }
 
 impl Crew {
@@ -79,7 +81,12 @@ impl Crew {
         pace: Duration,
     ) -> io::Result<Arc<Self>> {
         let seats = (0..lanes).map(|_| Seat::default()).collect();
-        let crew = Arc::new(Self { seats, sockets_bell: Notify::new(), hands: OnceLock::new() });
+        let crew = Arc::new(Self {
+            seats,
+            sockets_bell: Notify::new(),
+            hands: OnceLock::new(),
+            relief: Mutex::new(None),
+        });
         let spawn = |worker: Worker| {
             let (crew, thread) = (crew.clone(), std::thread::Builder::new());
             let thread = thread.name(format!("lanes-{worker}"));
@@ -206,6 +213,12 @@ impl Crew {
                 self.call(seat);
             }
         }
+        let mut relief = self.relief.lock();
+        *relief = relief::choose(planner.loads(), *relief);
+    }
+
+    pub fn relief(&self) -> Option<Relief> {
+        *self.relief.lock()
     }
 }
 

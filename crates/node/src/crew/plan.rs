@@ -42,6 +42,11 @@ impl Planner {
         }
     }
 
+    /// Of each lane.
+    pub fn loads(&self) -> &[f64] {
+        &self.lanes
+    }
+
     pub fn uses_hands(&self) -> bool {
         self.hands > 0
     }

@@ -88,6 +88,15 @@ impl Lanes {
         wallet.map_or(0, |wallet| self.of_group(self.topology.sharding.group_of(wallet)))
     }
 
+    /// For a batch: like [`Self::of_request`], but it passes over a lane that has too much to do.
+    pub fn dealer(&self) -> impl Fn(&Request) -> usize {
+        let relief = self.crew.relief();
+        move |request| {
+            let own = self.of_request(request);
+            relief.filter(|relief| relief.lane == own).map_or(own, |relief| relief.stand_in)
+        }
+    }
+
     /// Every request gets a reply, which is a refusal at once if the lane is full.
     pub fn submit(&self, lane: usize, submission: Submission) {
         self.submit_all([(lane, submission)]);

@@ -68,12 +68,12 @@ impl Exchange {
         let submit = |lane, (tags, requests)| {
             wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
         };
-        let mut failed = Tagged::new();
+        let (lane_for, mut failed) = (self.lanes.dealer(), Tagged::new());
         batch.for_each_request(|tag, request| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
             Ok(request) => {
-                let lane = self.lanes.of_request(&request);
+                let lane = lane_for(&request);
                 let (tags, requests) = &mut hands[lane];
                 if tags.is_empty() {
                     tags.reserve(share);
@@ -86,6 +86,7 @@ impl Exchange {
                 }
             }
         })?;
+        drop(lane_for);
         for (lane, hand) in hands.into_iter().enumerate().filter(|(_, hand)| !hand.0.is_empty()) {
             submit(lane, hand);
         }

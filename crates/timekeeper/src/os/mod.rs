@@ -1,5 +1,6 @@
 //! What the clock needs from Linux.
 
+pub mod alarm;
 pub mod counter;
 pub mod freeze;
 pub mod precise;
