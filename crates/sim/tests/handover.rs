@@ -140,6 +140,29 @@ fn a_node_that_cannot_save_its_books_hands_over_and_takes_back_afterwards() -> R
 }
 
 #[test]
+fn a_node_that_returns_is_handed_nothing_until_it_has_been_level_for_a_while()
+-> Result<(), Violation> {
+    let mut stage = Stage::new(Shape { nodes: 3, groups: 2, ..quick() }, 1)?;
+    let away = Span::from_secs(10);
+    stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: away });
+    stage.load(away + GAP)?;
+    let is_behind = |world: &World| {
+        let mut pairs = world.replicas_on(0).into_iter().zip(world.replicas_on(1));
+        pairs.any(|(ours, theirs)| ours.last_index + 200 < theirs.last_index)
+    };
+    let (returned_at, mut behind_at) = (stage.world.now(), stage.world.now());
+    while stage.count("handovers") == 0 {
+        if is_behind(&stage.world) {
+            behind_at = stage.world.now();
+        }
+        stage.load(GAP * 20)?;
+    }
+    assert!(behind_at - returned_at > Span::from_millis(500), "it should have far to go");
+    assert!(stage.world.now() - behind_at > Span::from_secs(2));
+    stage.judge()
+}
+
+#[test]
 fn what_an_heir_kept_is_served_elsewhere_if_it_dies() -> Result<(), Violation> {
     let mut stage = Stage::new(quick(), 1)?;
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });
