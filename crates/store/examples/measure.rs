@@ -286,8 +286,15 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
         });
     }
     let (start, at) = (Instant::now(), end - Span::from_secs(30));
-    let row = |slot| book.balance_at(slot, at) + book.account(slot).terms.opening_balance;
-    std::hint::black_box((0..book.wallets()).map(row).sum::<i64>());
+    for from in (0..book.wallets()).step_by(1_024) {
+        if let Some(mut is_done) = book.page_in(Read::Page(Scan::Totals { from }, at, 1_024)) {
+            while !is_done() {
+                std::thread::yield_now();
+            }
+        }
+        let page = from..book.wallets().min(from + 1_024);
+        std::hint::black_box(page.map(|slot| book.balance_at(slot, at)).sum::<i64>());
+    }
     println!("an audit 30 s ago, per wallet: {:.1?}", start.elapsed() / book.wallets());
 }
 

@@ -20,25 +20,29 @@ pub const PAGE_BYTES: usize = 4_096;
 /// The most that one thread ever has in the device's queue ahead of the log.
 pub const PIECE_BYTES: usize = 256 << 10;
 
-/// Whether a read may wait for the disk. If not, and it would have to, it fails with `WouldBlock`.
+/// What a read does about bytes that are not in the cache.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Patience {
     Wait,
+    /// Waits, and fetches the piece that starts there, for the reads that will follow.
+    ReadAhead,
+    /// Fails with `WouldBlock`.
     CacheOnly,
 }
 
 pub fn read(file: &File, buffer: &mut [u8], offset: u64, patience: Patience) -> io::Result<()> {
-    if patience == Patience::Wait {
-        return file.read_exact_at(buffer, offset);
+    if patience != Patience::Wait {
+        let wanted = buffer.len();
+        match preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
+            Ok(bytes) if bytes == wanted => return Ok(()),
+            // Some file systems cannot tell, such as those that are in memory anyway.
+            Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
+            // A read that waits will meet any real error again.
+            _ if patience == Patience::CacheOnly => return Err(io::ErrorKind::WouldBlock.into()),
+            _ => advise(file, offset..offset + PIECE_BYTES as u64, Advice::WillNeed),
+        }
     }
-    let wanted = buffer.len();
-    match preadv2(file, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        Ok(bytes) if bytes == wanted => Ok(()),
-        // Some file systems cannot tell, such as those that are in memory anyway.
-        Err(Errno::OPNOTSUPP | Errno::NOSYS) => file.read_exact_at(buffer, offset),
-        // A read that waits will meet any real error again.
-        _ => Err(io::ErrorKind::WouldBlock.into()),
-    }
+    file.read_exact_at(buffer, offset)
 }
 
 /// Advice changes no data, so whether it is taken does not matter.
@@ -48,10 +52,6 @@ fn advise(file: &File, bytes: Range<u64>, advice: Advice) {
 
 pub fn never_read_ahead(file: &File) {
     advise(file, 0..0, Advice::Random);
-}
-
-pub fn fetch_piece(file: &File, offset: u64) {
-    advise(file, offset..offset + PIECE_BYTES as u64, Advice::WillNeed);
 }
 
 /// An empty range goes to the end of the file.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 
 use crate::background::{Background, Closing};
 use crate::book::{Archives, Services, Shelf};
-use crate::cache::Patience::{CacheOnly, Wait};
+use crate::cache::Patience::{CacheOnly, ReadAhead};
 use crate::copy::{FrameReader, FrameWriter, Throttle};
 use crate::failure::{Outcome, ensure, explain_library_panics};
 use crate::folder::Folder;
@@ -241,7 +241,7 @@ impl meridian_engine::Disk for Disk {
     type Book = Book;
 
     fn entries(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {
-        self.0.log.entries(group, low..high, bytes_max, Wait).or_stop(&self.0.services.folder)
+        self.0.log.entries(group, low..high, bytes_max, ReadAhead).or_stop(&self.0.services.folder)
     }
 
     fn entries_at_hand(&self, group: GroupId, low: u64, high: u64, bytes_max: u64) -> Vec<Entry> {

@@ -13,8 +13,11 @@ use meridian_model::{Commit, Identity, Position, Scan};
 use meridian_time::Timestamp;
 
 use super::{Book, Firsts, Past};
-use crate::cache::Patience::{CacheOnly, Wait};
+use crate::cache::Patience::{CacheOnly, ReadAhead, Wait};
 use crate::runs::{Bookmarks, RunArchive};
+
+/// A read of so many wallets is an audit's, which will want the blocks that follow too.
+const DENSE_SLOTS: usize = 64;
 
 /// The part of a read that may need the disk.
 pub enum Missing {
@@ -29,9 +32,12 @@ impl Missing {
         let marks = &mut Bookmarks::default();
         match self {
             Self::Decision(identity) => runs.decision(identity, marks, Wait).map(drop),
-            Self::Balances(slots, at) => slots.into_iter().try_for_each(|slot| {
-                runs.sum_above(slot, Position::end_of(at), marks, Wait).map(drop)
-            }),
+            Self::Balances(slots, at) => {
+                let patience = if slots.len() >= DENSE_SLOTS { ReadAhead } else { Wait };
+                let read =
+                    |slot| runs.sum_above(slot, Position::end_of(at), marks, patience).map(drop);
+                slots.into_iter().try_for_each(read)
+            }
             Self::Statement(slot, mut firsts) => runs.statement(slot, &mut firsts),
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
         }

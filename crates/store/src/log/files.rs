@@ -30,14 +30,9 @@ pub struct LogFile {
 
 impl LogFile {
     pub fn read(&self, place: Place, patience: Patience) -> io::Result<Vec<u8>> {
-        let (mut spelled, offset) = (vec![0; place.bytes as usize], place.offset.into());
-        let mut read = cache::read(&self.file, &mut spelled, offset, Patience::CacheOnly);
-        if read.is_err() && patience == Patience::Wait {
-            // Whoever wants this entry will want the next, and so will the other groups.
-            cache::fetch_piece(&self.file, offset);
-            read = cache::read(&self.file, &mut spelled, offset, patience);
-        }
-        read.map(|()| spelled).in_file(&self.path)
+        let mut spelled = vec![0; place.bytes as usize];
+        cache::read(&self.file, &mut spelled, place.offset.into(), patience).in_file(&self.path)?;
+        Ok(spelled)
     }
 
     pub fn bytes(&self) -> io::Result<u64> {

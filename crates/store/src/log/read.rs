@@ -58,7 +58,7 @@ impl LogFiles {
     pub fn fetch(&self, group: GroupId, indexes: Range<u64>) -> io::Result<()> {
         let mut bytes = 0;
         for (file, place) in indexes.map_while(|index| self.index.lock().locate(group, index)) {
-            bytes += file.read(place, Patience::Wait)?.len() as u64;
+            bytes += file.read(place, Patience::ReadAhead)?.len() as u64;
             if bytes >= FETCH_BYTES {
                 break;
             }

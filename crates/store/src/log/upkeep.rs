@@ -133,7 +133,7 @@ impl LogFiles {
         let places: Vec<_> = held.take_while(fits).collect();
         drop(index);
         let read = |(group, at, place)| {
-            let spelled = from.read(place, Patience::Wait)?;
+            let spelled = from.read(place, Patience::ReadAhead)?;
             record::entry(group, at, &spelled).in_file(&from.path)?;
             Ok((group, at, place, spelled))
         };

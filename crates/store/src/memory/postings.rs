@@ -13,7 +13,7 @@ use super::arena::Arena;
 use super::sort;
 
 pub const BLOCK: usize = 32;
-const PREFETCH_AHEAD: usize = 16;
+const PREFETCH_AHEAD: usize = 24;
 
 /// A posting's place in some memtable.
 pub type Link = u32;
@@ -94,7 +94,7 @@ impl Postings {
                 let posting = &self.rows[*key as Link];
                 postings.push((posting.position(), posting.change));
             }
-            if postings.len() > 1 {
+            if !postings.is_sorted_by_key(|(position, _)| position) {
                 let order = |(at, (position, _)): (u32, &(Position, _))| (position.timestamp, at);
                 by_time.clear();
                 by_time.extend((0..).zip(&postings).map(order));

@@ -185,6 +185,12 @@ pub struct Source<'a> {
 }
 
 impl Source<'_> {
+    /// For a block whose neighbours are of no use.
+    pub fn sparsely(self) -> Self {
+        let reads_ahead = self.patience == Patience::ReadAhead;
+        if reads_ahead { self.file.source(Patience::Wait) } else { self }
+    }
+
     pub fn read(self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut read = |descriptor: &File| cache::read(descriptor, buffer, offset, self.patience);
         match &self.file.descriptor {

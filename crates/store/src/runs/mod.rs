@@ -10,6 +10,7 @@
 
 mod file;
 mod filter;
+mod leaf;
 mod run;
 mod sieve;
 mod table;
@@ -38,6 +39,7 @@ use sieve::Sieve;
 use table::Cursor;
 
 const FAN_IN: usize = 8;
+const _: () = assert!(FAN_IN.is_power_of_two(), "a merge is a knockout tournament");
 /// Merges of more than this have a thread of their own, so that small runs never pile up behind one.
 const SHORT_MERGE_BYTES_MAX: u64 = 1 << 30;
 const SCRUB_BYTES_PER_SECOND: f64 = 32e6;

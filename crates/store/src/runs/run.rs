@@ -10,6 +10,7 @@ use meridian_time::Timestamp;
 
 use super::file::{RunFile, Source, Stream};
 use super::filter::Filter;
+use super::leaf::Column;
 use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Layout, Root};
 use crate::book::Firsts;
@@ -36,13 +37,14 @@ pub enum Table {
 
 impl Table {
     pub const fn layout(self) -> Layout {
-        let (key_bytes, value_bytes) = match self {
-            Self::Openings | Self::Totals => (4, None),
-            Self::Postings => (POSTING_KEY_BYTES, Some(8)),
-            Self::Decisions => (POSITION_BYTES, None),
-            Self::Identities => (16, Some(0)),
+        use Column::*;
+        let (key_bytes, value_bytes, columns): (_, _, &[_]) = match self {
+            Self::Openings | Self::Totals => (4, None, &[U32]),
+            Self::Postings => (POSTING_KEY_BYTES, Some(8), &[U32, U64, U64, U64, U64, U64]),
+            Self::Decisions => (POSITION_BYTES, None, &[U64; 4]),
+            Self::Identities => (16, Some(0), &[U64; 2]),
         };
-        Layout { key_bytes, value_bytes }
+        Layout { key_bytes, value_bytes, columns }
     }
 }
 
@@ -72,12 +74,18 @@ pub struct Run {
     pub file: RunFile,
 }
 
+/// Sums that are near each other stay so, on either side of zero.
+#[inline]
+pub fn spell_sum(sum: i64) -> [u8; 8] {
+    (sum ^ i64::MIN).to_be_bytes()
+}
+
 /// The sum in the cursor's row, or nothing if the wallet has no more postings.
 #[inline]
 pub fn remaining(cursor: &Cursor, slot: &[u8]) -> i64 {
     match cursor.row() {
         Some((key, sum)) if key[..4] == slot[..4] => {
-            i64::from_le_bytes(sum.try_into().expect("the layout fixes the length"))
+            i64::from_be_bytes(sum.try_into().expect("the layout fixes the length")) ^ i64::MIN
         }
         _ => 0,
     }
@@ -86,12 +94,13 @@ pub fn remaining(cursor: &Cursor, slot: &[u8]) -> i64 {
 impl Run {
     pub fn new(file: RunFile, summary: Summary, sieves: &Sieves) -> io::Result<Self> {
         let filter = Filter::locate(&file, summary.filter_offset, summary.decisions)?;
-        let share = sieves.admit(filter, file.source(Patience::Wait))?;
+        let share = sieves.admit(filter, file.source(Patience::ReadAhead))?;
         Ok(Self { summary, filter, share, file })
     }
 
+    /// For reading many rows in order.
     pub fn source(&self) -> Source<'_> {
-        self.file.source(Patience::Wait)
+        self.file.source(Patience::ReadAhead)
     }
 
     pub fn cursor(&self, table: Table) -> Cursor {
@@ -118,14 +127,16 @@ impl Run {
             wallets.restore_opening(&Opening::decode(Input(key).slot()?, value)?)?;
             openings.advance(self.source())?;
         }
-        let mut totals = self.seek(Table::Totals, &[])?;
+        // Totals lie far apart, among the postings.
+        let (mut totals, sparsely) = (self.cursor(Table::Totals), self.source().sparsely());
+        totals.seek(sparsely, &[])?;
         while let Some((key, value)) = totals.row() {
             let (mut slot, mut input) = (Input(key).slot()?, Input(value));
             while !input.0.is_empty() {
                 slot = slot.wrapping_add(input.unsigned()? as Slot);
                 wallets.restore_total(slot, self.summary.newest, input.signed()?)?;
             }
-            totals.advance(self.source())?;
+            totals.advance(sparsely)?;
         }
         Ok(())
     }

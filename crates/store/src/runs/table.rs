@@ -1,6 +1,6 @@
 //! A sorted table inside a run: a B-tree that is built from the leaves up and never changed.
 //!
-//! A leaf is rows, one after another. An inner block is, for each child, its last key and a
+//! A leaf is rows, packed by `leaf.rs`. An inner block is, for each child, its last key and a
 //! [`Pointer`]. The checksum of a block is in the pointer to it, so the root's, in the manifest,
 //! vouches for the whole table and also catches a block that is sound but in the wrong place.
 
@@ -9,13 +9,14 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::file::{FileWriter, RunFile, Source, Stream};
+use super::leaf::{Column, Packer};
 use crate::codec::{self, Input};
 use crate::failure::{Outcome, ensure};
 
 /// A block is closed once it has this much. Smaller ones make a lookup cheaper and a scan dearer.
 const BLOCK_BYTES: usize = 4_096;
 /// Well above a block that ends in the largest row.
-const BLOCK_BYTES_MAX: u32 = 256 << 10;
+pub const BLOCK_BYTES_MAX: u32 = 256 << 10;
 const POINTER_BYTES: usize = 16;
 const HEIGHT_MAX: u8 = 12;
 
@@ -25,9 +26,17 @@ pub struct Layout {
     pub key_bytes: usize,
     /// `None` if each value comes with its length.
     pub value_bytes: Option<usize>,
+    /// The numbers that a row starts with: all of the key, and any part of a value of fixed length.
+    pub columns: &'static [Column],
 }
 
 impl Layout {
+    pub const COLUMNS_MAX: usize = 6;
+
+    pub fn row_bytes(self) -> Option<usize> {
+        Some(self.key_bytes + self.value_bytes?)
+    }
+
     fn of_inner_blocks(self) -> Self {
         Self { value_bytes: Some(POINTER_BYTES), ..self }
     }
@@ -84,21 +93,20 @@ pub struct TableWriter {
     layout: Layout,
     /// The open block of each level, leaves first.
     blocks: Vec<Vec<u8>>,
-    /// Where the last row of the open leaf starts.
-    last_row: usize,
+    packer: Packer,
 }
 
 impl TableWriter {
     pub fn new(layout: Layout) -> Self {
-        Self { layout, blocks: vec![Vec::new()], last_row: 0 }
+        Self { layout, blocks: vec![Vec::new()], packer: Packer::default() }
     }
 
-    /// Keys must not fall.
-    #[inline]
+    /// Keys must not fall. It is inlined so that the callers' fixed lengths make the copies cheap.
+    #[inline(always)]
     pub fn push(&mut self, file: &mut FileWriter, key: &[u8], value: &[u8]) -> io::Result<()> {
         debug_assert_eq!(key.len(), self.layout.key_bytes);
         let leaf = &mut self.blocks[0];
-        self.last_row = leaf.len();
+        self.packer.starts.push(leaf.len());
         leaf.extend_from_slice(key);
         if self.layout.value_bytes.is_none() {
             codec::put_unsigned(leaf, value.len() as u64);
@@ -111,13 +119,26 @@ impl TableWriter {
         if self.blocks.len() == level + 1 {
             self.blocks.push(Vec::new());
         }
+        let (block, key_bytes) = (&self.blocks[level], self.layout.key_bytes);
+        let last = match level {
+            0 => *self.packer.starts.last().expect("an empty leaf is not closed"),
+            _ => block.len() - key_bytes - POINTER_BYTES,
+        };
+        let pointer = self.write(file, level)?;
         let [block, parent, ..] = &mut self.blocks[level..] else { unreachable!() };
-        let key_bytes = self.layout.key_bytes;
-        let last = if level == 0 { self.last_row } else { block.len() - key_bytes - POINTER_BYTES };
         parent.extend_from_slice(&block[last..last + key_bytes]);
-        write_block(file, block)?.serialize(parent)?;
+        pointer.serialize(parent)?;
         block.clear();
         if parent.len() >= BLOCK_BYTES { self.close(file, level + 1) } else { Ok(()) }
+    }
+
+    fn write(&mut self, file: &mut FileWriter, level: usize) -> io::Result<Pointer> {
+        if level > 0 {
+            return write_block(file, &self.blocks[level]);
+        }
+        self.packer.pack(self.layout, &self.blocks[0]);
+        self.packer.starts.clear();
+        write_block(file, &self.packer.packed)
     }
 
     pub fn finish(mut self, file: &mut FileWriter) -> io::Result<Option<Root>> {
@@ -128,8 +149,8 @@ impl TableWriter {
             }
             level += 1;
         }
-        let top = Some(&self.blocks[level]).filter(|top| !top.is_empty());
-        let pointer = top.map(|top| write_block(file, top)).transpose()?;
+        let pointer =
+            (!self.blocks[level].is_empty()).then(|| self.write(file, level)).transpose()?;
         Ok(pointer.map(|pointer| Root { pointer, height: level as u8 }))
     }
 }
@@ -149,29 +170,22 @@ struct Level {
     at: usize,
 }
 
-impl Level {
-    fn load(
-        &mut self,
-        source: Source,
-        stream: Option<&mut Stream>,
-        pointer: Pointer,
-    ) -> io::Result<()> {
-        if self.pointer != Some(pointer) {
-            self.pointer = None;
-            let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
-            ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
-            self.block.resize(pointer.bytes as usize, 0);
-            match stream {
-                Some(stream) => stream.read(source.file, pointer.offset, &mut self.block)?,
-                None => source.read(pointer.offset, &mut self.block)?,
-            }
-            let holds = crc32fast::hash(&self.block) == pointer.checksum;
-            ensure(holds, "a block fails its checksum").in_file(&source.file.path)?;
-            self.pointer = Some(pointer);
-        }
-        self.at = 0;
-        Ok(())
+/// Reads a block and checks it.
+fn read_block(
+    source: Source,
+    stream: Option<&mut Stream>,
+    pointer: Pointer,
+    block: &mut Vec<u8>,
+) -> io::Result<()> {
+    let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
+    ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
+    block.resize(pointer.bytes as usize, 0);
+    match stream {
+        Some(stream) => stream.read(source.file, pointer.offset, block)?,
+        None => source.read(pointer.offset, block)?,
     }
+    let holds = crc32fast::hash(block) == pointer.checksum;
+    ensure(holds, "a block fails its checksum").in_file(&source.file.path)
 }
 
 /// A place in a table. It keeps the blocks from the root to its leaf, so a seek near the last one
@@ -185,11 +199,19 @@ pub struct Cursor {
     value: Option<(usize, usize)>,
     /// For the leaves of a table that is read whole.
     stream: Option<Stream>,
+    packer: Packer,
 }
 
 impl Cursor {
     pub fn new(layout: Layout, root: Option<Root>) -> Self {
-        Self { layout, root, levels: Vec::new(), value: None, stream: None }
+        Self {
+            layout,
+            root,
+            levels: Vec::new(),
+            value: None,
+            stream: None,
+            packer: Packer::default(),
+        }
     }
 
     /// For a cursor that will go through all of the table.
@@ -229,8 +251,8 @@ impl Cursor {
     ) -> io::Result<()> {
         for number in (0..=top).rev() {
             let layout = if number == 0 { self.layout } else { self.layout.of_inner_blocks() };
+            self.load(source, number, pointer)?;
             let level = &mut self.levels[number];
-            level.load(source, self.stream.as_mut().filter(|_| number == 0), pointer)?;
             if !key.is_empty() {
                 level.at = layout.search(&level.block, key)?;
             }
@@ -242,6 +264,20 @@ impl Cursor {
             }
         }
         self.land()
+    }
+
+    fn load(&mut self, source: Source, number: usize, pointer: Pointer) -> io::Result<()> {
+        let level = &mut self.levels[number];
+        if level.pointer.take() != Some(pointer) {
+            if number == 0 {
+                read_block(source, self.stream.as_mut(), pointer, &mut self.packer.packed)?;
+                self.packer.unpack(self.layout, &mut level.block).in_file(&source.file.path)?;
+            } else {
+                read_block(source.sparsely(), None, pointer, &mut level.block)?;
+            }
+        }
+        (level.pointer, level.at) = (Some(pointer), 0);
+        Ok(())
     }
 
     fn child(&self, level: usize) -> io::Result<Pointer> {
@@ -285,8 +321,8 @@ mod tests {
     use crate::testing::mutations;
 
     const LAYOUTS: [Layout; 2] = [
-        Layout { key_bytes: 4, value_bytes: Some(200) },
-        Layout { key_bytes: 4, value_bytes: None },
+        Layout { key_bytes: 4, value_bytes: Some(200), columns: &[Column::U32] },
+        Layout { key_bytes: 4, value_bytes: None, columns: &[Column::U32] },
     ];
 
     fn folder() -> (tempfile::TempDir, Arc<RunFolder>) {

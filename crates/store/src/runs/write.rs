@@ -7,9 +7,10 @@ use meridian_engine::Slot;
 use meridian_model::TransferId;
 use meridian_time::Timestamp;
 
+use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter::FilterWriter;
-use super::run::{Run, Summary, Table, remaining};
+use super::run::{Run, Summary, Table, remaining, spell_sum};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
 use crate::codec::{self, Input, POSTING_KEY_BYTES};
@@ -44,7 +45,7 @@ impl RunWriter {
         Self { file, tables, summary, totals: Default::default() }
     }
 
-    #[inline]
+    #[inline(always)]
     fn push(&mut self, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
         // Any new transfer may look among the identities, whether or not clients read the past.
         self.file.is_cached |= matches!(table, Table::Identities);
@@ -109,7 +110,7 @@ pub fn from_memtable(
         let mut sum = postings.iter().fold(0i64, |sum, (_, change)| sum.wrapping_add(*change));
         run.push_total(slot, sum)?;
         for &(position, change) in postings {
-            run.push(Table::Postings, &codec::posting_key(slot, position), &sum.to_le_bytes())?;
+            run.push(Table::Postings, &codec::posting_key(slot, position), &spell_sum(sum))?;
             run.summary.newest = run.summary.newest.max(position.timestamp);
             sum = sum.wrapping_sub(change);
         }
@@ -135,9 +136,12 @@ struct Inputs<'a> {
     runs: &'a [Arc<Run>],
     cursors: Vec<Cursor>,
     /// The start of each cursor's key, which nearly always decides the order alone.
-    prefixes: Vec<u128>,
+    prefixes: [u128; FAN_IN],
+    /// A tournament. The inputs are the second half, and place n has the lower of 2n and 2n + 1.
+    lower: [usize; 2 * FAN_IN],
 }
 
+#[inline]
 fn prefix(cursor: &Cursor) -> u128 {
     let Some((key, _)) = cursor.row() else { return u128::MAX };
     u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
@@ -150,30 +154,36 @@ fn prefix(cursor: &Cursor) -> u128 {
 impl<'a> Inputs<'a> {
     fn new(runs: &'a [Arc<Run>], table: Table) -> io::Result<Self> {
         let cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
-        Ok(Self { runs, prefixes: cursors.iter().map(prefix).collect(), cursors })
+        let prefixes = std::array::from_fn(|input| prefix(&cursors[input]));
+        let lower = std::array::from_fn(|place| place % FAN_IN);
+        let mut inputs = Self { runs, cursors, prefixes, lower };
+        (1..FAN_IN).rev().for_each(|place| inputs.play(place));
+        Ok(inputs)
+    }
+
+    #[inline]
+    fn play(&mut self, place: usize) {
+        let (a, b) = (self.lower[2 * place] % FAN_IN, self.lower[2 * place + 1] % FAN_IN);
+        let mut a_is_lower = self.prefixes[a] < self.prefixes[b];
+        if self.prefixes[a] == self.prefixes[b] {
+            let (a, b) = (self.cursors[a].row(), self.cursors[b].row());
+            a_is_lower = a.is_some_and(|a| b.is_none_or(|b| a.0 <= b.0));
+        }
+        self.lower[place] = std::hint::select_unpredictable(a_is_lower, a, b);
     }
 
     /// Which input has the lowest row, and that row.
     #[inline]
     fn lowest(&self) -> Option<(usize, &[u8], &[u8])> {
-        let (mut input, mut lowest, mut tied) = (0, self.prefixes[0], false);
-        for (other, &prefix) in self.prefixes.iter().enumerate().skip(1) {
-            tied = (tied & (prefix > lowest)) | (prefix == lowest);
-            input = std::hint::select_unpredictable(prefix < lowest, other, input);
-            lowest = lowest.min(prefix);
-        }
-        let row = |input: usize| self.cursors[input].row().map(|(key, value)| (input, key, value));
-        if tied {
-            (0..self.cursors.len()).filter_map(row).min_by_key(|row| row.1)
-        } else {
-            row(input)
-        }
+        let input = self.lower[1];
+        self.cursors[input].row().map(|(key, value)| (input, key, value))
     }
 
     #[inline]
     fn advance(&mut self, input: usize) -> io::Result<()> {
         self.cursors[input].advance(self.runs[input].source())?;
         self.prefixes[input] = prefix(&self.cursors[input]);
+        (1..=FAN_IN.ilog2()).for_each(|round| self.play((FAN_IN + input) >> round));
         Ok(())
     }
 }
@@ -210,7 +220,7 @@ fn merge_postings(run: &mut RunWriter, mut inputs: Inputs) -> io::Result<()> {
             sum = own.fold(0, |sum, (_, cursor)| sum.wrapping_add(remaining(cursor, &key)));
             run.push_total(slot, sum)?;
         }
-        run.push(Table::Postings, &key, &sum.to_le_bytes())?;
+        run.push(Table::Postings, &key, &spell_sum(sum))?;
         sum = sum.wrapping_sub(remaining(&inputs.cursors[input], &key));
         inputs.advance(input)?;
         sum = sum.wrapping_add(remaining(&inputs.cursors[input], &key));
