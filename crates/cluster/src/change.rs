@@ -24,7 +24,7 @@ pub struct Lead {
 
 /// What makes a group hot is mostly credits, and such a record costs about this part of an ordinary
 /// one, which brings a client's request and reads with it.
-const HOT_RECORD_SHARE: f64 = 0.25;
+const HOT_RECORD_SHARE: f64 = 0.5;
 /// A group is pinned anew only if its load has changed by more than this part. Less is noise.
 const CHANGE_MIN: u16 = 4;
 

@@ -180,7 +180,7 @@ fn a_hot_group_is_pinned_to_the_large_node_and_even_load_to_none() {
     let hot = cluster.topology().placement.iter().position(|it| it.wanted[0] == 0).unwrap();
     load[hot] = 2000;
     let pin = cluster.pins_for(&load, 8);
-    assert_eq!(pin, [Lead { group: hot as u32, node: 3, extra_load: 5 }]);
+    assert_eq!(pin, [Lead { group: hot as u32, node: 3, extra_load: 10 }]);
     let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
     assert_eq!(pinned.pins_for(&load, 8), []);
 }
