@@ -6,7 +6,29 @@ use meridian_node::Options;
 
 use crate::common::ClusterArg;
 
+/// How long a node lets work gather. Each link and client wakes it at every step, so the more nodes
+/// there are, the fewer and larger the steps must be.
+struct Cadence {
+    wave_us: u32,
+    linger_us: u32,
+    pace_us: u32,
+    writes_per_s: u32,
+}
+
+impl Cadence {
+    fn for_nodes(nodes: usize) -> Self {
+        match nodes {
+            ..=5 => Self { wave_us: 5_000, linger_us: 1_000, pace_us: 250, writes_per_s: 20_000 },
+            6..=16 => Self { wave_us: 5_000, linger_us: 1_000, pace_us: 500, writes_per_s: 3_000 },
+            _ => Self { wave_us: 10_000, linger_us: 2_000, pace_us: 2_000, writes_per_s: 2_000 },
+        }
+    }
+}
+
 #[derive(clap::Args)]
+#[command(
+    after_help = "The wave, linger, pace and writes follow the number of nodes: see docs/deploy.md."
+)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
@@ -21,12 +43,12 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Under load, let requests in together this often. More saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_WAVE_US", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    wave_us: u32,
+    #[arg(long, env = "MERIDIAN_WAVE_US", value_parser = clap::value_parser!(u32).range(..=20_000))]
+    wave_us: Option<u32>,
     /// Under load, let a wave's records gather this long, so that they share an entry and a sync.
-    #[arg(long, env = "MERIDIAN_LINGER_US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
-    linger_us: u32,
-    /// A busy thread wakes at most this often [default: 250, 500 above 5 nodes, 1000 with relays].
+    #[arg(long, env = "MERIDIAN_LINGER_US", value_parser = clap::value_parser!(u32).range(..=20_000))]
+    linger_us: Option<u32>,
+    /// A busy thread wakes at most this often.
     #[arg(long, env = "MERIDIAN_PACE_US", value_parser = clap::value_parser!(u32).range(..=20_000))]
     pace_us: Option<u32>,
     /// Threads for clients' connections [default: one for every four lanes].
@@ -36,8 +58,8 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_DIRECT_PEERS", default_value_t = 32)]
     direct_peers: usize,
     /// Packets a second to other nodes, apart from replication. Fewer saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", default_value_t = 3_000, value_parser = clap::value_parser!(u32).range(500..))]
-    peer_writes_per_s: u32,
+    #[arg(long, env = "MERIDIAN_PEER_WRITES_PER_S", value_parser = clap::value_parser!(u32).range(500..))]
+    peer_writes_per_s: Option<u32>,
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
     filter_mib: u32,
@@ -54,20 +76,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
-    // The more links a node has, the more often one of them would wake it.
-    let pace_us = args.pace_us.unwrap_or(match cluster.active_nodes().count() {
-        nodes if nodes > args.direct_peers + 1 => 1_000,
-        6.. => 500,
-        _ => 250,
-    });
+    let usual = Cadence::for_nodes(cluster.active_nodes().count());
+    let micros = |given: Option<u32>, usual| Duration::from_micros(given.unwrap_or(usual).into());
     let options = Options {
         insecure: args.insecure,
-        wave: Duration::from_micros(args.wave_us.into()),
-        linger: Duration::from_micros(args.linger_us.into()),
-        pace: Duration::from_micros(pace_us.into()),
+        wave: micros(args.wave_us, usual.wave_us),
+        linger: micros(args.linger_us, usual.linger_us),
+        pace: micros(args.pace_us, usual.pace_us),
         api_threads: args.api_threads,
         direct_peers: args.direct_peers,
-        peer_writes_per_s: args.peer_writes_per_s,
+        peer_writes_per_s: args.peer_writes_per_s.unwrap_or(usual.writes_per_s),
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
     match meridian_node::run(cluster, &args.name, options)? {}

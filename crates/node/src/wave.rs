@@ -92,7 +92,9 @@ impl Waves {
         let (mut waves, mut runtimes) = (Self { threads: Vec::new() }, Vec::new());
         for number in 0..threads {
             let pacer = Mutex::new(Pacer::new(2 * options.pace));
-            let runtime = spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer))?;
+            let reply_gap = (options.wave / REPLY_PACKETS_MAX).max(2 * options.pace);
+            let runtime =
+                spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer, reply_gap))?;
             let thread = Arc::new(OnceLock::new());
             runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), options.wave));
             waves.threads.push(thread);
@@ -107,13 +109,13 @@ impl Waves {
 }
 
 /// Between waves, clients' packets are left in their sockets and wake nobody.
-fn rest(pacer: &Mutex<Pacer>) {
-    let Some((Some(opens_at), period)) = with_door(|door| (door.opens_at, door.period)) else {
+fn rest(pacer: &Mutex<Pacer>, reply_gap: Duration) {
+    let Some(Some(opens_at)) = with_door(|door| door.opens_at) else {
         return pacer.lock().rest();
     };
     let left = || opens_at.saturating_duration_since(Instant::now());
     // Replies that come while it sleeps share a packet.
-    std::thread::sleep(left().min(period / REPLY_PACKETS_MAX));
+    std::thread::sleep(left().min(reply_gap));
     if !left().is_zero() {
         std::thread::park_timeout(left());
     }

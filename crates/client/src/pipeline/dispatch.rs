@@ -36,7 +36,7 @@ const STALL: Span = Span::from_millis(50);
 
 /// One thread writes to every node, so the more nodes it uses the longer each one's batches gather.
 const LINGER_PER_NODE: Span = Span::from_micros(125);
-const LINGER_FOR_NODES_MAX: Span = Span::from_millis(4);
+const LINGER_FOR_NODES_MAX: Span = Span::from_millis(8);
 
 /// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
 const ROUTES_GAP: Span = Span::from_millis(100);
