@@ -18,7 +18,7 @@ struct Cadence {
 impl Cadence {
     fn for_nodes(nodes: usize) -> Self {
         match nodes {
-            ..=5 => Self { wave_us: 5_000, linger_us: 1_000, pace_us: 250, writes_per_s: 20_000 },
+            ..=5 => Self { wave_us: 4_500, linger_us: 900, pace_us: 250, writes_per_s: 20_000 },
             6..=16 => Self { wave_us: 5_000, linger_us: 1_000, pace_us: 500, writes_per_s: 3_000 },
             _ => Self { wave_us: 10_000, linger_us: 2_000, pace_us: 2_000, writes_per_s: 2_000 },
         }
