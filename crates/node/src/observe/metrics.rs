@@ -38,6 +38,11 @@ pub async fn render(node: &Node) -> String {
         "Open connections to other nodes.",
         node.transport.connected_peers(),
     );
+    page.gauge(
+        "filter_bytes",
+        "Memory for telling that a transfer is new. It stops at --filter-mib.",
+        node.store.stats().filter_bytes,
+    );
     clock(&mut page, node);
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);
