@@ -1,7 +1,7 @@
 //! Which worker turns which lane. A load is the share of one core that something has lately taken.
 //!
 //! Too few threads cost latency and too many only CPU. So the lanes spread at the first sign of
-//! need, and gather one step at a time, after there has been room for a while.
+//! need, and gather only after there has been room for a while.
 
 use std::time::Duration;
 
@@ -9,15 +9,25 @@ use std::time::Duration;
 pub type Worker = usize;
 pub const SOCKETS: Worker = 0;
 
-/// Work queues behind a thread that is fuller than this.
-const FULL: f64 = 0.82;
-/// What a thread may expect after gathering. The gap keeps the lanes from going to and fro.
-const COMFORTABLE: f64 = 0.72;
+/// Work queues behind a thread that is fuller than this, and the load that it may expect after a
+/// move. The gap keeps the lanes from going to and fro.
+struct Limits {
+    full: f64,
+    comfortable: f64,
+}
+
+/// The first hands cost half as much again, so they are put off. Each further one costs little.
+const BESIDE_SOCKETS: Limits = Limits { full: 0.82, comfortable: 0.7 };
+const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
-/// Much of a thread's work for its sockets is waking and being woken by hands, and goes with them.
+/// What is left of the loads once threads no longer wake each other and pass memory between cores.
 const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
-const ROOM_FOR: Duration = Duration::from_millis(300);
+const LANES_WITHOUT_HANDS: f64 = 0.75;
+/// How long there must have been room. It doubles after each step that soon had to be taken back.
+const PATIENCE_MIN: Duration = Duration::from_millis(300);
+const PATIENCE_MAX: Duration = Duration::from_secs(5);
+const SOON: Duration = Duration::from_secs(1);
 /// The share of the newest weighing in a load.
 const NEWEST: f64 = 0.15;
 
@@ -28,6 +38,8 @@ pub struct Planner {
     lanes: Vec<f64>,
     sockets: f64,
     room_for: Duration,
+    patience: Duration,
+    gathered_for: Option<Duration>,
 }
 
 impl Planner {
@@ -39,6 +51,8 @@ impl Planner {
             lanes: vec![0.0; lanes],
             sockets: 0.0,
             room_for: Duration::ZERO,
+            patience: PATIENCE_MIN,
+            gathered_for: None,
         }
     }
 
@@ -64,27 +78,46 @@ impl Planner {
             *load += (new - *load) * NEWEST;
         }
         let load = fullest(&self.workers, &self.lanes, self.sockets);
-        let alone = self.sockets * if self.uses_hands() { SOCKETS_WITHOUT_HANDS } else { 1.0 };
-        let load_with = |hands| fullest(&self.pack(hands), &self.lanes, alone);
-        let has_room = self.hands > 0 && load_with(self.hands - 1) < COMFORTABLE;
-        let hands = if leapt {
-            Some((2 * self.hands).max(2).min(self.hands_max))
-        } else if load > FULL {
-            let enough = (self.hands..self.hands_max).find(|&hands| load_with(hands) < COMFORTABLE);
-            Some(enough.unwrap_or(self.hands_max))
-        } else {
-            (has_room && self.room_for >= ROOM_FOR).then(|| self.hands - 1)
-        };
-        self.room_for =
-            if has_room && hands.is_none() { self.room_for + period } else { Duration::ZERO };
-        // A move leaves a lane's cache behind, so the same hands are not dealt again for little.
-        if let Some(hands) = hands {
-            let workers = self.pack(hands);
-            if hands != self.hands || fullest(&workers, &self.lanes, self.sockets) < 0.9 * load {
-                (self.hands, self.workers) = (hands, workers);
+        let fewer = self.fewest_hands().filter(|&hands| hands < self.hands);
+        self.room_for = if fewer.is_some() { self.room_for + period } else { Duration::ZERO };
+        self.gathered_for = self.gathered_for.map(|so_far| so_far + period);
+        if self.gathered_for.take_if(|so_far| *so_far > SOON).is_some() {
+            self.patience = PATIENCE_MIN;
+        }
+        let limits = if self.uses_hands() { ON_HANDS } else { BESIDE_SOCKETS };
+        if leapt || load > limits.full {
+            let least = if leapt { 2 * self.hands } else { self.hands }.max(2).min(self.hands_max);
+            let hands = self.fewest_hands().unwrap_or(self.hands_max).max(least);
+            if hands > self.hands && self.gathered_for.take().is_some() {
+                self.patience = (2 * self.patience).min(PATIENCE_MAX);
             }
+            self.deal(hands, load);
+        } else if let Some(hands) = fewer.filter(|_| self.room_for >= self.patience) {
+            self.gathered_for = Some(Duration::ZERO);
+            self.deal(hands, load);
         }
         &self.workers
+    }
+
+    /// The fewest with which no thread would be more than comfortable, or than one lane makes it.
+    fn fewest_hands(&self) -> Option<usize> {
+        let lanes: f64 = self.lanes.iter().sum();
+        let alone = lanes * LANES_WITHOUT_HANDS + self.sockets * SOCKETS_WITHOUT_HANDS;
+        if self.uses_hands() && alone < BESIDE_SOCKETS.comfortable {
+            return Some(0);
+        }
+        let limit = self.lanes.iter().copied().fold(ON_HANDS.comfortable, f64::max);
+        // One hand for several lanes has all the cost of hands and little of the gain.
+        let mut choices = self.hands_max.min(2)..=self.hands_max;
+        choices.find(|&hands| fullest(&self.pack(hands), &self.lanes, self.sockets) <= limit)
+    }
+
+    fn deal(&mut self, hands: usize, load: f64) {
+        let workers = self.pack(hands);
+        // A move leaves a lane's cache behind, so the same hands are not dealt again for little.
+        if hands != self.hands || fullest(&workers, &self.lanes, self.sockets) < 0.9 * load {
+            (self.hands, self.workers, self.room_for) = (hands, workers, Duration::ZERO);
+        }
     }
 
     /// Heaviest first, each to the emptiest hand, which leaves a hot lane to itself.
@@ -134,8 +167,19 @@ mod tests {
     }
 
     #[test]
+    fn a_load_that_only_seems_to_fit_is_tried_ever_more_seldom() {
+        let (planner, mut tries) = (&mut Planner::new(4, 4), 0);
+        for _ in 0..3_000 {
+            let was_spread = planner.uses_hands();
+            after(planner, 1, [if was_spread { 0.15 } else { 0.25 }; 4]);
+            tries += usize::from(was_spread && !planner.uses_hands());
+        }
+        assert!((10..20).contains(&tries), "{tries} in a minute");
+    }
+
+    #[test]
     fn a_hot_lane_gets_a_hand_to_itself() {
-        assert_eq!(after(&mut Planner::new(4, 4), 200, [0.1, 0.1, 0.7, 0.1]), [2, 2, 1, 2]);
+        assert_eq!(after(&mut Planner::new(4, 4), 200, [0.1, 0.1, 0.65, 0.1]), [2, 2, 1, 2]);
     }
 
     #[test]
