@@ -33,6 +33,8 @@ pub use relief::Relief;
 const WEIGHING: Duration = Duration::from_millis(20);
 /// The second pass takes what the first one's lanes sent each other, before any packet leaves.
 const PASSES: usize = 2;
+/// After a longer pass than this, the log and the sockets have waited enough.
+const PASS_MAX: Duration = Duration::from_micros(500);
 /// For a worker with no lane.
 const FOR_EVER: Duration = Duration::from_secs(3_600);
 
@@ -146,6 +148,9 @@ impl Crew {
                     let turn_began = std::mem::replace(&mut now, Instant::now());
                     seat.busy_nanos.fetch_add((now - turn_began).as_nanos() as u64, Relaxed);
                 }
+            }
+            if now - began > PASS_MAX {
+                break;
             }
         }
         let mut next = now + FOR_EVER;
