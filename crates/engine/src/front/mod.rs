@@ -48,7 +48,11 @@ impl Front {
         assert!(lane.config.limits.requests <= CALLS_MAX);
         Self {
             calls: Calls::new(lane.rng.random()),
-            window: Window::new(lane.profile.admitted_latency, lane.config.limits.requests),
+            window: Window::new(
+                lane.profile.admitted_latency,
+                lane.config.limits.requests,
+                lane.config.topology.sharding.groups,
+            ),
             queue: VecDeque::new(),
             witnesses: Witnesses::new(lane),
             lead: Lead::default(),

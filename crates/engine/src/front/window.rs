@@ -14,6 +14,9 @@
 use meridian_time::{Monotonic, Span};
 
 const WINDOW_MIN: usize = 1_024;
+/// The least for all groups together. A slow disk shuts every window although nothing is busy, and
+/// then this is all that a cluster with few groups, and so few fronts in use, has under way.
+const CLUSTER_MIN: usize = 12 * WINDOW_MIN;
 /// About what the slowest lane finishes in the target time, so a burst of this size is safe.
 const WINDOW_RESTED: usize = 8_192;
 /// A fall in the rate is believed slowly, so that a failover does not leave the window shut.
@@ -43,9 +46,11 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn new(target: Span, requests_max: usize) -> Self {
+    pub fn new(target: Span, requests_max: usize, groups: u32) -> Self {
         // Under a small limit some of it is left for the queue, which the simulator then reaches.
-        let size_min = WINDOW_MIN.min(requests_max.div_ceil(2));
+        let size_min = (CLUSTER_MIN / groups as usize)
+            .clamp(WINDOW_MIN, WINDOW_RESTED / 2)
+            .min(requests_max.div_ceil(2));
         let size_rested = WINDOW_RESTED.min(requests_max.div_ceil(2));
         Self {
             target,
@@ -114,7 +119,8 @@ mod tests {
 
     #[test]
     fn the_window_follows_capacity_up_and_down() {
-        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        let (mut window, mut now) =
+            (Window::new(Span::from_millis(40), 1 << 15, 24), Monotonic::ZERO);
         assert_eq!(settle(&mut window, &mut now, 500), 500 * 40);
         assert_eq!(settle(&mut window, &mut now, 100), 100 * 40);
         assert_eq!(settle(&mut window, &mut now, 0), WINDOW_MIN);
@@ -122,7 +128,7 @@ mod tests {
 
     #[test]
     fn old_requests_make_room_only_while_they_do_not_move() {
-        let mut window = Window::new(Span::from_millis(40), 1 << 15);
+        let mut window = Window::new(Span::from_millis(40), 1 << 15, 24);
         window.stalled = 10_000;
         assert!(window.has_room(WINDOW_RESTED + 9_999));
         (0..400).for_each(|_| window.finish(Span::from_secs(1)));
@@ -133,7 +139,8 @@ mod tests {
 
     #[test]
     fn a_queue_may_be_long_only_until_it_has_stood_for_a_while() {
-        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        let (mut window, mut now) =
+            (Window::new(Span::from_millis(40), 1 << 15, 24), Monotonic::ZERO);
         window.adapt(now, true);
         assert!(window.lets_queue(20_000));
         let size = settle(&mut window, &mut now, 100);
@@ -144,7 +151,8 @@ mod tests {
 
     #[test]
     fn a_lane_with_nothing_queued_makes_room_for_a_burst() {
-        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        let (mut window, mut now) =
+            (Window::new(Span::from_millis(40), 1 << 15, 24), Monotonic::ZERO);
         settle(&mut window, &mut now, 0);
         assert!(!window.has_room(WINDOW_MIN));
         for _ in 0..5 {
