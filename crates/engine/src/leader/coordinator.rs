@@ -254,8 +254,10 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn begun(&mut self, serial: Serial) {
         let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
         attempt.begun = true;
-        let body = &self.ledger.prepared(attempt.prepare).body;
-        body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
+        // It is gone if its Abort was in the same entry.
+        if let Some(prepared) = self.ledger.state.prepared.get(attempt.prepare) {
+            prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
+        }
         if attempt.is_committed() {
             self.committed(serial);
         }
