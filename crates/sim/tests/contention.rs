@@ -14,15 +14,16 @@ const TRANSFERS: usize = 40_000;
 /// 30,000 transfers a second, in waves.
 const WAVE: (usize, Span) = (120, Span::from_millis(4));
 
+fn k(n: &str) -> u64 { std::env::var(n).map_or(1, |s| s.parse().unwrap()) }
 struct Figures {
     p99: Span,
     confirmed_percent: usize,
 }
 
 fn found(wallets: u64, opening_balance: i64) -> Result<World, Violation> {
-    let (lan_delay, sync_delay) = (Span::from_micros(200), Span::from_millis(1));
+    let (lan_delay, sync_delay) = (Span::from_micros(200), Span::from_millis(k("K_SYNC") as i64));
     let shape = Shape { groups: 24, lan_delay, sync_delay, ..Shape::default() };
-    let mut world = World::new(shape, 1, Options::default());
+    let mut world = World::new(shape, k("SEED"), Options::default());
     world.run_for(Span::from_secs(3))?;
     let sharding = world.topology().sharding;
     let terms = Terms { currency: Currency(*b"EUR"), opening_balance, overdraft_limit: 0 };
@@ -39,7 +40,7 @@ fn trade(
     mut world: World,
     parties: impl Fn(&mut SmallRng) -> Vec<WalletId>,
 ) -> Result<Figures, Violation> {
-    let (random, before) = (&mut SmallRng::seed_from_u64(1), world.calls().len());
+    let (random, before) = (&mut SmallRng::seed_from_u64(k("SEED")), world.calls().len());
     for id in 0..TRANSFERS {
         let parties = parties(random);
         let debit = |&wallet| Leg { wallet, change: -random.random_range(1..=100) };
@@ -66,6 +67,7 @@ fn trade(
     let (p50, p99) = (latencies[TRANSFERS / 2], latencies[TRANSFERS * 99 / 100]);
     let confirmed_percent = confirmed * 100 / TRANSFERS;
     println!("p50 {p50}, p99 {p99}, {confirmed_percent}% confirmed");
+    println!("@{} {}/{}/{}%", std::thread::current().name().unwrap().split('_').next().unwrap(), p50.as_micros() / 1000, p99.as_micros() / 1000, confirmed_percent);
     Ok(Figures { p99, confirmed_percent })
 }
 

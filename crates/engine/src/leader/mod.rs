@@ -312,7 +312,7 @@ impl<B: Book> Leader<'_, B> {
                 Some((age, Waiter::Guest(attempt))) => self.retry_guest(attempt, age),
                 None => {}
             }
-            if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
+            if let Some(attempt) = self.tenure.holds.overtaken_guest(slot, self.lane.now) {
                 self.evict_guest(attempt);
             }
         }
@@ -325,6 +325,7 @@ impl<B: Book> Leader<'_, B> {
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
         self.tenure.watermark = self.ledger.watermark();
+        self.tenure.holds.stir();
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
