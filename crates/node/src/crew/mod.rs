@@ -65,6 +65,8 @@ pub struct Crew {
     /// Worker `n` is hand `n - 1`.
     hands: OnceLock<Vec<Thread>>,
     relief: Mutex<Option<Relief>>,
+    /// Requests since the last weighing.
+    arrivals: AtomicUsize,
 }
 
 impl Crew {
@@ -86,6 +88,7 @@ impl Crew {
             sockets_bell: Notify::new(),
             hands: OnceLock::new(),
             relief: Mutex::new(None),
+            arrivals: AtomicUsize::new(0),
         });
         let spawn = |worker: Worker| {
             let (crew, thread) = (crew.clone(), std::thread::Builder::new());
@@ -114,6 +117,10 @@ impl Crew {
                 self.ring(seat.worker.load(SeqCst));
             }
         }
+    }
+
+    pub fn count_arrivals(&self, requests: usize) {
+        self.arrivals.fetch_add(requests, Relaxed);
     }
 
     /// Rings even if the flag is up, since whoever raised it may have rung someone else.
@@ -178,6 +185,9 @@ impl Crew {
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let mut in_lanes = Duration::ZERO;
         loop {
+            if let Some(plan) = planner.meet_burst(self.arrivals.load(Relaxed)) {
+                self.follow(plan);
+            }
             let (mut due, took) = self.round(SOCKETS);
             in_lanes += took;
             let now = Instant::now();
@@ -207,14 +217,18 @@ impl Crew {
     fn weigh(&self, planner: &mut Planner, period: Duration, in_sockets: Duration) {
         let busy = |seat: &Seat| Duration::from_nanos(seat.busy_nanos.swap(0, Relaxed));
         let loads = self.seats.iter().map(|seat| busy(seat).div_duration_f64(period));
-        let plan = planner.weigh(loads, in_sockets.div_duration_f64(period), period);
+        planner.note_arrivals(self.arrivals.swap(0, Relaxed));
+        self.follow(planner.weigh(loads, in_sockets.div_duration_f64(period), period));
+        let mut relief = self.relief.lock();
+        *relief = relief::choose(planner.loads(), *relief);
+    }
+
+    fn follow(&self, plan: &[Worker]) {
         for (seat, &worker) in self.seats.iter().zip(plan) {
             if seat.worker.swap(worker, SeqCst) != worker {
                 self.call(seat);
             }
         }
-        let mut relief = self.relief.lock();
-        *relief = relief::choose(planner.loads(), *relief);
     }
 
     pub fn relief(&self) -> Option<Relief> {

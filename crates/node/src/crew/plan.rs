@@ -20,6 +20,8 @@ const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
 const ROOM_FOR: Duration = Duration::from_millis(300);
 /// The share of the newest weighing in a load.
 const NEWEST: f64 = 0.15;
+/// So many requests more than twice the usual, in one weighing, are a burst.
+const BURST_MIN: f64 = 1_000.0;
 
 pub struct Planner {
     hands_max: usize,
@@ -28,6 +30,8 @@ pub struct Planner {
     lanes: Vec<f64>,
     sockets: f64,
     room_for: Duration,
+    /// Requests in a weighing.
+    usual_arrivals: f64,
 }
 
 impl Planner {
@@ -39,6 +43,7 @@ impl Planner {
             lanes: vec![0.0; lanes],
             sockets: 0.0,
             room_for: Duration::ZERO,
+            usual_arrivals: 0.0,
         }
     }
 
@@ -49,6 +54,22 @@ impl Planner {
 
     pub fn uses_hands(&self) -> bool {
         self.hands > 0
+    }
+
+    pub fn note_arrivals(&mut self, requests: usize) {
+        self.usual_arrivals += (requests as f64 - self.usual_arrivals) * NEWEST;
+    }
+
+    /// Spreads the lanes if the requests since the last weighing are a burst. One thread would have
+    /// worked through it, slowly, before a weighing showed that it was full.
+    pub fn meet_burst(&mut self, requests: usize) -> Option<&[Worker]> {
+        if std::env::var("K_OFF").is_ok() { return None; }
+        if self.uses_hands() || requests as f64 <= 2.0 * self.usual_arrivals + BURST_MIN {
+            return None;
+        }
+        (self.hands, self.room_for) = (self.hands_max, Duration::ZERO);
+        self.workers = self.pack(self.hands);
+        Some(&self.workers)
     }
 
     /// Takes the loads of the last `period`, and returns each lane's worker.

@@ -107,6 +107,7 @@ impl Lanes {
         let mut given = vec![false; self.count()];
         for (lane, submission) in submissions {
             given[lane] = true;
+            self.crew.count_arrivals(submission.requests());
             self.give(lane, submission);
         }
         self.crew.summon((0..self.count()).filter(|&lane| given[lane]));
