@@ -141,6 +141,7 @@ impl<D: Disk> Engine<D> {
         }
         let fresh = lane.links.receive(from, &header, lane.now);
         for message in wire::decode_each::<Message>(messages) {
+            self.lane.backlog.messages += 1;
             let mut malformed = false;
             match message {
                 Ok(Message::Replica { .. }) if !fresh => {
@@ -204,6 +205,7 @@ impl<D: Disk> Engine<D> {
             Message::Witness { round, asker } => {
                 lane.send(from, Message::Witnessed { round, asker, reading: lane.clock.ok() });
             }
+            Message::Behind => self.front.slow_down(lane),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

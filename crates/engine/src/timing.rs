@@ -87,6 +87,9 @@ pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.
 pub const ATTEMPT: Span = ms(2_000);
 
+/// A lane whose frames wait this long for their turn is behind: see `lane::backlog`.
+pub const BEHIND: Span = ms(40);
+
 /// A request that has waited this long to be let in is refused, so that its client can go elsewhere.
 pub const QUEUE_DEADLINE: Span = ms(1_000);
 pub const STAMP_DEADLINE: Span = ms(500);

@@ -82,9 +82,17 @@ impl Front {
         }
     }
 
+    pub fn slow_down(&mut self, lane: &Lane) {
+        self.window.slow_down(lane.now, self.at_work(lane));
+    }
+
     /// Those at the gate cost nothing more, however wide the intervals are.
+    fn at_work(&self, lane: &Lane) -> usize {
+        self.calls.len().saturating_sub(lane.gate.waiting())
+    }
+
     fn has_room(&self, lane: &Lane) -> bool {
-        self.window.has_room(self.calls.len().saturating_sub(lane.gate.waiting()))
+        self.window.has_room(self.at_work(lane))
     }
 
     fn admit(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {

@@ -10,9 +10,18 @@
 //!
 //! A long queue is right for a burst, which it saves a refusal and a retry. One that never empties
 //! only makes everything late, so it is then kept short and the excess is refused at the door.
+//!
+//! In a large cluster the windows together are far more than one hot group can take, and requests
+//! that are stuck on it look like those that wait for a group that is down. So a lane that is behind
+//! says so, which lowers a *ceiling* on all requests, stalled or not. It rises again by itself.
 
 use meridian_time::{Monotonic, Span};
 
+use crate::timing;
+
+const CEILING_MIN: usize = 64;
+/// The ceiling rises by this part in each sweep, and so doubles in half a second.
+const CEILING_RISE: usize = 64;
 const WINDOW_MIN: usize = 1_024;
 /// About what the slowest lane finishes in the target time, so a burst of this size is safe.
 const WINDOW_RESTED: usize = 8_192;
@@ -28,6 +37,8 @@ pub struct Window {
     size: usize,
     size_min: usize,
     size_rested: usize,
+    ceiling: usize,
+    lowered_at: Monotonic,
     /// Whether requests were seen waiting in this period.
     pressed: bool,
     /// In how many periods before it, without a break.
@@ -52,6 +63,8 @@ impl Window {
             size: size_rested,
             size_min,
             size_rested,
+            ceiling: usize::MAX,
+            lowered_at: Monotonic::ZERO,
             pressed: false,
             pressed_periods: 0,
             finished: 0,
@@ -66,7 +79,15 @@ impl Window {
     /// Making room beside them would lengthen that queue without end.
     pub fn has_room(&self, under_way: usize) -> bool {
         let moving = self.late_pace.max(self.finished_late) * MOVING_PERIODS;
-        under_way < self.size + self.stalled.saturating_sub(moving)
+        under_way < self.ceiling.min(self.size + self.stalled.saturating_sub(moving))
+    }
+
+    /// Several lanes may be behind with the same work, so they count once.
+    pub fn slow_down(&mut self, now: Monotonic, under_way: usize) {
+        if now - self.lowered_at >= timing::BEHIND {
+            self.lowered_at = now;
+            self.ceiling = (self.ceiling.min(under_way) * 2 / 3).max(CEILING_MIN);
+        }
     }
 
     pub fn lets_queue(&self, queued: usize) -> bool {
@@ -84,6 +105,7 @@ impl Window {
 
     pub fn adapt(&mut self, now: Monotonic, any_queued: bool) {
         self.pressed |= any_queued;
+        self.ceiling = self.ceiling.saturating_add(self.ceiling / CEILING_RISE);
         if now >= self.period_ends {
             let period = self.target + (now - self.period_ends);
             let per_target = self.finished as i64 * self.target.as_nanos() / period.as_nanos();
@@ -140,6 +162,21 @@ mod tests {
         assert!(window.lets_queue(size / 4) && !window.lets_queue(size));
         (1..=2).for_each(|period| window.adapt(now + Span::from_millis(40 * period), false));
         assert!(window.lets_queue(20_000));
+    }
+
+    #[test]
+    fn a_lane_that_is_behind_holds_back_even_a_front_whose_requests_have_stalled() {
+        let (mut window, mut now) = (Window::new(Span::from_millis(40), 1 << 15), Monotonic::ZERO);
+        window.stalled = 9_000;
+        assert!(window.has_room(9_000));
+        now += timing::BEHIND;
+        (0..3).for_each(|_| window.slow_down(now, 9_000));
+        assert!(window.has_room(5_999) && !window.has_room(6_000));
+        for _ in 0..50 {
+            now += timing::SWEEP;
+            window.adapt(now, true);
+        }
+        assert!(window.has_room(9_000));
     }
 
     #[test]

@@ -18,7 +18,7 @@ counters! {
     confirmed declined openings reads refused queued unknown conflicts invalid
     transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
-    witness_rounds witness_hedges contradictions resyncs gate_pings leader_searches bypasses resends
+    witness_rounds witness_hedges contradictions resyncs gate_pings leader_searches bypasses turns_behind resends
     replays rejections_repeated joins debits_parked credits_yielded legs_parked busy_votes contended_votes
     remote_declines attempts_timed_out
     attempts_inherited inherited_commits inherited_aborts commits_relogged fences

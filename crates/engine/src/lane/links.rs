@@ -101,6 +101,10 @@ impl Links {
         fresh
     }
 
+    pub fn add_to_every_frame(&mut self, message: &Message) {
+        self.filling.clone().into_iter().for_each(|to| self.send(to, message));
+    }
+
     /// For the frame that is being filled.
     pub fn bypass_relays(&mut self, to: Endpoint) {
         self.links.entry(to).and_modify(|link| link.urgent = true);

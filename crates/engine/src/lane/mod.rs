@@ -1,5 +1,6 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
+mod backlog;
 mod counters;
 mod gate;
 mod linger;
@@ -16,6 +17,7 @@ use rand::{Rng, SeedableRng};
 use crate::ports::{Config, Effect, LogBatch, LogWrite, Note, Reading, Safeguard};
 use crate::timing::{self, Profile};
 use crate::wire::{Answer, CallId, Fitness, LedgerMessage, Message, ReplicaMessage};
+use backlog::Backlog;
 use counters::Counters;
 use gate::Gate;
 pub use gate::Passenger;
@@ -62,6 +64,7 @@ pub struct Lane {
     pub routes: Routes,
     pub gate: Gate,
     pub linger: Linger,
+    pub backlog: Backlog,
     /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
     pub inbox: VecDeque<(Endpoint, Message)>,
     pub batch: LogBatch,
@@ -88,6 +91,7 @@ impl Lane {
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             linger: Linger::default(),
+            backlog: Backlog::default(),
             inbox: VecDeque::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
@@ -114,6 +118,10 @@ impl Lane {
         if !self.batch.writes.is_empty() {
             let next = LogBatch { number: self.batch.number + 1, writes: vec![], sync: false };
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
+        }
+        if self.backlog.end_turn(self.now, self.config.limits.requests.div_ceil(8)) {
+            self.counters.turns_behind += 1;
+            self.links.add_to_every_frame(&Message::Behind);
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
         let (frames, bytes) = self.links.flush(earliest, self.fitness(), effects);

@@ -117,6 +117,8 @@ pub enum Message {
     /// Answers a ping, and says nothing. Its frame shows that the sender is there.
     Alive,
     Ping,
+    /// The sender gets more than it can work off. Whoever it answers should admit less.
+    Behind,
 }
 
 /// For a group's leader, though any replica may answer a read of the settled past.
@@ -233,6 +235,7 @@ impl Message {
                 | Self::Answer { .. }
                 | Self::Ledger { .. }
                 | Self::Ping
+                | Self::Behind
                 | Self::Alive
         )
     }
@@ -259,6 +262,7 @@ impl Message {
             | Self::Replica { group, .. } => group.max(other) < groups,
             Self::Alive
             | Self::Ping
+            | Self::Behind
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::Witness { .. }
