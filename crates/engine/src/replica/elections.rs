@@ -87,7 +87,9 @@ impl Replica {
         for peer in self.members.all().filter(|&peer| peer != self.id) {
             let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
             // Reading from disk for a peer that is far behind must not crowd out the present.
-            let behind = progress.matched + 1 < first_cached;
+            // Nor must entries pile up for one that is paused, to be written all at once when it wakes.
+            let is_absent = !self.is_live(lane, peer) && !self.log().hurried;
+            let behind = progress.matched + 1 < first_cached || is_absent;
             if behind && progress.ins.count() > IN_FLIGHT_CATCHING_UP {
                 // Lost appends leave the window at one a heartbeat, and nothing is sent until they
                 // fit the smaller one: 48 s for a full window. So start again from what the peer has.
