@@ -163,6 +163,23 @@ fn a_node_that_returns_is_handed_nothing_until_it_has_been_level_for_a_while()
 }
 
 #[test]
+fn an_heir_that_was_paused_does_not_unseat_the_leader_when_it_wakes() -> Result<(), Violation> {
+    let mut stage = Stage::new(quick(), 1)?;
+    stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });
+    stage.world.run_for(Span::from_secs(2))?;
+    while stage.count("handovers") == 0 {
+        stage.world.run_for(Span::from_micros(50))?;
+    }
+    stage.world.inject(Fault::Pause { node: 0, length: Span::from_secs(3) });
+    stage.load(Span::from_secs(1))?;
+    assert_eq!(stage.count("handovers_abandoned"), 1);
+    stage.longest_wait()?;
+    stage.load(Span::from_secs(2))?;
+    assert!(stage.longest_wait()? < Span::from_millis(8));
+    stage.judge()
+}
+
+#[test]
 fn what_an_heir_kept_is_served_elsewhere_if_it_dies() -> Result<(), Violation> {
     let mut stage = Stage::new(quick(), 1)?;
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(1) });

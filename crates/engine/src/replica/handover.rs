@@ -2,7 +2,7 @@
 //! is unfit. Raft's election still decides, so nothing here can do worse than cost time.
 
 use meridian_model::{GroupId, NodeId};
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Monotonic, Span, Timestamp};
 use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
@@ -23,6 +23,18 @@ pub struct Handover {
 fn turn_in_spread(group: GroupId) -> Span {
     let fraction = group.wrapping_mul(0x9E37_79B9);
     Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * i64::from(fraction >> 16)) >> 16)
+}
+
+/// Puts the time in a word to stand, in a field that Raft does not use there.
+pub(super) fn date(lane: &Lane, word: &mut Message) {
+    word.commit = lane.clock.map_or(i64::MAX, |now| now.latest.as_nanos()) as u64;
+}
+
+/// A word that lay in a socket through a pause is for a handover long called off. To stand then
+/// would unseat the leader for an election that we cannot win.
+fn is_overtaken(lane: &Lane, word: &Message) -> bool {
+    let sent = Timestamp::from_nanos(word.commit as i64);
+    lane.clock.map_or(true, |now| now.earliest - timing::HANDOVER > sent)
 }
 
 impl Replica {
@@ -98,6 +110,7 @@ impl Replica {
     /// Returns whether to obey a leader's word to stand at once.
     pub(super) fn accept_lead(&mut self, lane: &Lane, word: &Message) -> bool {
         let accepts = word.term == self.term()
+            && !is_overtaken(lane, word)
             && self.has_rejoined()
             && self.log_end() >= LogEnd { term: word.log_term, index: word.index };
         if accepts {

@@ -338,6 +338,9 @@ impl Replica {
                 (message.index, message.log_term) =
                     (offer.get_metadata().index, offer.get_metadata().term);
             }
+            if message.msg_type == MessageType::MsgTimeoutNow {
+                handover::date(lane, &mut message);
+            }
             let node = ReplicaId(message.to).node();
             lane.send_to_replica(
                 node,
