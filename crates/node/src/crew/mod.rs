@@ -76,19 +76,22 @@ impl Crew {
         Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, pace)
     }
 
+    fn new(lanes: usize) -> Self {
+        Self {
+            seats: (0..lanes).map(|_| Seat::default()).collect(),
+            sockets_bell: Notify::new(),
+            hands: OnceLock::new(),
+            relief: Mutex::new(None),
+        }
+    }
+
     fn with_hands(
         lanes: usize,
         hands: usize,
         sockets: &Handle,
         pace: Duration,
     ) -> io::Result<Arc<Self>> {
-        let seats = (0..lanes).map(|_| Seat::default()).collect();
-        let crew = Arc::new(Self {
-            seats,
-            sockets_bell: Notify::new(),
-            hands: OnceLock::new(),
-            relief: Mutex::new(None),
-        });
+        let crew = Arc::new(Self::new(lanes));
         let spawn = |worker: Worker| {
             let (crew, thread) = (crew.clone(), std::thread::Builder::new());
             let thread = thread.name(format!("lanes-{worker}"));
@@ -115,6 +118,12 @@ impl Crew {
             if !seat.summoned.swap(true, SeqCst) {
                 self.ring(seat.worker.load(SeqCst));
             }
+        }
+    }
+
+    fn assign(&self, seat: &Seat, worker: Worker) {
+        if seat.worker.swap(worker, SeqCst) != worker {
+            self.call(seat);
         }
     }
 
@@ -154,9 +163,14 @@ impl Crew {
             }
         }
         let mut next = now + FOR_EVER;
-        for occupant in ours.iter_mut().filter_map(|(_, occupant)| occupant.as_mut()) {
+        for (seat, occupant) in &mut ours {
+            let Some(occupant) = occupant.as_mut() else { continue };
             occupant.work.flush();
             next = next.min(occupant.due);
+            // It moved meanwhile, and we may have taken the summons meant for its new worker.
+            if !is_ours(seat) {
+                self.call(seat);
+            }
         }
         (next, now - began)
     }
@@ -214,9 +228,7 @@ impl Crew {
         let loads = self.seats.iter().map(|seat| busy(seat).div_duration_f64(period));
         let plan = planner.weigh(loads, in_sockets.div_duration_f64(period), period);
         for (seat, &worker) in self.seats.iter().zip(plan) {
-            if seat.worker.swap(worker, SeqCst) != worker {
-                self.call(seat);
-            }
+            self.assign(seat, worker);
         }
         let mut relief = self.relief.lock();
         *relief = relief::choose(planner.loads(), *relief);
@@ -250,6 +262,28 @@ mod tests {
         }
 
         fn flush(&mut self) {}
+    }
+
+    /// Is moved to the sockets' thread in the middle of its first turn.
+    struct Mover(Arc<Crew>);
+
+    impl Work for Mover {
+        fn turn(&mut self, now: Instant) -> Instant {
+            self.0.assign(&self.0.seats[0], SOCKETS);
+            now + FOR_EVER
+        }
+
+        fn flush(&mut self) {}
+    }
+
+    /// Its old worker's second pass takes the summons, and its new one knows nothing of its timer.
+    #[test]
+    fn a_lane_that_moves_during_a_round_gets_a_turn_from_its_new_worker() {
+        let crew = Arc::new(Crew::new(1));
+        crew.seat(0, Mover(crew.clone()));
+        crew.seats[0].worker.store(1, SeqCst);
+        crew.round(1);
+        assert!(crew.is_summoned(SOCKETS));
     }
 
     #[test]
