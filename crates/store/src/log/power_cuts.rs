@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::sync::{Arc, Barrier};
+use std::time::Duration;
 
 use meridian_engine::{Entry, LogBatch, LogWrite, ReplicaState};
 use meridian_model::GroupId;
@@ -112,13 +113,23 @@ fn tear(old: &[u8], new: &[u8], random: &mut SmallRng) -> Vec<u8> {
     torn
 }
 
+fn formatted() -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    fs::create_dir(folder.path().join(LOG)).unwrap();
+    let writes = (0..GROUPS).map(|group| (group, LogWrite::State(ReplicaState::default())));
+    let founding = LogBatch { number: 0, writes: writes.collect(), sync: true };
+    LogFiles::format(folder.path(), founding).unwrap();
+    folder
+}
+
+fn batch(write: LogWrite) -> LogBatch {
+    LogBatch { number: 0, writes: vec![(0, write)], sync: true }
+}
+
 #[test]
 fn a_torn_write_is_found_whole_or_not_at_all() {
-    let (folder, mut random) = (tempfile::tempdir().unwrap(), SmallRng::seed_from_u64(1));
+    let (folder, mut random) = (formatted(), SmallRng::seed_from_u64(1));
     let folder = folder.path();
-    fs::create_dir(folder.join(LOG)).unwrap();
-    let writes = (0..GROUPS).map(|group| (group, LogWrite::State(ReplicaState::default())));
-    LogFiles::format(folder, LogBatch { number: 0, writes: writes.collect(), sync: true }).unwrap();
     let (mut life, mut undone, mut kept) = (Life::start(folder), 0, 0);
     for _ in 0..150 {
         (0..random.random_range(0..30)).for_each(|_| life.write(&mut random));
@@ -141,4 +152,40 @@ fn a_torn_write_is_found_whole_or_not_at_all() {
     }
     assert!(undone > 20 && kept > 5, "{undone} writes were undone and {kept} kept");
     assert!(life.log.index.lock().oldest > 150, "old files were not given up");
+}
+
+/// The lost frame holds only a vote, so no hole among the entries gives it away.
+#[test]
+fn an_older_file_that_lost_its_last_frame_is_not_taken_for_a_torn_one() {
+    let folder = formatted();
+    let life = Life::start(folder.path());
+    let vote = LogWrite::State(ReplicaState { term: 1, vote: 1, ..ReplicaState::default() });
+    life.writer.persist(batch(vote), Arc::new(drop));
+    life.writer.close();
+    let (file, offset) = life.log.index.lock().newest;
+    Life::start(folder.path()).writer.close();
+    life.log.files.open(file).unwrap().file.set_len(offset.into()).unwrap();
+    assert!(LogFiles::recover(folder.path(), FILE_BYTES_MIN, &Arc::default()).is_err());
+}
+
+#[test]
+fn an_entry_that_is_replaced_while_it_waits_to_be_carried_stays_replaced() {
+    let folder = formatted();
+    let append = |term| batch(LogWrite::Append(vec![Entry { index: 1, term, ..Entry::default() }]));
+    let Life { log, writer, .. } = Life::start(folder.path());
+    // The writer is held after this write, so that the next two jobs reach it together.
+    let meeting = Arc::new(Barrier::new(2));
+    let held = meeting.clone();
+    writer.persist(append(1), Arc::new(move |_| (0..2).for_each(|_| _ = held.wait())));
+    meeting.wait();
+    let (file, _) = log.index.lock().locate(0, 1).unwrap();
+    let carry = log.next_carry(&file).unwrap();
+    writer.persist(append(2), Arc::new(drop));
+    std::thread::scope(|scope| {
+        scope.spawn(|| writer.carry(carry));
+        std::thread::sleep(Duration::from_millis(100));
+        meeting.wait();
+    });
+    writer.close();
+    assert_eq!(log.entry(0, 1, Wait).unwrap().term, 2);
 }
