@@ -6,10 +6,12 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The ledger**
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
+- [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [hot-path](hot-path.md): where a lane's time goes.
 - [overload](overload.md): admission by Little's law.
+- [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 
 **The clock**
 - [reference-time](reference-time.md): where true time comes from.

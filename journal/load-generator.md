@@ -28,3 +28,10 @@ is killed during the run is still paid for.
 **Its own cost**, on `peak` with 40M wallets and a busy machine: 210 ns to generate a request (490 ns
 when confined to one of three regions, as it draws until a wallet fits) and 185 ns to record and count
 its answer. A million transfers and a million reads a second thus take 0.8 of a core besides the client's.
+
+**One thread a sender.** A sender used to hand its requests to a pipeline on a second thread. At 500,000
+transfers and as many reads a second, `perf` put 75% of the sender's time in the `memmove` of that handover.
+Now the sender is the pipeline's `Feed`, and runs on its thread. On a busy machine the generator went from
+0.36 to 0.23 cores at 45,000 requests a second, and from 1.28 to 1.05 at 600,000. That is less than we had
+hoped. What is left is flat, and its largest part, a tenth, is the cache miss on an item when its answer comes.
+Offering a million transfers and a million reads a second to a cluster that could not keep up took 4.0 cores.

@@ -1,0 +1,49 @@
+# Bursts, standing queues, one busy payer and many audits
+
+All figures are from a 32-core VM that was busy with builds, and are single runs unless several are given.
+
+## A window that opens for a burst
+The [window](overload.md) was what a lane had lately finished, so an idle lane let in 1,024 requests and a burst took
+many rounds. But a lane that was offered little has learned nothing. The window now closes only while requests queue,
+and otherwise stands at 8,192. `bursts` went from a p99 of 27 to 20 ms. `payroll` did not move, 46 to 45 ms: we had
+blamed the window, and it is one lane's CPU.
+
+Spreading the lanes over threads at the moment that a burst arrives (`395ce23`) gave nothing clear: `bursts` 27 and
+18 ms against 18 and 19 without, `payroll` 52 and 59 against 60 and 77, mostly for more CPU. It was left out.
+
+## A standing queue
+Under three times its capacity a lane kept 32,768 requests waiting, tries timed out and were sent twice, and a new
+request that was refused once then waited behind the client's whole backlog. Three changes:
+
+- A queue that has not been empty for twelve periods is cut to half a window. A burst or a failover is over by then.
+- The client takes retries from either end of its backlog. We rejected newest first, and holding retries back while
+  new work is refused, on paper: both turn a long, mild overload into misses.
+- The client's table grows by pages, and its alarms are in buckets. Page faults had been a third of its time, and
+  their heap a seventh.
+
+`peak` at 120,000/s, with 1,440,000/s for 4 s:
+
+| | before | after (`7957c1a`) |
+|---|---|---|
+| missed | 365,132 | 49,021 |
+| left unknown, and resent at the end | 47,419 | 1,560 |
+| the quickest tenth, in the surge's last three seconds | 253 to 299 ms | 36 to 53 ms |
+| p99 of new transfers in the seven seconds after it | 8.4 s, falling to 2.6 s | 0.3 to 0.5 s |
+| the generator's worst lag | 317 ms | 14 ms |
+
+p99 is back under 25 ms only when the backlog has drained, 8 to 9 s after the surge in both.
+
+## A stand-in for a full lane
+All of one payer's transfers entered by the lane that must also decide them. Now, when a lane is over 70% busy, the
+idlest lane of its node is the front for its requests (`crew/relief.rs`). The node does this and not the client,
+since only the node knows its loads, and the hop stays inside one process.
+
+Saturated, `hot-debit` confirmed 264, 334, 255, 279 and 393 thousand a second with it, and in the run after each
+262, 216, 225, 187 and 240 without. Offered 350,000/s, it fell behind in three runs of three with it, and in one of
+three without. The noise is as large as the effect, so this deserves a second look on a quiet machine.
+A window of 16 ms in place of 40, to keep the lane's tables in its cache, made no steady difference.
+
+## Audits
+Each audit scanned every wallet, and a node refused the 33rd at once. Strong audits of the totals now gather for a
+shared scan (`service/totals.rs`), in pages four times as large. With 200 a second over a million wallets, the median
+fell from 82 to 49 ms. We did not keep a running total instead: an audit that reads no balance could not fail.
