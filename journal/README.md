@@ -22,6 +22,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The node**
 - [books](books.md): history in immutable runs, against an LSM insert for each row.
 - [log-tail](log-tail.md): what holds up the log's sync.
+- [own-log](own-log.md): why raft-engine went, and what the page cache cost.
+- [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
 
 **The cluster**

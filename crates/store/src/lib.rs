@@ -10,6 +10,8 @@
 //! those writes, a background thread adds them to the book's archive, and one record in the log
 //! then makes the new edition the durable one (`book/shelf.rs`).
 //!
+//! The page cache is used on purpose (`cache.rs`), and a lane does not wait for it (`book/paging.rs`).
+//!
 //! Everything read from disk has a checksum. Damage found while opening is an [`OpenError`]. Damage
 //! or an I/O error found later ends the process with [`EXIT_DISK_FAILED`].
 
