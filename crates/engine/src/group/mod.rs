@@ -297,7 +297,6 @@ impl<B: Book> Group<B> {
             applied_index: replica.applied.index,
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
-            leaver: replica.leaver.map(ReplicaId::node),
             waiting_for: replica.waiting_for(lane),
             wallets: self.ledger.book.wallets(),
             open_prepares: self.ledger.state.prepared.len(),

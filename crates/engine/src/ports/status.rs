@@ -27,8 +27,6 @@ pub struct GroupStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// A voter whose removal is in this replica's log, and that it no longer counts on.
-    pub leaver: Option<NodeId>,
     /// The silent peers that keep a held or catching-up replica from rejoining. In any other role:
     /// the silent voters, and learners that may have become voters, once their absence has kept
     /// the group leaderless for some seconds.

@@ -63,7 +63,7 @@ pub struct Replica {
     rejoin: Option<Rejoin>,
     roster: Roster,
     /// A voter whose removal is in our log, and must be committed without it.
-    pub leaver: Option<ReplicaId>,
+    leaver: Option<ReplicaId>,
     salvage: Salvage,
     started_at: Monotonic,
     beat_at: Monotonic,

@@ -10,8 +10,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use meridian_engine::{Disk, Entry, EntryInfo, LogBatch, LogWrite, ReplicaState, Stored};
-use meridian_model::GroupId;
+use meridian_model::{GroupId, NodeId};
 use parking_lot::Mutex;
+use protobuf::Message;
+use raft::eraftpb::{ConfChange, ConfChangeType, EntryType};
 
 pub use book::{Contents, MemoryBook, position_of};
 
@@ -136,6 +138,23 @@ impl MemoryDisk {
 
     pub fn book(&self, group: GroupId) -> Option<MemoryBook> {
         self.0.lock().books.get(&group).cloned()
+    }
+
+    /// The term and index of the last entry that is written.
+    pub fn log_end(&self, group: GroupId) -> Option<(u64, u64)> {
+        self.0.lock().written.0.get(&group)?.entries.back().map(|last| (last.term, last.index))
+    }
+
+    /// The node whose replica is removed by a written entry above `applied`.
+    pub fn pending_removal(&self, group: GroupId, applied: u64) -> Option<NodeId> {
+        let platter = self.0.lock();
+        let is_change = |it: &&Entry| it.index > applied && it.entry_type != EntryType::EntryNormal;
+        let changes = platter.written.0.get(&group)?.entries.iter().filter(is_change);
+        let mut changes = changes.map(|it| ConfChange::parse_from_bytes(&it.data).unwrap());
+        // A replica's id ends in its node's.
+        changes
+            .find(|it| it.change_type == ConfChangeType::RemoveNode)
+            .map(|it| it.node_id as NodeId)
     }
 
     /// The books whose checkpoints began since the last call.

@@ -69,17 +69,26 @@ pub fn play_the_operator(world: &mut World, nemesis: &Nemesis) {
 
 /// Whether most of the voters that a replica knows of agree on who votes, have good disks and have
 /// rejoined. They must then elect a leader by themselves, and help would hide their failure to.
-/// A voter that is being removed is not one of them: the group must have a majority without it.
 fn has_a_fit_majority(world: &World, nemesis: &Nemesis, group: GroupId) -> bool {
     let is_fit = |node, it: &GroupStatus| {
         it.group == group
             && matches!(it.role, Role::Follower | Role::Elected)
             && !nemesis.is_damaged(node, group)
     };
-    let fit_on = |node| world.replicas_on(node).into_iter().find(|it| is_fit(node, it));
-    let leavers: Vec<_> = world.node_ids().filter_map(|node| fit_on(node)?.leaver).collect();
-    let staying = world.node_ids().filter(|node| !leavers.contains(node));
-    let fit: Vec<_> = staying.filter_map(fit_on).collect();
+    let fit_on =
+        |node| Some((node, world.replicas_on(node).into_iter().find(|it| is_fit(node, it))?));
+    let fit: Vec<_> = world.node_ids().filter_map(fit_on).collect();
+    let leaver = leaver_among(world, &fit);
+    let fit: Vec<_> = fit.iter().filter(|it| Some(it.0) != leaver).map(|it| &it.1).collect();
     let agree = |voters| fit.iter().filter(|it| it.voters == voters).count();
     fit.iter().any(|it| 2 * agree(it.voters.clone()) > it.voters.len())
+}
+
+/// The voter that the best log removes from an odd number. If they have a majority only with it,
+/// they would have none once that was done. This is read from the disk, since an engine that shunned
+/// a voter without cause would also say that it was leaving.
+fn leaver_among(world: &World, fit: &[(NodeId, GroupStatus)]) -> Option<NodeId> {
+    let (node, best) = fit.iter().max_by_key(|(node, it)| world.disk(*node).log_end(it.group))?;
+    let removed = world.disk(*node).pending_removal(best.group, best.applied_index)?;
+    (best.voters.len() % 2 == 1 && best.voters.contains(&removed)).then_some(removed)
 }

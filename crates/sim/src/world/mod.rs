@@ -192,6 +192,10 @@ impl World {
         claims.max().map(|(_, node)| node)
     }
 
+    pub(crate) fn disk(&self, node: NodeId) -> &MemoryDisk {
+        &self.nodes[usize::from(node)].disk
+    }
+
     pub(crate) fn book(&self, node: NodeId, group: GroupId) -> Option<MemoryBook> {
         self.nodes[usize::from(node)].disk.book(group)
     }
