@@ -38,4 +38,5 @@ removal is in flight, and a bad disk before that follower catches up.
 wanted one had just lost its disk, and the leader removed the surplus node that was alive. That leaves two of four
 with or without the fix, but the simulated operator still counted five and did not step in. Dead voters are now
 removed first. Seed 1886 of the next commit met the same with no choice to make, so the operator now leaves the
-departing voter out of its count too. It still releases only replicas that wait for a lost disk.
+departing voter out of its count too, going by the logs on disk ([review](review.md)).
+It still releases only replicas that wait for a lost disk.

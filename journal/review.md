@@ -38,3 +38,24 @@ the rule now also needs one that is over a second old. Seeds 0 to 100,000 pass, 
 | The audit's release may find nothing to do (b9e10d2) | **Sound.** If the command fails, every group must then be led within 10 s without it. |
 | The freeze test (966e098) | **Stricter.** One assertion and nine readers more, and nothing removed. |
 | Porcupine's planted read | **Was too weak:** running out of time counted as catching it. Only a refutation does now. The read is planted early, where it overlaps no transfer, so it is surely illegal and the search is short. |
+
+## A second review: the work on speed since bd0debe
+It covered the new log, the books, the engine's changes, the node's threads and the client, by reading. To judge
+a test, a bug was planted in the code that it guards.
+
+| changed fault test | verdict |
+|---|---|
+| The simulated operator leaves out a departing voter (681f339) | **Was weaker, and is mended.** The old rule was wrong: it fails seed 1886 of that commit. But the new one took the engine's word for who was leaving. An engine that shunned a leaver among four voters, and one whose candidates shunned a voter for no reason, each passed 3,000 seeds, where the old operator failed 12 of 3,000 and 25 of 183. It now reads the removal from the best log on disk, and only for an odd number of voters. The two bugs fail 12 of 2,922 and 22 of 167, and seed 1886 and seeds 0 to 40,000 pass. |
+| `orphaned_prepare.rs` loses the successor's announcement | **As strict.** Without the cut the read is rightly answered before the test expects it to be blocked. With it, the test fails if pings go unanswered, and if the participant never searches. |
+| `log.rs` waits for old files to go | **Stricter.** The file that it used to watch no longer exists. It fails if entries or states are not carried, if a stale entry is, and if a conflicting tail is kept. |
+| `failures.rs` damages a second log file, and the newest | **Stricter.** Nothing was removed. |
+| `failures.rs` damages a run's postings, not its last byte | **As strict.** A start now reads the last byte, so the old test would pass with no scrubbing. The new one does not. |
+| The simulator's two new faults, cold reads and linger | **Additions.** The oracle is unchanged. Clusters of three or six never linger there, so 6,000 seeds were also run with 0.9 to 2.7 ms everywhere. They pass. |
+
+No way to lose data or give a wrong answer was found. What was:
+- **A lane could lose its timer** when it moved to another thread during a round: the old thread took the summons
+  meant for the new. It then waited for its next frame or request. Fixed, with a test.
+- **Two safeguards of the log had no test**: that an older file has not lost its end, and that carrying never
+  shares a frame with earlier writes. Either could be removed with the log's tests passing. Each has one now.
+- **Left as it is:** damage to the first eight bytes of the newest log file hides all its frames, so by my reading a
+  start drops that file as torn. That leaves an old disk, which rule 4 allows for.
