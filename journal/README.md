@@ -30,7 +30,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [placement](placement.md): where groups live, with no coordinator.
 - [packets](packets.md): why a large cluster relays.
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
-- [region-cut-at-600](region-cut-at-600.md): losing a region at the full size, which is not solved.
+- [region-cut-at-600](region-cut-at-600.md): why losing a region at the full size melted down, and the bounds that stop it.
+- [hot-group-at-48](hot-group-at-48.md): what holds 48 nodes back: packets, hot groups and overload.
+- [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 
 **Clients**

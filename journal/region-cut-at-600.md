@@ -1,7 +1,7 @@
-# Losing a region at 600 nodes: not solved
+# Losing a region at 600 nodes
 
 Twelve nodes at 20,000/s lose a region for 20 s and miss nothing. 600 nodes at 120,000/s failed the same
-test twice, with no wrong answer. There were no hosts for a third run.
+test twice, with no wrong answer. The causes and the cure follow those two runs.
 
 **First run.** Transfers recovered in 3.1 s. A fifth of all reads, the share that names the merchant, were
 missed until the region returned: 461,099 requests. The backlog of retries then made transfers wait up to 10 s.
@@ -36,12 +36,39 @@ It looks like retries feeding on themselves. These are suspects, and none is pro
 On one machine, 90 nodes with 600 groups at 120,000/s and a region paused for 11 s missed nothing with
 `c910cf4`. The longest wait was 5.5 s, with the machine overloaded. So it takes the size, or those hosts.
 
-The first two have since been changed: a read backs off from its first retry, and one that has been blocked for
-140 ms tells its front that the leader is alive. **That has not been tried at 600 nodes**, so this stays unsolved.
-`crates/sim/tests/orphaned_prepare.rs` fails without that reassurance, so the second suspect was real. It also fails
-if a participant doubts its owner's leader as late as it did in the first run.
+## Reproducing it
 
-**To repeat it.** A third run was prepared for `fb3cee5`, but no hosts could be had. Use the full-size set-up of
-[scale.md](../docs/scale.md), with `--rate 30000 --surge 5,50,4 --warmup 10 --seconds 45`. From second 14 to 34, cut
-region 2's nodes and masters off from everything, its own load hosts included. This is read back from the two
-runs' reports, since their commands were not kept, and the load hosts' side of the cut is inferred from the quick recovery.
+It takes sparse traffic between pairs and a shortage of CPU, but not 600 nodes. So: 144 nodes on 48 VMs of 2 cores, which
+they saturate, at 60,000/s, with a region cut off for 15 s.
+
+| | `bd0debe` | with `6dc1a80` |
+|---|---|---|
+| missed, after the warm-up | 6,041 | 0 |
+| transfer p99 | 5.6 s, and it never recovered | 0.7 s; the longest wait was 3.3 s |
+| attempts timed out, each second | 13,340 | 199 |
+| inquiries | 22,428 | 566 |
+| connections made | 275 | 39 |
+| frames relayed, of about 360,000 | 31,919 | 208,853 |
+
+The old code fell over before the cut, from the start of the load alone. The last row shows how: the relays were all but abandoned.
+The second build also had the new threads and log, so the simulator's counts below are the cleaner evidence.
+
+## The causes
+
+Each was work that grew with the trouble that caused it.
+
+1. **Leaving the relays was free.** A question that was lost stayed unanswered for ever, so the pair's next frame went direct. And
+   the cure for suspect 2 made it worse: a reassurance was urgent, so each blocked read opened a connection. More links
+   make smaller packets and more delay. *Now* only a search for a leader goes round the relays, at most twice a second for a lane.
+2. **Slow was taken for dead.** That aborted attempts and then sent every question again. *Now* only an ignored ping counts,
+   and a leader that turns up after all is sent nothing twice. Pings replace every kind of reassurance.
+3. **Every lane found every new leader by a timeout of its own**, for 200 groups, and then probed ten times a second.
+   *Now* a new leader tells all lanes. That is 120,000 frames once, a tenth of a second's usual traffic. Probes back off.
+4. **Blocked reads cost all the time.** Each turn looked at all of them, and each bounced to its front every 400 ms.
+   *Now* they wait in order of timestamp behind their obstacle, and a front's repeats come at doubling gaps.
+
+`crates/sim/tests/bounded_recovery.rs` counts these at 60 nodes. On the old engine, 780 of 2,400 reads sent 2 s after a cut were still
+waiting 300 ms later, a cut opened 360 connections, and 1,140 reads behind one Prepare were blocked 7,257 times. Now it is none, at
+most 120, and once each. `orphaned_prepare.rs` now also loses the announcement, or its participant would have nothing to search for.
+
+[scale.md](../docs/scale.md) has the runs since.
