@@ -40,7 +40,8 @@ since only the node knows its loads, and the hop stays inside one process.
 
 Saturated, `hot-debit` confirmed 264, 334, 255, 279 and 393 thousand a second with it, and in the run after each
 262, 216, 225, 187 and 240 without. Offered 350,000/s, it fell behind in three runs of three with it, and in one of
-three without. The noise is as large as the effect, so this deserves a second look on a quiet machine.
+three without. Four later pairs at 330,000/s, under a load average of 33 to 57, could not tell the two apart.
+The noise is as large as the effect, so this deserves a second look on a quiet machine.
 A window of 16 ms in place of 40, to keep the lane's tables in its cache, made no steady difference.
 
 ## Audits
