@@ -8,6 +8,8 @@
 //! Only cost depends on this. A node whose waves are out of step gives the same answers.
 
 use std::cell::RefCell;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
@@ -50,20 +52,23 @@ struct Door {
 
 struct Tempo {
     period: Duration,
-    /// The doors that share the node's load.
-    doors: usize,
+    /// The requests in all the node's waves so far, and that count at this door's last.
+    total: Arc<AtomicUsize>,
+    counted: usize,
     per_s: f64,
     is_heavy: bool,
 }
 
 impl Tempo {
-    fn new(period: Duration, doors: usize) -> Self {
-        Self { period, doors, per_s: 0.0, is_heavy: false }
+    fn new(period: Duration, total: Arc<AtomicUsize>) -> Self {
+        Self { period, total, counted: 0, per_s: 0.0, is_heavy: false }
     }
 
     /// Counts a wave that gathered for `took`, and returns the period of the next.
     fn count_wave(&mut self, requests: usize, took: Duration) -> Duration {
-        let per_s = (requests * self.doors) as f64 / took.max(self.period).as_secs_f64();
+        let total = self.total.fetch_add(requests, Relaxed) + requests;
+        let since = total - std::mem::replace(&mut self.counted, total);
+        let per_s = since as f64 / took.max(self.period).as_secs_f64();
         self.per_s += (per_s - self.per_s) * NEWEST;
         self.is_heavy = self.per_s > if self.is_heavy { LIGHTER_PER_S } else { HEAVY_PER_S };
         if self.is_heavy { self.period * 3 / 2 } else { self.period }
@@ -120,12 +125,14 @@ impl Waves {
         options: &Options,
     ) -> std::io::Result<(Arc<Self>, Vec<Handle>)> {
         let (mut waves, mut runtimes) = (Self { threads: Vec::new() }, Vec::new());
+        let total = Arc::new(AtomicUsize::new(0));
         for number in 0..threads {
             let pacer = Mutex::new(Pacer::new(2 * options.pace));
             let reply_gap = (options.wave / REPLY_PACKETS_MAX).max(2 * options.pace);
             let runtime =
                 spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer, reply_gap))?;
-            let (thread, tempo) = (Arc::new(OnceLock::new()), Tempo::new(options.wave, threads));
+            let (thread, tempo) =
+                (Arc::new(OnceLock::new()), Tempo::new(options.wave, total.clone()));
             runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), tempo));
             waves.threads.push(thread);
             runtimes.push(runtime);
@@ -168,6 +175,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
     }));
     loop {
         keeper.notified().await;
+        with_door(|door| door.tempo.counted = door.tempo.total.load(Relaxed));
         loop {
             let period = with_door(|door| door.period).expect("it was just set");
             let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
@@ -218,7 +226,7 @@ fn nodes_agree_on_the_next_wave_and_wide_intervals_bring_it_forward() {
 #[test]
 fn a_heavy_load_lengthens_the_period_until_it_has_clearly_passed() {
     let period = Duration::from_millis(4);
-    let mut tempo = Tempo::new(period, 1);
+    let mut tempo = Tempo::new(period, Arc::default());
     let mut after = |requests| (0..200).map(|_| tempo.count_wave(requests, period)).last().unwrap();
     assert_eq!([560, 600, 560, 500].map(|requests| after(requests).as_millis()), [4, 6, 6, 4]);
 }
