@@ -1,6 +1,6 @@
 # The tail across regions
 
-**Problem.** With regions 60 ms apart, p99 should be within 25 ms of one round trip, or of two. It is 3 to 20 ms over.
+**Problem.** With regions 60 ms apart, p99 should be within 25 ms of one round trip, or of two. It is up to about 20 ms over.
 These runs are `peak` on 12 nodes with 2M wallets, for 6 to 24 s, once each. Latencies are for wallets in one region.
 
 **Where the 25 ms go.** The median is 12 to 18 ms over the round trip. A transfer makes three round trips inside its region: to its
