@@ -10,6 +10,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [hot-path](hot-path.md): where a lane's time goes.
+- [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
 - [overload](overload.md): admission by Little's law.
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 
@@ -25,6 +26,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
+- [waves](waves.md): waiting once for company, and turning the lanes on as few threads as will do.
 
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.

@@ -20,6 +20,11 @@ out. On an idle one, with 1,200,000/s offered for 5 s in a run at 400,000/s: 455
 - Requests at the gate. Wide intervals make latency long without making anything busy.
 - Requests older than three targets. They wait for a group that is down, and would otherwise starve the others.
 
+That second exception was a hole. Behind a hot lane that is merely overloaded, requests grow old too, so the window grew
+without end: offered 800,000/s, 24 lanes confirmed 279,000 and timed out attempts by the hundred thousand. Now old requests
+count as stalled only beyond those that would finish within a second at the pace at which they do. Offered 1,000,000/s, the
+same cluster then confirmed 558,000 and timed out none.
+
 The window falls slowly, by a sixteenth a period, so that a failover does not leave it shut.
 
 ## What is still poor
