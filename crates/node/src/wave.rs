@@ -45,6 +45,8 @@ struct Door {
     /// When the next wave leaves, while requests are held for one.
     opens_at: Option<Instant>,
     held: Vec<(usize, Submission)>,
+    /// They leave with every second wave.
+    transfers: Vec<(usize, Submission)>,
     keeper: Arc<Notify>,
 }
 
@@ -77,13 +79,14 @@ fn with_door<T>(act: impl FnOnce(&mut Door) -> T) -> Option<T> {
 }
 
 /// Gives the requests to their lane, now or with the next wave.
-pub fn submit(lanes: &Lanes, lane: usize, submission: Submission) {
+pub fn submit(lanes: &Lanes, lane: usize, are_transfers: bool, submission: Submission) {
     DOOR.with_borrow_mut(|door| match door {
         Some(door) if door.opens_at.is_some() => {
             door.requests += submission.requests();
-            door.held.push((lane, submission));
+            if are_transfers { &mut door.transfers } else { &mut door.held }
+                .push((lane, submission));
             if door.requests >= REQUESTS_MAX {
-                lanes.submit_all(door.held.drain(..));
+                lanes.submit_all(door.held.drain(..).chain(door.transfers.drain(..)));
             }
         }
         Some(door) => {
@@ -164,6 +167,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         requests: 0,
         opens_at: None,
         held: Vec::new(),
+        transfers: Vec::new(),
         keeper: keeper.clone(),
     }));
     loop {
@@ -171,6 +175,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         loop {
             let period = with_door(|door| door.period).expect("it was just set");
             let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
+            let is_second = until_next_wave(clock.read().interval, 2 * period) <= period;
             with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
             // The coarse timer is for a thread that is too busy ever to rest.
             while Instant::now() < opens_at {
@@ -180,6 +185,9 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
             tokio::task::yield_now().await;
             tokio::task::yield_now().await;
             let is_quiet = with_door(|door| {
+                if is_second || door.tempo.is_heavy || door.requests < REQUESTS_MIN {
+                    door.held.append(&mut door.transfers);
+                }
                 lanes.submit_all(door.held.drain(..));
                 door.opens_at = None;
                 let last = std::mem::replace(&mut door.counted_from, Instant::now());

@@ -64,16 +64,23 @@ impl Exchange {
         self.pinged |= batch.ping;
         let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
         let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
-        let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
-        let submit = |lane, (tags, requests)| {
-            wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
+        let mut hands: Vec<(Vec<u64>, Vec<Request>)> =
+            vec![Default::default(); 2 * self.lanes.count()];
+        let submit = |hand: usize, (tags, requests)| {
+            wave::submit(
+                &self.lanes,
+                hand / 2,
+                hand % 2 == 1,
+                Submission::batch(self.outlet.clone(), tags, requests),
+            );
         };
         let (lane_for, mut failed) = (self.lanes.dealer(), Tagged::new());
         batch.for_each_request(|tag, request| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
             Ok(request) => {
-                let lane = lane_for(&request);
+                let lane =
+                    2 * lane_for(&request) + usize::from(matches!(request, Request::Transfer(_)));
                 let (tags, requests) = &mut hands[lane];
                 if tags.is_empty() {
                     tags.reserve(share);
