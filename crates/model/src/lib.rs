@@ -2,12 +2,14 @@
 //! beyond checking its own invariants.
 
 mod few;
+mod prefetch;
 mod request;
 mod settings;
 mod topology;
 mod transfer;
 
 pub use few::Few;
+pub use prefetch::{prefetch, prefetch_beyond};
 pub use request::*;
 pub use settings::*;
 pub use topology::*;

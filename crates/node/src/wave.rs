@@ -12,6 +12,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
+use meridian_time::{ClockRefusal, Interval, Span};
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -136,7 +137,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, p
     loop {
         keeper.notified().await;
         loop {
-            let opens_at = next_wave(&clock, period);
+            let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
             with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
             // The coarse timer is for a thread that is too busy ever to rest.
             while Instant::now() < opens_at {
@@ -157,10 +158,24 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, p
     }
 }
 
-/// The next multiple of `period` in true time, as near as this node can tell.
-fn next_wave(clock: &Clock, period: Duration) -> Instant {
-    let middle =
-        clock.read().interval.map_or(0, |now| (now.earliest + now.error_bound()).as_nanos());
-    let elapsed = middle.rem_euclid(period.as_nanos() as i64);
-    Instant::now() + period - Duration::from_nanos(elapsed as u64)
+/// How long it is until the next multiple of the period in true time, as near as this node can tell.
+fn until_next_wave(now: Result<Interval, ClockRefusal>, period: Duration) -> Duration {
+    let Ok(now) = now else { return period };
+    // Wide intervals spend the latency that waves would. Halves of a period still meet whole ones.
+    let halvings = (now.width().to_duration().div_duration_f64(period) as u32).min(2);
+    let period = (period.as_nanos() as i64 >> halvings).max(1);
+    let elapsed = (now.earliest + now.error_bound()).as_nanos().rem_euclid(period);
+    Span::from_nanos(period - elapsed).to_duration()
+}
+
+#[test]
+fn nodes_agree_on_the_next_wave_and_wide_intervals_bring_it_forward() {
+    let period = Duration::from_millis(4);
+    let wait = |middle: i64, bound: i64| {
+        let at = |micros| meridian_time::Timestamp::ZERO + Span::from_micros(micros);
+        let now = Interval { earliest: at(middle - bound), latest: at(middle + bound) };
+        until_next_wave(Ok(now), period).as_micros()
+    };
+    assert_eq!([wait(40_100, 50), wait(40_100, 900), wait(43_900, 50)], [3_900, 3_900, 100]);
+    assert_eq!([wait(40_100, 2_500), wait(40_100, 9_000)], [1_900, 900]);
 }

@@ -254,6 +254,8 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn begun(&mut self, serial: Serial) {
         let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
         attempt.begun = true;
+        let body = &self.ledger.prepared(attempt.prepare).body;
+        body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
         if attempt.is_committed() {
             self.committed(serial);
         }

@@ -158,7 +158,10 @@ impl<B: Book> Leader<'_, B> {
         let Stage::Proposed { prepare, doomed } = guest.stage else {
             unreachable!("a guest is proposed once");
         };
-        let (stamp, coordinator) = (self.ledger.prepared(prepare).stamp, guest.coordinator.take());
+        let (prepared, coordinator) = (self.ledger.prepared(prepare), guest.coordinator.take());
+        let stamp = prepared.stamp;
+        // Its Resolve is a hop away, and posts at once.
+        prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
         guest.stage = Stage::Prepared { prepare, asked: Some(self.lane.sent_now(attempt.owner)) };
         if doomed {
             self.resolve(attempt, None);

@@ -4,9 +4,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::prefetch_beyond;
 
 /// An item may hold this many vacant places open before it is moved aside.
 const SLACK: usize = 256;
+/// In places.
+const WRITE_AHEAD: usize = 6;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Ring<T> {
@@ -37,7 +40,10 @@ impl<T> Ring<T> {
     pub fn push(&mut self, item: T) -> &mut T {
         self.occupied += 1;
         self.places.push_back(None);
-        self.places.back_mut().expect("it was just added").insert(item)
+        let place = self.places.back_mut().expect("it was just added");
+        prefetch_beyond(place, WRITE_AHEAD * size_of::<T>());
+        prefetch_beyond(place, WRITE_AHEAD * size_of::<T>() + size_of::<T>() / 2);
+        place.insert(item)
     }
 
     #[inline]

@@ -169,7 +169,7 @@ impl meridian_engine::Book for Book {
     #[inline]
     fn prefetch(&self, slot: Slot) {
         if slot < self.wallets.len() {
-            crate::system::prefetch(self.wallets.get(slot));
+            meridian_model::prefetch(self.wallets.get(slot));
         }
     }
 

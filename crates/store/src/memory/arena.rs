@@ -134,10 +134,7 @@ impl<T: Pod> Arena<T> {
             self.chunks.push(take_chunk());
         }
         self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
-        // A node appends to more arenas than the processor can follow, and a store that misses the
-        // cache holds up every copy behind it.
-        let ahead = (index as usize % Self::ROWS * size_of::<T>() + WRITE_AHEAD_BYTES) / 8;
-        self.chunks[index as usize / Self::ROWS].get(ahead).map(crate::system::prefetch);
+        meridian_model::prefetch_beyond(&self[index], WRITE_AHEAD_BYTES);
         self[index] = row;
         index
     }

@@ -63,7 +63,7 @@ impl HashIndex {
     #[inline]
     pub fn prefetch(&self, hash: u64) {
         if let Some(segment) = self.segment(hash) {
-            crate::system::prefetch(&segment.cells[home(hash)]);
+            meridian_model::prefetch(&segment.cells[home(hash)]);
         }
     }
 

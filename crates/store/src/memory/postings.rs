@@ -88,8 +88,8 @@ impl Postings {
             for key in keys {
                 if let Some(later) = ahead.next() {
                     let later = &self.rows[*later as Link];
-                    crate::system::prefetch(&later.timestamp);
-                    crate::system::prefetch(&later.id[1]);
+                    meridian_model::prefetch(&later.timestamp);
+                    meridian_model::prefetch(&later.id[1]);
                 }
                 let posting = &self.rows[*key as Link];
                 postings.push((posting.position(), posting.change));

@@ -141,7 +141,7 @@ fn fetch_blocks(postings: &Postings, ends: &[Link]) {
         for chain in &mut chains[..ends.len()] {
             *chain = chain.and_then(|(slot, link, below)| {
                 let posting = postings.follow(slot, link, below)?;
-                crate::system::prefetch(&posting.timestamp);
+                meridian_model::prefetch(&posting.timestamp);
                 Some((slot, posting.previous, link))
             });
         }

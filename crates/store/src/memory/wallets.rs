@@ -89,7 +89,7 @@ impl Wallets {
         if step == 0 {
             self.index.prefetch(hash);
         } else if let Some(likely) = self.index.find(hash, |_| true) {
-            crate::system::prefetch(&self.rows[likely]);
+            meridian_model::prefetch(&self.rows[likely]);
         }
     }
 

@@ -81,7 +81,7 @@ impl Sieve {
     #[inline]
     pub fn prefetch(&self, hash: u64) {
         if let Some(first) = self.line(line_of(hash, self.lines)).first() {
-            crate::system::prefetch(first);
+            meridian_model::prefetch(first);
         }
     }
 

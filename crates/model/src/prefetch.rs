@@ -1,0 +1,21 @@
+//! Hints to the processor's cache. They change nothing but speed.
+
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    prefetch_beyond(value, 0);
+}
+
+/// For what is about to be appended behind `value`. A store that misses the cache holds up every
+/// copy that follows it, and a node appends in more places than the processor can keep track of.
+#[inline]
+pub fn prefetch_beyond<T>(value: &T, bytes: usize) {
+    let address = std::ptr::from_ref(value).wrapping_byte_add(bytes);
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: every x86-64 has SSE, and a prefetch neither reads nor faults, at any address.
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = address;
+}
