@@ -5,6 +5,7 @@
 //! the request came and the reply left, whichever node's groups did the work.
 
 mod calls;
+mod lead;
 mod window;
 mod witness;
 
@@ -22,6 +23,7 @@ use crate::ports::{Effect, Safeguard, Serial, Ticket};
 use crate::timing;
 use crate::wire::{Answer, CallId, LedgerMessage};
 use calls::{Asking, CALLS_MAX, Call, Calls, Stage};
+use lead::Lead;
 use window::Window;
 use witness::Witnesses;
 
@@ -38,6 +40,7 @@ pub struct Front {
     /// Requests that wait for room in the window, with when they came.
     queue: VecDeque<(Monotonic, Ticket, Request)>,
     witnesses: Witnesses,
+    lead: Lead,
 }
 
 impl Front {
@@ -48,6 +51,7 @@ impl Front {
             window: Window::new(lane.profile.admitted_latency, lane.config.limits.requests),
             queue: VecDeque::new(),
             witnesses: Witnesses::new(lane),
+            lead: Lead::default(),
         }
     }
 
@@ -123,9 +127,7 @@ impl Front {
         let Some(call) = self.calls.get(id) else { return };
         if matches!(call.request, Request::Transfer(_)) {
             lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
-            let lead =
-                lane.clock.map_or(Span::ZERO, |own| lane.linger.lead(own, &lane.config.limits));
-            return self.start(lane, id, stamp + lead);
+            return self.start(lane, id, stamp + self.lead.span(lane));
         }
         let at = match call.request {
             Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),
@@ -201,7 +203,13 @@ impl Front {
                 }
             }
             Answer::Invalid(invalid) => Reply::Failed(invalid.into()),
-            Answer::Outcome(outcome) => Reply::Transfer(outcome),
+            Answer::Outcome(outcome) => {
+                // One that was decided before it was asked tells nothing of how long commits take.
+                if let Some(sent) = part.sent.filter(|_| after >= call.stamp) {
+                    self.lead.commit_took(lane, lane.now - sent.at());
+                }
+                Reply::Transfer(outcome)
+            }
             Answer::Conflict => Reply::Conflict,
             Answer::Opened { created } => Reply::Opened { timestamp: after, created },
             Answer::Found(found) => Reply::Lookup(found),

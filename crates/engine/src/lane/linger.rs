@@ -4,7 +4,7 @@
 //! one wave of requests reach a group from many lanes, a little apart. So a busy lane lets them
 //! gather for a moment, and then all its groups propose at once. A quiet lane never waits.
 
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_time::{Monotonic, Span};
 
 use crate::ports::Limits;
 use crate::timing;
@@ -41,11 +41,8 @@ impl Linger {
         self.until.get_or_insert(now + limits.linger);
     }
 
-    /// How far ahead of the clock a transfer is stamped: past the reads of its own wave, which then
-    /// need not wait for it. Its reply loses little, since a busy commit takes about as long.
-    pub fn lead(&self, clock: Interval, limits: &Limits) -> Span {
-        let spare = (limits.linger * 3).as_nanos() - clock.width().as_nanos();
-        if self.is_busy { Span::from_nanos(spare.max(0)) } else { Span::ZERO }
+    pub fn is_busy(&self) -> bool {
+        self.is_busy
     }
 
     pub fn wait(&self, now: Monotonic) -> Span {

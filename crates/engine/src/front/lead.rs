@@ -1,0 +1,38 @@
+//! How far ahead of the clock a busy lane stamps its transfers.
+//!
+//! A strong read waits for every open Prepare at or below its timestamp, and the reads of a wave
+//! are stamped at about the same time as its transfers. Stamped a little later, the transfers are
+//! above them all, and no read of a popular wallet waits for its own wave. A higher stamp is always
+//! safe, and costs nothing if it has passed by the time that the commit is done.
+
+use meridian_time::Span;
+
+use crate::lane::Lane;
+
+/// A commit counts as taking at most this many times the lane's linger. It is the spread of one
+/// wave's stamps that must be cleared, and a failure does not widen that.
+const LINGERS_MAX: i64 = 10;
+/// In commits.
+const MEMORY: i64 = 256;
+
+#[derive(Default)]
+pub struct Lead {
+    commit: Span,
+}
+
+impl Lead {
+    #[inline]
+    pub fn commit_took(&mut self, lane: &Lane, took: Span) {
+        let (old, new) = (self.commit, took.min(lane.config.limits.linger * LINGERS_MAX));
+        self.commit = Span::from_nanos(old.as_nanos() + (new.as_nanos() - old.as_nanos()) / MEMORY);
+    }
+
+    /// Half of the usual commit, so that the quickest do not wait either.
+    #[inline]
+    pub fn span(&self, lane: &Lane) -> Span {
+        let Some(own) = lane.clock.ok().filter(|_| lane.linger.is_busy()) else {
+            return Span::ZERO;
+        };
+        Span::from_nanos(self.commit.as_nanos() / 2 - own.width().as_nanos()).max(Span::ZERO)
+    }
+}
