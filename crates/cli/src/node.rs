@@ -29,7 +29,7 @@ pub struct Args {
     /// A busy thread wakes at most this often [default: 250, 500 above 5 nodes, 1000 with relays].
     #[arg(long, env = "MERIDIAN_PACE_US", value_parser = clap::value_parser!(u32).range(..=20_000))]
     pace_us: Option<u32>,
-    /// Threads for clients' connections [default: one for every four lanes].
+    /// Threads for clients' connections [default: one for every six lanes].
     #[arg(long, env = "MERIDIAN_API_THREADS")]
     api_threads: Option<usize>,
     /// With more other nodes than this, reach most of them through relays, for fewer and fuller packets.

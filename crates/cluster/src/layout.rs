@@ -49,13 +49,13 @@ impl Default for LocalLayout {
 /// Few enough groups that each one's batches are large, and enough to share out evenly over the
 /// lanes and to move in small pieces when the cluster grows.
 pub fn default_groups(shards: u32, nodes: u32, regions: u32) -> u32 {
-    shards.min((8 * nodes).next_multiple_of(regions.max(1)))
+    shards.min((6 * nodes).next_multiple_of(regions.max(1)))
 }
 
 /// Lanes for each of `nodes` that share `cores`. The rest of the cores go to the network, the
 /// disk and the clients.
 pub fn default_lanes(cores: usize, nodes: usize) -> u16 {
-    (cores * 2 / (5 * nodes.max(1))).clamp(1, 8) as u16
+    (cores * 3 / (5 * nodes.max(1))).clamp(1, 6) as u16
 }
 
 impl ClusterFile {

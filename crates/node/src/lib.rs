@@ -46,7 +46,7 @@ pub struct Options {
     pub linger: Duration,
     /// The least time between two wake-ups of a busy thread.
     pub pace: Duration,
-    /// Threads for clients' connections. By default, one for every four lanes.
+    /// Threads for clients' connections. By default, one for every six lanes.
     pub api_threads: Option<usize>,
     /// A node with more peers than this reaches most of them through relays.
     pub direct_peers: usize,

@@ -104,7 +104,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         is_leaving: false.into(),
         last_survey,
     });
-    let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(4)).max(1);
+    let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(6)).max(1);
     let (waves, api_threads) = Waves::start(api_threads, &node.lanes, &node.clock, &options)?;
     start_lanes(&node, &topology, stored, &crew, waves)?;
 

@@ -27,7 +27,7 @@ const REQUESTS_MIN: usize = 6;
 /// A wave this large gains nothing by growing, and goes at once. That also bounds what is held.
 const REQUESTS_MAX: usize = 16_384;
 /// For each client in a period.
-const REPLY_PACKETS_MAX: u32 = 4;
+const REPLY_PACKETS_MAX: u32 = 6;
 
 /// The door of one of the clients' threads.
 struct Door {
