@@ -21,10 +21,10 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Under load, let requests in together this often. More saves CPU and adds latency.
-    #[arg(long, env = "MERIDIAN_WAVE_US", default_value_t = 5_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_WAVE_US", default_value_t = 4_500, value_parser = clap::value_parser!(u32).range(..=20_000))]
     wave_us: u32,
     /// Under load, let a wave's records gather this long, so that they share an entry and a sync.
-    #[arg(long, env = "MERIDIAN_LINGER_US", default_value_t = 1_000, value_parser = clap::value_parser!(u32).range(..=20_000))]
+    #[arg(long, env = "MERIDIAN_LINGER_US", default_value_t = 900, value_parser = clap::value_parser!(u32).range(..=20_000))]
     linger_us: u32,
     /// A busy thread wakes at most this often [default: 250, 500 above 5 nodes, 1000 with relays].
     #[arg(long, env = "MERIDIAN_PACE_US", value_parser = clap::value_parser!(u32).range(..=20_000))]

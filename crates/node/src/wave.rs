@@ -26,19 +26,48 @@ use crate::pace::{Pacer, spawn_resting_runtime};
 const REQUESTS_MIN: usize = 6;
 /// A wave this large gains nothing by growing, and goes at once. That also bounds what is held.
 const REQUESTS_MAX: usize = 16_384;
+/// Requests a second at which the period grows by half, and at which it goes back. A wave this large
+/// takes longer to cross than the period, so the next would run into it.
+const HEAVY_PER_S: f64 = 145_000.0;
+const LIGHTER_PER_S: f64 = 130_000.0;
+/// The share of the last wave in that rate.
+const NEWEST: f64 = 0.05;
 /// For each client in a period.
 const REPLY_PACKETS_MAX: u32 = 6;
 
 /// The door of one of the clients' threads.
 struct Door {
     period: Duration,
-    /// The requests since this moment, while they go straight in.
+    tempo: Tempo,
+    /// The requests since this moment.
     counted_from: Instant,
     requests: usize,
     /// When the next wave leaves, while requests are held for one.
     opens_at: Option<Instant>,
     held: Vec<(usize, Submission)>,
     keeper: Arc<Notify>,
+}
+
+struct Tempo {
+    period: Duration,
+    /// The doors that share the node's load.
+    doors: usize,
+    per_s: f64,
+    is_heavy: bool,
+}
+
+impl Tempo {
+    fn new(period: Duration, doors: usize) -> Self {
+        Self { period, doors, per_s: 0.0, is_heavy: false }
+    }
+
+    /// Counts a wave that gathered for `took`, and returns the period of the next.
+    fn count_wave(&mut self, requests: usize, took: Duration) -> Duration {
+        let per_s = (requests * self.doors) as f64 / took.max(self.period).as_secs_f64();
+        self.per_s += (per_s - self.per_s) * NEWEST;
+        self.is_heavy = self.per_s > if self.is_heavy { LIGHTER_PER_S } else { HEAVY_PER_S };
+        if self.is_heavy { self.period * 3 / 2 } else { self.period }
+    }
 }
 
 thread_local!(static DOOR: RefCell<Option<Door>> = const { RefCell::new(None) });
@@ -94,8 +123,8 @@ impl Waves {
         for number in 0..threads {
             let pacer = Mutex::new(Pacer::new(2 * options.pace));
             let runtime = spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer))?;
-            let thread = Arc::new(OnceLock::new());
-            runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), options.wave));
+            let (thread, tempo) = (Arc::new(OnceLock::new()), Tempo::new(options.wave, threads));
+            runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), tempo));
             waves.threads.push(thread);
             runtimes.push(runtime);
         }
@@ -123,11 +152,12 @@ fn rest(pacer: &Mutex<Pacer>) {
     }
 }
 
-async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, period: Duration) {
+async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, tempo: Tempo) {
     me.get_or_init(std::thread::current);
     let keeper = Arc::new(Notify::new());
     DOOR.set(Some(Door {
-        period,
+        period: tempo.period,
+        tempo,
         counted_from: Instant::now(),
         requests: 0,
         opens_at: None,
@@ -137,6 +167,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, p
     loop {
         keeper.notified().await;
         loop {
+            let period = with_door(|door| door.period).expect("it was just set");
             let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
             with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
             // The coarse timer is for a thread that is too busy ever to rest.
@@ -149,6 +180,8 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, p
             let is_quiet = with_door(|door| {
                 lanes.submit_all(door.held.drain(..));
                 door.opens_at = None;
+                let last = std::mem::replace(&mut door.counted_from, Instant::now());
+                door.period = door.tempo.count_wave(door.requests, last.elapsed());
                 door.requests < REQUESTS_MIN
             });
             if is_quiet != Some(false) {
@@ -178,4 +211,12 @@ fn nodes_agree_on_the_next_wave_and_wide_intervals_bring_it_forward() {
     };
     assert_eq!([wait(40_100, 50), wait(40_100, 900), wait(43_900, 50)], [3_900, 3_900, 100]);
     assert_eq!([wait(40_100, 2_500), wait(40_100, 9_000)], [1_900, 900]);
+}
+
+#[test]
+fn a_heavy_load_lengthens_the_period_until_it_has_clearly_passed() {
+    let period = Duration::from_millis(4);
+    let mut tempo = Tempo::new(period, 1);
+    let mut after = |requests| (0..200).map(|_| tempo.count_wave(requests, period)).last().unwrap();
+    assert_eq!([560, 600, 560, 500].map(|requests| after(requests).as_millis()), [4, 6, 6, 4]);
 }
