@@ -290,7 +290,12 @@ impl<D: Disk> Engine<D> {
             }
         });
         if self.groups.calm() {
-            lane.linger.begin(lane.now, &lane.config.limits);
+            lane.linger.begin(
+                lane.now,
+                lane.clock
+                    .map_or(meridian_time::Timestamp::ZERO, |own| own.earliest + own.error_bound()),
+                &lane.config.limits,
+            );
         }
     }
 

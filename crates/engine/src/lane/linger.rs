@@ -4,7 +4,7 @@
 //! one wave of requests reach a group from many lanes, a little apart. So a busy lane lets them
 //! gather for a moment, and then all its groups propose at once. A quiet lane never waits.
 
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::ports::Limits;
 use crate::timing;
@@ -37,8 +37,11 @@ impl Linger {
     }
 
     /// Records were left waiting. The first ones start the wait, and later ones do not extend it.
-    pub fn begin(&mut self, now: Monotonic, limits: &Limits) {
-        self.until.get_or_insert(now + limits.linger);
+    /// It ends at a multiple of the limit in true time, when the other lanes propose too.
+    pub fn begin(&mut self, now: Monotonic, time: Timestamp, limits: &Limits) {
+        let limit = limits.linger.as_nanos().max(1);
+        let left = limit - (time.as_nanos() + limit / 2).rem_euclid(limit);
+        self.until.get_or_insert(now + Span::from_nanos(limit / 2 + left));
     }
 
     pub fn is_busy(&self) -> bool {
