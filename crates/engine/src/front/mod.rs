@@ -269,6 +269,9 @@ impl Front {
         if !self.witnesses.are_needed(lane) {
             return own_wait;
         }
+        // A busy lane soon gets a frame anyway, and every frame brings a second clock.
+        let own_wait =
+            if lane.linger.is_busy() { own_wait + lane.config.limits.linger } else { own_wait };
         let only_second_clock_lacks = own_wait <= Span::ZERO;
         let witness_wait = self.witnesses.ask(lane, own, only_second_clock_lacks);
         if only_second_clock_lacks { witness_wait } else { witness_wait.min(own_wait) }
