@@ -22,7 +22,8 @@ use crate::runs::RunArchive;
 use crate::stats::Counters;
 use crate::{Book, Kind, Label, OpenError, Stats, runs, system};
 
-const LOADING_THREADS_MAX: usize = 16;
+/// Sixteen load in half the time, but hold up other nodes on the same host while they do.
+const LOADING_THREADS_MAX: usize = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Options {
