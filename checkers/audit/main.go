@@ -25,6 +25,7 @@ func main() {
 	var plan faults.Plan
 	cluster := flag.String("cluster", "", "the file of a cluster that has keys and no wallets")
 	rate := flag.Float64("rate", 5000, "new transfers a second")
+	ballast := flag.Float64("ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
 	flag.StringVar(&plan.Episodes, "episodes", "", "`all`, or a list. With none, record until interrupted, and leave the faults to others")
 	flag.IntVar(&plan.Rounds, "rounds", 1, "how often to play each episode")
@@ -38,7 +39,7 @@ func main() {
 	var err error
 	switch verb, path := flag.Arg(0), flag.Arg(1); {
 	case flag.NArg() == 2 && verb == "record":
-		err = makeRecord(path, *cluster, *rate, plan)
+		err = makeRecord(path, *cluster, *rate, *ballast, plan)
 	case flag.NArg() == 2 && (verb == "check" || verb == "plant"):
 		err = judge(path, verb == "plant")
 	default:
@@ -51,7 +52,7 @@ func main() {
 }
 
 // makeRecord leaves the cluster's failures in the record, for the checker to report.
-func makeRecord(path, clusterFile string, rate float64, plan faults.Plan) error {
+func makeRecord(path, clusterFile string, rate, ballast float64, plan faults.Plan) error {
 	out, err := record.Create(path)
 	if err != nil {
 		return err
@@ -78,7 +79,8 @@ func makeRecord(path, clusterFile string, rate float64, plan faults.Plan) error 
 		time.Sleep(2 * time.Second)
 	}()
 	log.Print("load started")
-	traffic.Run(loading)
+	tallied := cluster.TallyReach()
+	traffic.Run(loading, ballast)
 	log.Print("settling")
 	if err := cluster.AwaitCaughtUp(); err != nil {
 		cluster.Broken("", "%v", err)
@@ -86,6 +88,7 @@ func makeRecord(path, clusterFile string, rate float64, plan faults.Plan) error 
 	if err := traffic.Settle(); err != nil {
 		cluster.Broken("", "%v", err)
 	}
+	tallied()
 	return out.Close()
 }
 

@@ -40,11 +40,14 @@ const (
 	NowPast       Rule = "Now's earliest is above all confirmed before it"
 	Opening       Rule = "a wallet is opened once, and exists from then on"
 	TurnedAway    Rule = "just the wrong requests are invalid or denied"
+	Serves        Rule = "a majority serves while a fault lasts"
+	Minority      Rule = "a node that is cut off decides nothing"
 	Recovers      Rule = "the cluster recovers, and its streams keep their form"
 )
 
 var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, RightSnapshot, Honest,
-	Once, Asked, Limit, Justified, Conserved, Conflicts, Lookups, NowTrue, NowPast, Opening, TurnedAway, Recovers}
+	Once, Asked, Limit, Justified, Conserved, Conflicts, Lookups, NowTrue, NowPast, Opening, TurnedAway,
+	Serves, Minority, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -55,6 +58,7 @@ type Report struct {
 	tallies map[Rule]*tally
 	answers map[string]int
 	faults  []*record.Event
+	reached map[string]uint64
 }
 
 type checker struct {
@@ -64,10 +68,12 @@ type checker struct {
 	stories   map[record.Identity]*story
 	confirmed highWater
 	uncertain []*record.Event
+	serving   []*record.Event
+	cutOff    []*record.Event
 }
 
 func Check(events []*record.Event) Report {
-	c := &checker{Report: Report{tallies: map[Rule]*tally{}, answers: map[string]int{}},
+	c := &checker{Report: Report{tallies: map[Rule]*tally{}, answers: map[string]int{}, reached: map[string]uint64{}},
 		wallets: map[uint64]*wallet{}, stories: map[record.Identity]*story{}}
 	for _, rule := range rules {
 		c.tallies[rule] = new(tally)
@@ -80,6 +86,12 @@ func Check(events []*record.Event) Report {
 			c.faults = append(c.faults, e)
 		case record.OpUncertain:
 			c.uncertain = append(c.uncertain, e)
+		case record.OpServing:
+			c.serving = append(c.serving, e)
+		case record.OpCutOff:
+			c.cutOff = append(c.cutOff, e)
+		case record.OpReached:
+			c.reached[e.Detail] += e.Count
 		case record.OpBroken:
 			c.require(Recovers, false, e, nil)
 		default:
@@ -101,6 +113,8 @@ func Check(events []*record.Event) Report {
 		c.request(e)
 	}
 	c.existence()
+	c.serves(requests)
+	c.modes(requests)
 	return c.Report
 }
 
@@ -145,6 +159,10 @@ func (r Report) Print(out io.Writer) {
 	for _, answer := range slices.Sorted(maps.Keys(r.answers)) {
 		fmt.Fprintf(out, "%10d  %s\n", r.answers[answer], answer)
 		tries += r.answers[answer]
+	}
+	fmt.Fprintf(out, "\n%10s\n", "REACHED")
+	for _, what := range slices.Sorted(maps.Keys(r.reached)) {
+		fmt.Fprintf(out, "%10d  %s\n", r.reached[what], what)
 	}
 	fmt.Fprintf(out, "\n%10s %8s\n", "CHECKED", "BROKEN")
 	for _, rule := range rules {

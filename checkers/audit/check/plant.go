@@ -26,12 +26,14 @@ func bump(values []int64) []int64 { return append([]int64{values[0] + 1}, values
 func plants(events []*record.Event) []plant {
 	const second = 1_000_000_000
 	tries := map[record.Identity]int{}
-	var uncertain record.Event
+	var uncertain, cutOff record.Event
 	for _, e := range events {
 		if e.Op == record.OpTransfer {
 			tries[e.Transfer.Identity]++
 		} else if e.Op == record.OpUncertain {
 			uncertain = *e
+		} else if e.Op == record.OpCutOff {
+			cutOff = *e
 		}
 	}
 	confirmed, now, read := is(record.OpTransfer, record.Confirmed), is(record.OpNow, record.OK), is(record.OpRead, record.OK)
@@ -79,12 +81,18 @@ func plants(events []*record.Event) []plant {
 			func(e *record.Event) { e.Result, e.Detail, e.Wallet = record.Invalid, "UNKNOWN_WALLET", e.Wallets[0] }},
 		{TurnedAway, "a request without the role is served", func(e *record.Event) bool { return e.Result == record.Denied },
 			func(e *record.Event) { e.Result, e.Detail = record.OK, "" }},
+		{Serves, "a node that was cut off counts as serving", func(e *record.Event) bool { return e.Op == record.OpCutOff },
+			func(e *record.Event) { e.Op, e.Nanos = record.OpServing, e.End }},
+		{Serves, "answers come only after the healing", func(e *record.Event) bool { return e.Op == record.OpServing },
+			func(e *record.Event) { e.End = e.Nanos - second/2 }},
+		{Minority, "a node confirms while cut off", func(e *record.Event) bool { return lone(e) && cutOff.Start < e.Start && e.End < cutOff.End },
+			func(e *record.Event) { e.Node = cutOff.Node }},
 		{Recovers, "the closing journal never ends", closing, func(e *record.Event) { e.Result = record.CutShort }},
 	}
 }
 
 // Plant shows that every rule can fail, and says whether each falsehood was caught. The record must
-// have a too-uncertain episode, and must not already break the rules.
+// have the episodes too-uncertain and long-partition, and must not already break the rules.
 func Plant(events []*record.Event, out io.Writer) bool {
 	clean, allCaught := Check(events), true
 	events = slices.Concat(events[len(events)/2:], events[:len(events)/2])

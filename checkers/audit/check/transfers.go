@@ -86,6 +86,7 @@ func (c *checker) outcome(s *story, outcome *record.Event) {
 	if len(causes) == 1 && first.Result.IsOutcome() {
 		c.require(Honest, !c.whileUncertain(first), first, nil)
 	}
+	c.minority(s, first)
 	if outcome.Result == record.Declined {
 		w := c.wallet(outcome.Wallet)
 		balance := w.balance(record.Position{TS: outcome.TS, Identity: t.Identity})

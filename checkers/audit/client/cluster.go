@@ -159,6 +159,11 @@ func (c *Cluster) Note(op record.Op, node string, start int64, detail string) {
 	c.out.Add(&record.Event{Op: op, Node: node, Start: start, End: c.TrueTime(), Detail: detail})
 }
 
+// NoteServing records that the node owed by now an answer to what it was sent in a period.
+func (c *Cluster) NoteServing(node string, from, to int64) {
+	c.out.Add(&record.Event{Op: record.OpServing, Node: node, Start: from, Nanos: to, End: c.TrueTime()})
+}
+
 // Broken records a violation that needs no checker to see.
 func (c *Cluster) Broken(node, format string, args ...any) {
 	c.Note(record.OpBroken, node, c.TrueTime(), fmt.Sprintf(format, args...))

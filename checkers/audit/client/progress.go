@@ -19,7 +19,7 @@ func (c *Cluster) AwaitCaughtUp() error {
 	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
 		applied, leaders := map[replica]uint64{}, map[uint32]*pb.GroupStatus{}
 		for _, node := range c.Nodes() {
-			for _, g := range node.replicas() {
+			for _, g := range node.Status(true).GetGroups() {
 				applied[replica{g.Group, node.Index}] = g.AppliedIndex
 				if g.Role == pb.GroupStatus_ROLE_LEADER {
 					leaders[g.Group] = g
@@ -46,13 +46,13 @@ func (c *Cluster) AwaitCaughtUp() error {
 	}
 }
 
-// replicas is empty for a node that does not answer.
-func (n *Node) replicas() []*pb.GroupStatus {
+// Status is nil for a node that does not answer.
+func (n *Node) Status(groups bool) *pb.NodeStatus {
 	ctx, cancel := context.WithTimeout(n.as(Auditor), 2*time.Second)
 	defer cancel()
 	status := new(pb.NodeStatus)
-	if n.conn.Invoke(ctx, admin+"Status", &pb.StatusRequest{Groups: true}, status) != nil {
+	if n.conn.Invoke(ctx, admin+"Status", &pb.StatusRequest{Groups: groups}, status) != nil {
 		return nil
 	}
-	return status.Groups
+	return status
 }

@@ -59,7 +59,7 @@ var withinModel = []episode{
 	{"slow-masters-silent", func(s *scene) { s.unnoticed("drift", s.oneOf("-5000ppm", "-100000ppm")) }},
 	{"drift", func(s *scene) { s.clock(3, "drift", s.oneOf("5000ppm", "-5000ppm", "100000ppm", "-100000ppm")) }},
 	{"partition", func(s *scene) { s.isolate(s.a); s.pause(1, 4); s.reconnect(s.a) }},
-	{"long-partition", func(s *scene) { s.isolate(s.a); s.pause(20, 20); s.reconnect(s.a) }},
+	{"long-partition", func(s *scene) { s.isolate(s.a); s.whileCutOff(20, s.a); s.reconnect(s.a) }},
 	{"partitions-one-way", (*scene).tangle},
 	{"old-disk", func(s *scene) { s.backUp(s.b); s.pause(1, 2); s.kill(s.b); s.forget(s.b); s.start(s.b) }},
 	{"empty-disk", func(s *scene) { s.kill(s.b); s.forget(s.b); s.start(s.b) }},
@@ -79,11 +79,45 @@ var withinModel = []episode{
 	}},
 	{"add-and-drain", (*scene).addAndDrain},
 	{"replace-dead", func(s *scene) { s.kill(s.a); s.replace(s.a) }},
+	{"long-kill", func(s *scene) { s.kill(s.a); s.othersServe(recovery, 15, s.a); s.start(s.a) }},
+	{"term", func(s *scene) { s.restartGently(s.a) }},
+	{"rolling-restart", (*scene).rollingRestart},
+	{"term-in-haste", (*scene).termInHaste},
+	{"term-heir-killed", func(s *scene) { s.term(func() { s.pause(0, 0.004); s.kill(s.b) }, s.a); s.start(s.a, s.b) }},
+	{"term-heir-stopped", func(s *scene) {
+		s.signal(s.b, syscall.SIGSTOP)
+		s.term(func() {}, s.a)
+		s.signal(s.b, syscall.SIGCONT)
+		s.start(s.a)
+	}},
+	{"term-cut-off", func(s *scene) { s.isolate(s.a); s.pause(0, 0.3); s.term(func() {}, s.a); s.start(s.a) }},
+	{"term-wrong-clock", func(s *scene) {
+		// Either the leader that cuts its lease back or an heir has the wrong time.
+		s.fault(s.a, "jump", s.oneOf("", "-")+s.oneOf("6ms", "200ms", "3s"))
+		leaver := []*member{s.a, s.b}[s.random.IntN(2)]
+		s.term(func() {}, leaver)
+		s.start(leaver)
+		if leaver != s.a {
+			s.fault(s.a, "heal")
+		}
+	}},
+	{"term-all", func(s *scene) { s.term(func() {}, s.nodes...); s.start(s.nodes...) }},
+	{"surge-term", func(s *scene) {
+		s.surge.Store(true)
+		s.pause(1, 1)
+		s.term(func() {}, s.a)
+		s.surge.Store(false)
+		s.start(s.a)
+	}},
+	{"stutter", (*scene).stutter},
+	{"cold-cache", (*scene).coldCache},
 }
 
-// These need several regions, so they are played only when named.
+// These need three regions, and are part of "all" where there are.
 var acrossRegions = []episode{
-	{"region-cut", (*scene).cutRegion},
+	{"region-cut", func(s *scene) { s.cutRegion(4 + 8*s.random.Float64()) }},
+	{"long-region-cut", func(s *scene) { s.cutRegion(15) }},
+	{"region-term", func(s *scene) { region := s.region(); s.term(func() {}, region...); s.start(region...) }},
 }
 
 // These must fail the audit. They show that real damage gets through the recorder to the verdict.
@@ -134,6 +168,9 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.B
 	}()
 	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, surge: surge}, random: rand.New(rand.NewPCG(p.Seed, 0))}
 	s.awaitWhole()
+	if p.Episodes == "all" && slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
+		episodes = append(episodes, acrossRegions...)
+	}
 	for range p.Rounds {
 		for _, i := range s.random.Perm(len(episodes)) {
 			must(ctx.Err())
@@ -250,17 +287,15 @@ func (s *scene) tangle() {
 }
 
 // cutRegion leaves a's region its masters and witnesses, so its deposed leaders still know the time.
-func (s *scene) cutRegion() {
+func (s *scene) cutRegion(seconds float64) {
 	outside := slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return m.Region == s.a.Region })
 	if len(outside) == 0 {
 		must(fmt.Errorf("region-cut needs more than one region"))
 	}
-	for _, node := range s.nodes {
-		if node.Region == s.a.Region {
-			s.cut(node, outside, outside)
-		}
+	for _, node := range s.region() {
+		s.cut(node, outside, outside)
 	}
-	s.pause(4, 12)
+	s.whileCutOff(seconds, s.region()...)
 	s.reconnect(s.nodes...)
 }
 

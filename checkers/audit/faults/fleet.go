@@ -85,16 +85,17 @@ func (f *fleet) kill(members ...*member) {
 		f.signal(m, syscall.SIGKILL)
 	}
 	for _, m := range members {
-		// Its files are closed once only the first thread's entry is left, or none.
-		for {
-			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.Pid))
-			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.Pid))
-			if len(threads) == 0 || (len(threads) == 1 && strings.Contains(string(stat), ") Z ")) {
-				break
-			}
+		for !m.hasEnded() {
 			time.Sleep(5 * time.Millisecond)
 		}
 	}
+}
+
+// hasEnded waits for its files to be closed too: then only the first thread's entry is left, or none.
+func (m *member) hasEnded() bool {
+	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.Pid))
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.Pid))
+	return len(threads) == 0 || (len(threads) == 1 && strings.Contains(string(stat), ") Z "))
 }
 
 func (f *fleet) start(members ...*member) {

@@ -68,8 +68,11 @@ func (l *Load) hotShare() float64 {
 }
 
 // Run returns when ctx is done and every request has ended.
-func (l *Load) Run(ctx context.Context) {
+func (l *Load) Run(ctx context.Context, ballast float64) {
 	var senders sync.WaitGroup
+	if ballast > 0 {
+		senders.Go(func() { l.cluster.Ballast(ctx, ballast, crowdFirst, crowdWallets) })
+	}
 	every := func(perSecond float64, surges bool, send func()) {
 		senders.Go(func() {
 			for owed, last := 0.0, time.Now(); ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
@@ -95,6 +98,7 @@ func (l *Load) Run(ctx context.Context) {
 	every(20, false, func() { l.send(l.newPeriod(record.OpStatement, 200*time.Millisecond), false, l.resume) })
 	every(4, false, func() { l.send(l.newPeriod(record.OpJournal, 40*time.Millisecond), false, l.resume) })
 	every(4, false, l.audit)
+	every(2, false, l.auditTogether)
 	every(10, false, l.openLatecomer)
 	every(10, false, l.misbehave)
 	every(2, false, func() { _ = l.cluster.Refresh() }) // A failure is mended by the next.
@@ -214,6 +218,18 @@ func (l *Load) audit() {
 	e := l.snapshot(record.OpAudit)
 	e.Listing = chance(0.5)
 	l.send(e, false, nil)
+}
+
+// auditTogether has strong audits of the totals reach one node while it scans for an earlier one.
+// They may share a scan, but only one that began after they came.
+func (l *Load) auditTogether() {
+	node := l.cluster.Any()
+	for range 6 {
+		l.underWay.Go(func() {
+			time.Sleep(rand.N(10 * time.Millisecond))
+			node.Try(record.Event{Op: record.OpAudit})
+		})
+	}
 }
 
 // openLatecomer races two openings of one wallet, on the same terms or not.

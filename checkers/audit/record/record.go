@@ -28,6 +28,9 @@ const (
 	// The rest are not requests.
 	OpFault     Op = "fault"     // Detail names an episode.
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
+	OpServing   Op = "serving"   // Node must answer by End what it was sent from Start to Nanos.
+	OpCutOff    Op = "cut-off"   // Node could reach no majority of any group from Start to End.
+	OpReached   Op = "reached"   // The nodes did what Detail names Count times.
 	OpBroken    Op = "broken"    // Detail says what the recorder saw for itself to be wrong.
 )
 

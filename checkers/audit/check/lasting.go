@@ -1,0 +1,47 @@
+package check
+
+import (
+	"fmt"
+
+	"meridian/checkers/audit/record"
+)
+
+// The documents let any one try be refused. One group without a leader, of up to 100, fails more.
+const unservedPercentMax = 1
+
+// serves wants each kind of request answered by each node that a fault spared, before it healed.
+func (c *checker) serves(requests []*record.Event) {
+	type share struct{ sent, unserved int }
+	for _, period := range c.serving {
+		shares := map[record.Op]*share{record.OpTransfer: {}, record.OpRead: {}}
+		var example *record.Event
+		for _, e := range requests {
+			if e.Start < period.Start || period.Nanos < e.Start || e.Node != period.Node || shares[e.Op] == nil {
+				continue
+			}
+			shares[e.Op].sent++
+			if e.Result == record.Refused || e.Result == record.Unknown || period.End < e.End {
+				shares[e.Op].unserved++
+				example = e
+			}
+		}
+		for op, s := range shares {
+			c.reached["requests sent to a majority during a fault"] += uint64(s.sent)
+			c.reached["requests sent to a majority during a fault, and not served"] += uint64(s.unserved)
+			c.require(Serves, s.sent > 0 && 100*s.unserved <= unservedPercentMax*s.sent, period,
+				[]any{fmt.Sprintf("%s: %d of %d not served", op, s.unserved, s.sent), example})
+		}
+	}
+}
+
+// minority lets no node that is cut off tell an outcome whose first cause was sent after the cut.
+func (c *checker) minority(s *story, first *record.Event) {
+	for _, cut := range c.cutOff {
+		if first.Start < cut.Start || cut.End < first.Start {
+			continue
+		}
+		for _, e := range s.tries {
+			c.require(Minority, e.Node != cut.Node || cut.End < e.End || !e.Result.IsOutcome(), e, cut)
+		}
+	}
+}

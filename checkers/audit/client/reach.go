@@ -1,0 +1,77 @@
+package client
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"meridian/checkers/audit/record"
+)
+
+// The counters that show whether the load got to the paths that a light one never takes.
+var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "log_written_bytes",
+	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed", "bypasses"}
+
+// TallyReach watches the nodes until the function that it returns is called, and then records what
+// they say they did. No verdict rests on it. What a node did just before it died is missed.
+func (c *Cluster) TallyReach() (finish func()) {
+	type life struct {
+		node string
+		pid  uint32
+	}
+	counters, spreads := map[life]map[string]uint64{}, uint64(0)
+	lastRan, wasSpread := map[life]uint64{}, map[life]bool{}
+	stop, stopped := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		for {
+			select {
+			case <-stop:
+				return
+			case <-time.After(200 * time.Millisecond):
+			}
+			for _, node := range c.Nodes() {
+				if status := node.Status(false); status != nil {
+					l := life{node.Name, status.Pid}
+					ran := handsRan(node.Name, status.Pid)
+					isSpread := counters[l] != nil && ran-lastRan[l] > uint64(2*time.Millisecond)
+					if isSpread && !wasSpread[l] {
+						spreads++
+					}
+					counters[l], lastRan[l], wasSpread[l] = status.Counters, ran, isSpread
+				}
+			}
+		}
+	}()
+	return func() {
+		close(stop)
+		<-stopped
+		for _, counts := range counters {
+			for _, name := range rarePaths {
+				c.out.Add(&record.Event{Op: record.OpReached, Detail: "counter " + name, Count: counts[name]})
+			}
+		}
+		c.out.Add(&record.Event{Op: record.OpReached, Detail: "times that lanes spread to more threads, on this host", Count: spreads})
+	}
+}
+
+// handsRan is the CPU time of the threads that turn lanes only when one is not enough. It is 0 for
+// a node on another host.
+func handsRan(node string, pid uint32) (nanos uint64) {
+	if command, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); !slices.Contains(strings.Split(string(command), "\x00"), node) {
+		return 0
+	}
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
+	for _, thread := range threads {
+		if name, _ := os.ReadFile(thread + "/comm"); strings.HasPrefix(string(name), "lanes-") {
+			var ran uint64
+			stat, _ := os.ReadFile(thread + "/schedstat")
+			_, _ = fmt.Sscan(string(stat), &ran)
+			nanos += ran
+		}
+	}
+	return nanos
+}
