@@ -22,11 +22,12 @@ the rule now also needs one that is over a second old. Seeds 0 to 100,000 pass, 
 
 ## Left open
 - A node with stuck checkpoints keeps the groups that it leads, and refuses their transfers. It does not
-  hand them over. That costs availability until it is stopped.
-- A suspicion that I did not reproduce (it was real, and worse: see [removed-voter](removed-voter.md)). A replica that has applied its own removal does not set a
+  hand them over. That costs availability until it is stopped. (It does now: see [handover](handover.md).)
+- A suspicion that I did not reproduce. A replica that has applied its own removal does not set a
   rejoining peer's bar. If it and that peer alone committed the removal, the leader crashed before its own
   sync, and the peer came back on an old disk, those entries can be replaced. No transfer was confirmed on
   them, as a leader applies only what it has synced, but a follower might have served a past read from them.
+  (It was real, and worse: see [removed-voter](removed-voter.md).)
 
 ## Changed fault tests
 | change | verdict |
