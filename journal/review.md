@@ -40,7 +40,7 @@ the rule now also needs one that is over a second old. Seeds 0 to 100,000 pass, 
 | The freeze test (966e098) | **Stricter.** One assertion and nine readers more, and nothing removed. |
 | Porcupine's planted read | **Was too weak:** running out of time counted as catching it. Only a refutation does now. The read is planted early, where it overlaps no transfer, so it is surely illegal and the search is short. |
 
-## A second review: the work on speed since bd0debe
+## A second review: the work on speed, from bd0debe to 161b938
 It covered the new log, the books, the engine's changes, the node's threads and the client, by reading. To judge
 a test, a bug was planted in the code that it guards.
 
@@ -51,6 +51,7 @@ a test, a bug was planted in the code that it guards.
 | `log.rs` waits for old files to go | **Stricter.** The file that it used to watch no longer exists. It fails if entries or states are not carried, if a stale entry is, and if a conflicting tail is kept. |
 | `failures.rs` damages a second log file, and the newest | **Stricter.** Nothing was removed. |
 | `failures.rs` damages a run's postings, not its last byte | **As strict.** A start now reads the last byte, so the old test would pass with no scrubbing. The new one does not. |
+| The audit's new episodes and rules (d0fea2b) | **Stricter**, by reading. The long partition and the region cut last as long as before, and no rule was loosened. |
 | The simulator's two new faults, cold reads and linger | **Additions.** The oracle is unchanged. Clusters of three or six never linger there, so 6,000 seeds were also run with 0.9 to 2.7 ms everywhere. They pass. |
 
 No way to lose data or give a wrong answer was found. What was:
