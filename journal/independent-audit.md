@@ -5,7 +5,8 @@ spots. [`checkers/audit`](../checkers/audit) was written in Go by someone who ha
 and the `.proto` files.
 
 It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
-It was [repeated on the final code](#the-repeat-on-the-final-code), on one machine only.
+It was [repeated](#the-repeat-on-the-final-code), and then [again after the new log, waves and handover](#after-the-new-log-waves-and-handover),
+which is the run on today's code.
 
 ## Method
 
@@ -46,7 +47,7 @@ knows true time without asking anyone.
 | `release` on good disks loses nothing | The same, after a restart beside a lost disk. |
 | Progress | After each episode the cluster is whole within 90 s, and every voter reaches its leader within 30 s more. At the end every resent transfer gets an outcome. |
 
-The 28 episodes are in [`episodes.go`](../checkers/audit/faults/episodes.go). Three in four are played with
+The episodes, 28 at first, are in [`episodes.go`](../checkers/audit/faults/episodes.go). Three in four are played with
 two faulty masters a region, or with intervals 14 ms wide.
 
 The check on stale reads is stricter than [the promises](../docs/promises.md), which excuse a node with a
@@ -171,3 +172,69 @@ Every sentence of P1 to P5 about an answer has a rule. Today's documents promise
 - **`returning_follower.rs` is sound, with one gap.** Its first test fails without the fix of ef4805a. Its second fails if a
   stuck follower never refuses appends, and if it refuses for ever. Both pass if it drops heartbeats and votes too, so
   that those still get through is not tested there.
+
+## After the new log, waves and handover
+
+A third outsider audited `161b938`. The binary was a release build of `d0fea2b`, which differs from it only in documents.
+**No rule was broken in 30.7 million tries.** This auditor read the node's code for waves, threads and SIGTERM to aim the load,
+but took every rule from the documents.
+
+### What is newly promised, and how it is checked
+
+| promise | check |
+|---|---|
+| Waves, stamps ahead of the clock and moving lanes change no answer | All the old rules, with the report showing that the load met each. `stutter` stops nodes for 20 to 60 ms in bursts of ten times the load, which spreads their lanes. |
+| On SIGTERM a node hands over its groups, and ends within 6 s | `term` and `rolling-restart` must see it lead nothing before it ends. No episode allows it more than 6 s. |
+| Its peers serve meanwhile | The rule on serving, below, from the signal on. |
+| A handover that goes wrong is safe | A second signal within 8 ms; a peer killed or stopped; the leaver cut off; a wrong clock on it or a peer; all nodes, or a region, at once; a surge. |
+| **A majority serves while a fault lasts** (new rule) | From 10 s into a kill, partition or region cut, each other node answers 99% of its transfers and 99% of its reads, before the healing. |
+| **A node that is cut off decides nothing** (new rule) | It tells no outcome of a transfer first sent after the cut. That also shows that the cut was real. |
+| A shared scan is picked after its audits have arrived | Six strong audits reach one node within 10 ms, twice a second. None may be stamped before its request. |
+| Paged reads, and filters beyond their budget, give the same answers | `cold-cache` evicts the nodes' files every 20 ms. Budgets of 0 and 1 MiB. Every decline is still asked for again at the end. |
+| The log keeps what was synced, in recycled files too | Power loss on separate machines. `-ballast` fills the logs with huge transfers that are always declined. |
+| Draining a wallet never causes a decline | The old rule on declines. The counters show that credits were turned away. |
+
+**The second look at `region-cut`.** It cuts every link across the boundary, both ways, so no relay gets round it. But nothing showed that the cut
+had taken hold, its 4 to 12 s were mostly too short to judge the other regions, and `all` left it out. The two new rules and `long-region-cut` mend
+the first two, and `all` now plays both where there are three regions. The cut region still keeps its reference, which is the harder case for safety.
+
+### Runs
+
+Each is `checkers/audit/run` with these arguments, on 14 cores, up to three at a time. None was repeated.
+
+| arguments | episodes | tries | broken |
+|---|---|---|---|
+| `-seed 12 -rate 15000`, with `MERIDIAN_FILTER_MIB=1` | 40 | 11,931,502 | 0 |
+| `-seed 2 -- --nodes 6 --regions 3 --wan-ms 20 --lanes 1` | 43 | 4,254,278 | 0 |
+| `-seed 13 -rate 4000 -- --nodes 9 --lanes 1 --groups 36 --shards 216`, with `MERIDIAN_DIRECT_PEERS=4` | 40 | 2,934,726 | 0 |
+| `-seed 16 -rate 8000 -ballast 2000 -rounds 2 -episodes kill-all,kill-twice,cold-cache,old-disk,rolling-restart,term-in-haste,long-partition -- --lanes 1`, with `MERIDIAN_FILTER_MIB=0` | 14 | 3,502,111 | 0 |
+| `-seed 14 -rounds 3 -episodes region-cut,long-region-cut,region-term -- --nodes 12 --regions 3 --wan-ms 20 --lanes 1`, with `MERIDIAN_DIRECT_PEERS=4` | 9 | 1,239,831 | 0 |
+
+All 687,041 requests that the rule on serving covered were served. One episode took over 10 s to heal: 11 s, with ballast.
+The self-test catches all of its 26 falsehoods, three of them new, and both faults beyond the model.
+
+**What the first run reached.** Its nodes stamped reads in waves for 502 of their 927 seconds. Of transfers sent beside a strong read, 89% were
+stamped over 0.3 ms above it. Lanes spread to more threads 127 times. There were 283 handovers, 10 abandoned, and 2,003 audits at another's timestamp,
+and `paged_in` came to 130,395. As a control, a short run at `ed2aead` with waves and linger off showed 0 of 46 seconds and 4%, against 43 of 44 and 95% with them on.
+The runs on 6 to 12 nodes were almost never in waves.
+
+**On separate machines.** Six VMs could not be had, so there were three nodes, a host for the audit, and four masters with `liars = 1`.
+Two nodes had one lane, and two had a filter budget of 0. A power loss dropped the unsynced writes.
+
+| load | faults | tries | broken |
+|---|---|---|---|
+| `-rate 8000 -ballast 2000` | Power loss on one node, and three times on all. An old disk, two partitions, SIGTERM. | 1,432,821 | 0 |
+| `-rate 10000 -ballast 1000` | Power loss twice on one node, and four times on all: twice with slow disks, and twice late, with log files being recycled. Three partitions, two of them one-way. A pause, a wrong clock beside a liar, a stepped system clock, lossy links, SIGTERM on two nodes. A disk three minutes old, and a machine destroyed and replaced. | 5,442,746 | 0 |
+
+No node panicked. The second run was in waves for 545 of 723 seconds, and copied 48 checkpoints.
+
+One step of the first failed. The script restarted a node once its first thread had ended after SIGTERM, while others still held the folder. The new
+process said "in use by another process" and ended, as documented, so that node was down for 20 s. The script now waits for every thread, within the same 6 s.
+
+### Not covered
+
+- A torn block. The power losses drop whole blocks of 4 KiB, and no run shows whether a frame was torn. Only the store's own tests do that on purpose.
+- The longer waves above 145,000 requests a second for a node, waves across regions, and lanes that stay spread under a steady load.
+- Serving during a fault on separate machines, in the first 10 s of a fault, or during a pause, a one-way cut or a clock fault. Nor how quick a handover is.
+- Handover because books cannot be saved, or because a clock refuses. The second happens in these runs, but no rule demands it.
+- A full disk, fjall, locks, five replicas, `every-node`, more than 12 nodes, and the shipped clients.
