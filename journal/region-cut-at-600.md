@@ -71,4 +71,8 @@ Each was work that grew with the trouble that caused it.
 waiting 300 ms later, a cut opened 360 connections, and 1,140 reads behind one Prepare were blocked 7,257 times. Now it is none, at
 most 120, and once each. `orphaned_prepare.rs` now also loses the announcement, or its participant would have nothing to search for.
 
-[scale.md](../docs/scale.md) has the runs since.
+## At 600 again
+
+At `161b938`, on 39 VMs where the failures had 90, the same test missed nothing. A harder one, which cuts off the merchant's
+region, recovered from the cut and then missed 3,365 requests in a second disturbance that began 14 s later. That is not explained: a starved VM
+with 15 nodes on it is the suspect, and there was no time for another run. [scale.md](../docs/scale.md) has both.
