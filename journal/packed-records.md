@@ -27,6 +27,6 @@ main from `f2e842c` to `82ae76e`, because that one change went in without a run 
 
 ## What limits the rate now
 At 850,000/s the nodes and the load take 23 of the machine's 32 cores, and the two lanes with the fee wallet and the merchant
-are over 90% busy. Offered more, it confirms about 815,000/s, with 6 lanes or with 8. Preparing a wave's credits to one
+are about 90% busy. Offered more, it confirms about 815,000/s, with 6 lanes or with 8. Preparing a wave's credits to one
 wallet as one record would relieve those two lanes, but little else, so 1,000,000/s needs a cheaper transfer everywhere.
 One costs about 5 µs in `lane_cost` and 12 to 16 in a busy cluster, where its memory crosses between cores.

@@ -19,7 +19,7 @@ the Prepares from all other lanes share the entry. A node with under about 3,000
 ## The crew
 A wave with a thread for each lane would wake as many threads as before. So the thread that owns the peers' sockets
 turns all the lanes itself, until it is 85% busy, and only then do they move to other threads. The first version of both
-together took 4.0 cores at the old latency. At 500/s it halved both CPU and latency.
+together took 4.0 cores at the old latency. At 500/s it took 1.0, where an earlier series on another VM had 2.0.
 
 We had tried lanes that do their own socket work, and it lost. That was with four of them awake at once.
 
@@ -62,6 +62,9 @@ Frames grow with the square of the lanes, and an idle lane now costs no thread.
   CPU and added 4 to 5 ms to p99. We kept the slack: on a busy host that is the difference between holding 25 ms and not.
 - **Ending all lingers at the same instants** (8f3902c): up to 15% fewer packets, and no less CPU in three pairs.
 - **Waiting for any frame before a ping for the gate** (b8e9f5a): a twelfth of the pings, and no less CPU in three pairs.
+- **Spreading only after two busy weighings** (95d1819). On some hosts 120,000/s still runs on hands, at 4.7 cores, and we blamed
+  single hiccups. Three alternated pairs gave 4.65 to 4.72 cores before and 4.41 to 5.04 after. Probably one thread is really not
+  enough there, but that was not traced.
 - **Fat LTO** saved 3 to 9% and takes four minutes to build. **Huge pages for the heap** made the tail worse again.
 
 ## A stand-in front

@@ -134,7 +134,8 @@ def timeline(runs):
         return name, COLOURS[index], dashed, [(moment["second"] + 0.5, moment[key]) for moment in moments]
 
     rates = [series("offered", 5, True, "offered"), series("confirmed", 0, False, "confirmed")]
-    waits = [series("max", 5, True, "max_ms"), series("p99", 1, False, "p99_ms")]
+    waits = [series("max", 5, True, "max_ms")] if "max_ms" in moments[0] else []
+    waits.append(series("p99", 1, False, "p99_ms"))
     return svg(
         panel(0, ("seconds", "transfers a second"), rates, marks=marks),
         panel(1, ("seconds", "transfer latency, ms (× missed)"), waits, latency=True, marks=marks),
