@@ -17,9 +17,10 @@ struct Limits {
 }
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
-const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
+const BESIDE_SOCKETS: Limits = Limits { full: 0.88, comfortable: 0.8 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
-/// One weighing this high means that the load has leapt, by no one knows how much.
+/// Two weighings in a row this high mean that the load has leapt, by no one knows how much. One
+/// alone is common, since a weighing may hold a wave more than its share, or a hiccup.
 const SATURATED: f64 = 0.95;
 /// What is left of the loads once threads no longer wake each other and pass memory between cores.
 const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
@@ -29,7 +30,7 @@ const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 const SOON: Duration = Duration::from_secs(1);
 /// The share of the newest weighing in a load.
-const NEWEST: f64 = 0.15;
+const NEWEST: f64 = 0.1;
 
 pub struct Planner {
     hands_max: usize,
@@ -37,6 +38,7 @@ pub struct Planner {
     workers: Vec<Worker>,
     lanes: Vec<f64>,
     sockets: f64,
+    was_saturated: bool,
     room_for: Duration,
     patience: Duration,
     gathered_for: Option<Duration>,
@@ -50,6 +52,7 @@ impl Planner {
             workers: vec![SOCKETS; lanes],
             lanes: vec![0.0; lanes],
             sockets: 0.0,
+            was_saturated: false,
             room_for: Duration::ZERO,
             patience: PATIENCE_MIN,
             gathered_for: None,
@@ -73,7 +76,8 @@ impl Planner {
         period: Duration,
     ) -> &[Worker] {
         let newest: Vec<f64> = lanes.collect();
-        let leapt = fullest(&self.workers, &newest, sockets) > SATURATED;
+        let is_saturated = fullest(&self.workers, &newest, sockets) > SATURATED;
+        let leapt = std::mem::replace(&mut self.was_saturated, is_saturated) && is_saturated;
         for (load, new) in self.lanes.iter_mut().zip(newest).chain([(&mut self.sockets, sockets)]) {
             *load += (new - *load) * NEWEST;
         }
@@ -161,6 +165,7 @@ mod tests {
     fn lanes_spread_at_once_and_gather_slowly() {
         let planner = &mut Planner::new(4, 4);
         assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
+        assert_eq!(after(planner, 1, [0.25; 4]), [SOCKETS; 4]);
         assert_eq!(after(planner, 1, [0.25; 4]), [1, 2, 1, 2]);
         assert_eq!(after(planner, 5, [0.1; 4]), [1, 2, 1, 2]);
         assert_eq!(after(planner, 100, [0.1; 4]), [SOCKETS; 4]);
