@@ -63,6 +63,7 @@ impl<B: Book> Group<B> {
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },
             askers: vec![],
             kept: vec![],
+            has_far_guest: false,
             stirred: false,
             lingering: false,
         })

@@ -12,10 +12,10 @@ use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
 use crate::lane::{Books, Caller, Lane};
 use crate::leader::{Leader, Tenure};
-use crate::ledger::Ledger;
+use crate::ledger::{Ledger, PrepareNumber, Prepared};
 use crate::ports::{Book, GroupStatus, PagingIn, Read, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
-use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId};
+use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
 pub use set::Groups;
 
@@ -33,6 +33,8 @@ pub struct Group<B> {
     askers: Vec<Endpoint>,
     /// What came while we were taking over.
     kept: Vec<(Endpoint, LedgerMessage)>,
+    /// Whether the next entry has a Prepare for a coordinator in another region.
+    has_far_guest: bool,
     /// Whether it is in the engine's list for this turn.
     pub stirred: bool,
     /// Whether it is in the list of those that propose when the lane has lingered.
@@ -58,6 +60,8 @@ impl<B: Book> Group<B> {
         let group = self.id();
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
+        self.has_far_guest |=
+            matches!(message, LedgerMessage::Prepare(_)) && !lane.is_in_our_region(from.node);
         if matches!(message, LedgerMessage::WhoLeads) {
             if self.askers.len() < ASKERS_MAX && !self.askers.contains(&from) {
                 self.askers.push(from);
@@ -208,9 +212,12 @@ impl<B: Book> Group<B> {
             for entry in self.replica.advance(lane) {
                 self.checkpoints.unsaved_bytes += replica::cost(entry.data.len());
                 if self.replica.apply(&entry) {
+                    let first = self.ledger.state.prepared.next_number();
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
+                    } else if self.replica.is_ahead_at(entry.index) {
+                        self.vote_for_leader(lane, first);
                     }
                 }
             }
@@ -227,6 +234,21 @@ impl<B: Book> Group<B> {
         }
     }
 
+    /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
+    /// the coordinators in its own region, of the Prepares from `first` on.
+    fn vote_for_leader(&self, lane: &mut Lane, first: PrepareNumber) {
+        let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
+        let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
+        for &Prepared { attempt, stamp, .. } in open.filter(|it| it.attempt.owner != participant) {
+            let coordinator = lane.routes.leader(attempt.owner);
+            if let Some(to) = coordinator.filter(|to| lane.is_in_our_region(to.node)) {
+                lane.counters.votes_from_followers += 1;
+                let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
+                lane.tell(to, attempt.owner, LedgerMessage::Vote { serial, participant, vote });
+            }
+        }
+    }
+
     pub fn wake(&mut self, lane: &mut Lane) {
         if let Some(mut leader) = self.leader(lane) {
             leader.wake();
@@ -236,6 +258,9 @@ impl<B: Book> Group<B> {
     pub fn propose(&mut self, lane: &mut Lane) {
         if let Some(entry) = self.tenure.as_mut().and_then(|tenure| tenure.take_batch()) {
             self.replica.propose(lane, entry);
+            if std::mem::take(&mut self.has_far_guest) {
+                self.replica.announce_when_saved();
+            }
         }
     }
 

@@ -188,7 +188,8 @@ impl<D: Disk> Groups<D> {
             ReplicaMessage::Report(report) => group.replica.reported(lane, *report),
             ReplicaMessage::Poll { from, readmit } => group.replica.polled(lane, from, readmit),
             ReplicaMessage::Vacant(replica) => group.replica.vacant(lane, replica),
-            ReplicaMessage::Raft(_) | ReplicaMessage::Create(_) => {}
+            ReplicaMessage::Saved { to, end } if to == me => group.replica.leader_saved(end),
+            ReplicaMessage::Raft(_) | ReplicaMessage::Create(_) | ReplicaMessage::Saved { .. } => {}
         }
     }
 

@@ -171,6 +171,13 @@ impl Lane {
     }
 
     #[inline]
+    pub fn is_in_our_region(&self, node: NodeId) -> bool {
+        let nodes = &self.config.topology.nodes;
+        let ours = nodes[usize::from(self.config.me.node)].region;
+        nodes.get(usize::from(node)).is_some_and(|info| info.region == ours)
+    }
+
+    #[inline]
     pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
             self.inbox.push_back((to, message));

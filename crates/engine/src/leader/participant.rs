@@ -24,10 +24,10 @@ pub struct Guest {
 enum Stage {
     Parked(Box<(Prepare, Few<Posting>)>),
     Fencing,
-    /// `doomed` if the owner has aborted it meanwhile.
+    /// The result may come first: an abort, or a commit on the vote of one of our followers.
     Proposed {
         prepare: PrepareNumber,
-        doomed: bool,
+        result: Option<Option<Timestamp>>,
     },
     Prepared {
         prepare: PrepareNumber,
@@ -103,7 +103,7 @@ impl<B: Book> Leader<'_, B> {
                 let place = self.tenure.holds.claim(&postings, stamp, age);
                 self.tenure.batch.prepare(attempt, watermark, stamp, &postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
-                let stage = Stage::Proposed { prepare, doomed: false };
+                let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
             }
             Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
@@ -155,7 +155,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn prepared(&mut self, attempt: AttemptId) {
         let guest =
             self.tenure.guests.get_mut(&attempt).expect("a guest stays until it is resolved");
-        let Stage::Proposed { prepare, doomed } = guest.stage else {
+        let Stage::Proposed { prepare, result } = guest.stage else {
             unreachable!("a guest is proposed once");
         };
         let (prepared, coordinator) = (self.ledger.prepared(prepare), guest.coordinator.take());
@@ -163,8 +163,9 @@ impl<B: Book> Leader<'_, B> {
         // Its Resolve is a hop away, and posts at once.
         prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
         guest.stage = Stage::Prepared { prepare, asked: Some(self.lane.sent_now(attempt.owner)) };
-        if doomed {
-            self.resolve(attempt, None);
+        if let Some(committed) = result {
+            self.lane.counters.results_ahead += u64::from(committed.is_some());
+            self.resolve(attempt, committed);
         } else if let Some(to) = coordinator {
             self.vote(to, attempt, Vote::Prepared(stamp));
         }
@@ -207,9 +208,9 @@ impl<B: Book> Leader<'_, B> {
                     .for_each_posting(|posting| holds.release(&[posting], prepared.stamp, place));
                 self.tenure.reads_stirred = true;
             }
-            // A commit of what we have not seen committed means that we no longer lead.
+            Stage::Proposed { result, .. } => *result = Some(committed),
+            // A commit of what we have not even proposed means that we no longer lead.
             _ if committed.is_some() => {}
-            Stage::Proposed { doomed, .. } => *doomed = true,
             Stage::Parked(_) => drop(self.unpark_guest(attempt)),
             Stage::Fencing => {}
         }

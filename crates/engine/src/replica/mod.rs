@@ -10,6 +10,7 @@ mod log;
 mod members;
 mod rejoin;
 mod salvage;
+mod shortcut;
 #[cfg(test)]
 mod tests;
 
@@ -29,6 +30,7 @@ pub use log::{EntryReader, Log, cost};
 use members::Roster;
 use rejoin::Rejoin;
 use salvage::Salvage;
+use shortcut::Shortcut;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -65,6 +67,7 @@ pub struct Replica {
     /// A voter whose removal is in our log, and must be committed without it.
     leaver: Option<ReplicaId>,
     salvage: Salvage,
+    shortcut: Shortcut,
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
@@ -135,6 +138,7 @@ impl Replica {
             roster: Roster::default(),
             leaver: None,
             salvage: Salvage::default(),
+            shortcut: Shortcut::default(),
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
@@ -158,6 +162,7 @@ impl Replica {
         self.unpersisted.clear();
         self.salvage.written_off.clear();
         self.leaver = None;
+        self.shortcut = Shortcut::default();
         self.rewrite(lane);
         self.await_leader(lane);
     }
@@ -311,6 +316,7 @@ impl Replica {
             self.raft.on_persist_ready(done.ready);
             self.send(lane, done.messages);
         }
+        self.take_shortcut(lane);
     }
 
     /// Returns whether the entry holds records for the ledger.

@@ -232,6 +232,7 @@ impl Message {
                 | Self::NotLeading { .. }
                 | Self::Answer { .. }
                 | Self::Ledger { .. }
+                | Self::Replica { message: ReplicaMessage::Saved { .. }, .. }
                 | Self::Ping
                 | Self::Alive
         )

@@ -77,6 +77,11 @@ pub enum ReplicaMessage {
     Vacant(ReplicaId),
     /// The leader's word to start this newly admitted learner.
     Create(ReplicaId),
+    /// The leader has its log on disk up to `end`, and with the voter `to` it is a majority.
+    Saved {
+        to: ReplicaId,
+        end: LogEnd,
+    },
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries.

@@ -1,0 +1,79 @@
+//! A transfer between two regions is confirmed on the word of the payee's replica in the payer's
+//! region. That takes one round trip, and is as durable as if the payee's leader had spoken.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_time::Span;
+
+const PAYER: WalletId = 3;
+const PAYEE: WalletId = 4;
+/// Between one round trip and two.
+const SOON: Span = Span::from_millis(75);
+
+fn leader(world: &World, wallet: WalletId) -> Endpoint {
+    let topology = world.topology();
+    let group = topology.sharding.group_of(wallet);
+    topology.endpoint(topology.placement[group as usize].wanted[0], group)
+}
+
+fn opened(replicas: u32) -> Result<World, Violation> {
+    let shape = Shape { regions: 3, nodes: 12, groups: 12, replicas, ..Shape::default() };
+    let mut world = World::new(shape, 1, Options::default());
+    world.run_for(Span::from_secs(5))?;
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+    for wallet in [PAYER, PAYEE] {
+        world.ask(leader(&world, wallet), Request::Open { terms, wallets: vec![wallet] });
+    }
+    world.run_for(Span::from_secs(1))?;
+    Ok(world)
+}
+
+fn is_confirmed_soon(world: &mut World) -> Result<bool, Violation> {
+    let legs = [Leg { wallet: PAYER, change: -7 }, Leg { wallet: PAYEE, change: 7 }];
+    let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+    world.ask(leader(world, PAYER), Request::Transfer(transfer));
+    world.run_for(SOON)?;
+    let reply = world.calls().last().unwrap().reply();
+    Ok(matches!(reply, Some(Reply::Transfer(outcome)) if outcome.verdict == Verdict::Confirmed))
+}
+
+fn assert_paid(world: &mut World) -> Result<(), Violation> {
+    world.run_for(Span::from_secs(8))?;
+    let wallets = [PAYER, PAYEE].into_iter().collect();
+    world.ask(leader(world, PAYER), Request::Balances { wallets, at: ReadAt::Strong });
+    world.run_for(Span::from_secs(2))?;
+    let reply = world.calls().last().unwrap().reply();
+    let is_paid =
+        matches!(reply, Some(Reply::Balances { balances, .. }) if balances[..] == [93, 107]);
+    assert!(is_paid, "{reply:?}");
+    Ok(())
+}
+
+#[test]
+fn it_outlives_a_leader_that_never_knew_of_it() -> Result<(), Violation> {
+    for loss in [Loss::Unsynced, Loss::SinceBackup, Loss::Everything] {
+        let mut world = opened(3)?;
+        let node = leader(&world, PAYEE).node;
+        world.inject(Fault::BackUp { node });
+        assert!(is_confirmed_soon(&mut world)?);
+        world.inject(Fault::Crash { node, loss, length: Span::from_millis(1) });
+        assert_paid(&mut world)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_copy_on_disk_is_not_enough() -> Result<(), Violation> {
+    let mut world = opened(3)?;
+    let node = leader(&world, PAYEE).node;
+    world.inject(Fault::SlowDisk { node, length: Span::from_millis(200) });
+    assert!(!is_confirmed_soon(&mut world)?);
+    assert_paid(&mut world)
+}
+
+#[test]
+fn two_copies_of_five_are_not_enough() -> Result<(), Violation> {
+    let mut world = opened(5)?;
+    assert!(!is_confirmed_soon(&mut world)?);
+    assert_paid(&mut world)
+}
