@@ -2,32 +2,13 @@
 
 use std::time::Duration;
 
-use meridian_node::Options;
+use meridian_node::{Fixed, Options};
 
 use crate::common::ClusterArg;
 
-/// How long a node lets work gather. Each link and client wakes it at every step, so the more nodes
-/// there are, the fewer and larger the steps must be.
-struct Cadence {
-    wave_us: u32,
-    linger_us: u32,
-    pace_us: u32,
-    writes_per_s: u32,
-}
-
-impl Cadence {
-    fn for_nodes(nodes: usize) -> Self {
-        match nodes {
-            ..=5 => Self { wave_us: 4_500, linger_us: 900, pace_us: 250, writes_per_s: 20_000 },
-            6..=16 => Self { wave_us: 5_000, linger_us: 1_000, pace_us: 500, writes_per_s: 3_000 },
-            _ => Self { wave_us: 10_000, linger_us: 2_000, pace_us: 2_000, writes_per_s: 2_000 },
-        }
-    }
-}
-
 #[derive(clap::Args)]
 #[command(
-    after_help = "The wave, linger, pace and writes follow the number of nodes: see docs/deploy.md."
+    after_help = "Unless they are set, the wave, linger, pace and writes follow the host's load: see docs/deploy.md."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -76,16 +57,17 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         report(panic);
         std::process::abort();
     }));
-    let usual = Cadence::for_nodes(cluster.active_nodes().count());
-    let micros = |given: Option<u32>, usual| Duration::from_micros(given.unwrap_or(usual).into());
+    let micros = |given: Option<u32>| given.map(|micros| Duration::from_micros(micros.into()));
     let options = Options {
         insecure: args.insecure,
-        wave: micros(args.wave_us, usual.wave_us),
-        linger: micros(args.linger_us, usual.linger_us),
-        pace: micros(args.pace_us, usual.pace_us),
+        fixed: Fixed {
+            wave: micros(args.wave_us),
+            linger: micros(args.linger_us),
+            pace: micros(args.pace_us),
+            writes_per_s: args.peer_writes_per_s,
+        },
         api_threads: args.api_threads,
         direct_peers: args.direct_peers,
-        peer_writes_per_s: args.peer_writes_per_s.unwrap_or(usual.writes_per_s),
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
     match meridian_node::run(cluster, &args.name, options)? {}

@@ -87,6 +87,13 @@ impl<D: Disk> Engine<D> {
         front_wait.min(linger).min(self.paging.wait()).min(timer - self.lane.now).max(Span::ZERO)
     }
 
+    /// Changes [`Limits::linger`]. If `always`, the lane lingers however little it has to do.
+    pub fn set_linger(&mut self, linger: Span, always: bool) {
+        let limits = &mut self.lane.config.limits;
+        limits.linger = linger;
+        limits.busy_messages = if always { 1 } else { Limits::default().busy_messages };
+    }
+
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
     pub fn recycle(&mut self, frame: Vec<u8>) {
         self.lane.links.recycle(frame);

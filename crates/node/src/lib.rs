@@ -11,6 +11,7 @@
 //! not by the number of requests.
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
+mod cadence;
 mod crew;
 mod lane;
 mod leave;
@@ -25,7 +26,6 @@ mod wave;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
@@ -33,6 +33,7 @@ use meridian_model::NodeId;
 use meridian_store::Store;
 use meridian_timekeeper::Clock;
 
+pub use cadence::Fixed;
 pub use start::{create, run};
 
 /// How one process runs. Nodes of a cluster may differ in all of it.
@@ -40,18 +41,11 @@ pub use start::{create, run};
 pub struct Options {
     /// Listen beyond loopback even though the cluster has no keys.
     pub insecure: bool,
-    /// Under load, requests are let in this often. Longer saves CPU and adds latency.
-    pub wave: Duration,
-    /// A busy lane lets records gather this long before it proposes them.
-    pub linger: Duration,
-    /// The least time between two wake-ups of a busy thread.
-    pub pace: Duration,
+    pub fixed: Fixed,
     /// Threads for clients' connections. By default, one for every three lanes.
     pub api_threads: Option<usize>,
     /// A node with more peers than this reaches most of them through relays.
     pub direct_peers: usize,
-    /// What all links together may write, apart from replication and witnessing.
-    pub peer_writes_per_s: u32,
     /// The most memory for the books' filters of transfer ids.
     pub filter_bytes: u64,
 }
@@ -60,6 +54,7 @@ pub struct Options {
 struct Node {
     id: NodeId,
     options: Options,
+    cadence: Arc<cadence::Cadence>,
     /// The newest cluster file that it follows.
     cluster: ArcSwap<ClusterFile>,
     lanes: Arc<lane::Lanes>,

@@ -5,41 +5,43 @@
 //! gathers, and nobody needs to wake it. A token bucket tells busy from idle: a thread that has
 //! been quiet may take [`BURST`] turns at once, which is enough to see a lone transfer through.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_timekeeper::precise::tighten_timers;
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 
+use crate::cadence::Cadence;
+
 /// Turns that a rested thread takes without waiting.
 const BURST: u32 = 16;
 
 pub struct Pacer {
-    period: Duration,
     /// When the turns taken so far will have been paid for.
     paid_until: Instant,
 }
 
 impl Pacer {
-    pub fn new(period: Duration) -> Self {
-        Self { period, paid_until: Instant::now() }
+    pub fn new() -> Self {
+        Self { paid_until: Instant::now() }
     }
 
     /// Counts a turn that ended at `now`, and returns how long to rest before the next.
-    pub fn count_turn(&mut self, now: Instant) -> Duration {
-        self.paid_until = self.paid_until.max(now) + self.period;
-        (self.paid_until - now).saturating_sub(self.period * BURST)
+    pub fn count_turn(&mut self, now: Instant, period: Duration) -> Duration {
+        self.paid_until = self.paid_until.max(now) + period;
+        (self.paid_until - now).saturating_sub(period * BURST)
     }
 
-    pub fn rest(&mut self) {
-        std::thread::sleep(self.count_turn(Instant::now()));
+    pub fn rest(&mut self, period: Duration) {
+        std::thread::sleep(self.count_turn(Instant::now(), period));
     }
 }
 
-/// Starts a thread that runs tasks, and polls its sockets at most once a `period` when busy.
-pub fn spawn_runtime(name: String, period: Duration) -> std::io::Result<Handle> {
-    let pacer = Mutex::new(Pacer::new(period));
-    spawn_resting_runtime(name, move || pacer.lock().rest())
+/// Starts a thread that runs tasks, and polls its sockets at most once a pace when busy.
+pub fn spawn_runtime(name: String, cadence: Arc<Cadence>) -> std::io::Result<Handle> {
+    let pacer = Mutex::new(Pacer::new());
+    spawn_resting_runtime(name, move || pacer.lock().rest(cadence.pace()))
 }
 
 /// The thread calls `rest` whenever it has run out of tasks, before it polls its sockets.
@@ -64,25 +66,25 @@ mod tests {
 
     #[test]
     fn a_busy_thread_turns_once_a_period_and_a_rested_one_at_once() {
-        let mut pacer = Pacer::new(PERIOD);
+        let mut pacer = Pacer::new();
         let start = Instant::now();
         let mut now = start;
         for _ in 0..BURST + 1_000 {
-            now += pacer.count_turn(now);
+            now += pacer.count_turn(now, PERIOD);
         }
         assert_eq!(now - start, PERIOD * 1_000);
 
         now += PERIOD * BURST;
         for _ in 0..BURST {
-            assert_eq!(pacer.count_turn(now), Duration::ZERO);
+            assert_eq!(pacer.count_turn(now, PERIOD), Duration::ZERO);
         }
-        assert_eq!(pacer.count_turn(now), PERIOD);
+        assert_eq!(pacer.count_turn(now, PERIOD), PERIOD);
     }
 
     #[test]
     fn slow_turns_never_rest() {
-        let mut pacer = Pacer::new(PERIOD);
+        let mut pacer = Pacer::new();
         let start = Instant::now();
-        assert!((0..100).all(|turn| pacer.count_turn(start + PERIOD * turn).is_zero()));
+        assert!((0..100).all(|turn| pacer.count_turn(start + PERIOD * turn, PERIOD).is_zero()));
     }
 }

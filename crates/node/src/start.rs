@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
@@ -16,6 +15,7 @@ use meridian_store::{Book, Disk, Kind, Label, Store};
 use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use crate::cadence::{self, Cadence};
 use crate::crew::Crew;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::pace::spawn_runtime;
@@ -79,15 +79,16 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
 
     let topology = Arc::new(cluster.topology());
-    let peers_thread = spawn_runtime("peers".into(), options.pace)?;
-    let crew = Crew::start(entry.lanes.into(), &peers_thread, options.pace)?;
+    let cadence = Cadence::new(options.fixed);
+    let peers_thread = spawn_runtime("peers".into(), cadence.clone())?;
+    let crew = Crew::start(entry.lanes.into(), &peers_thread, &cadence)?;
     let lanes = Arc::new(Lanes::new(id, topology.clone(), crew.clone()));
     let transport = Transport::start(
         peers_thread,
         peer,
         Credentials::new(&cluster.id, id, peer_tls),
         reload::peers(&cluster, id, options.direct_peers),
-        options.peer_writes_per_s,
+        cadence.clone(),
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");
@@ -95,6 +96,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let node = Arc::new(Node {
         id,
         options,
+        cadence,
         cluster,
         lanes,
         transport,
@@ -105,13 +107,14 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_survey,
     });
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(3)).max(1);
-    let (waves, api_threads) = Waves::start(api_threads, &node.lanes, &node.clock, &options)?;
+    let (waves, api_threads) = Waves::start(api_threads, &node.lanes, &node.clock, &node.cadence)?;
     start_lanes(&node, &topology, stored, &crew, waves)?;
 
-    let side = spawn_runtime("http".into(), Duration::ZERO)?;
+    let side = spawn_runtime("http".into(), Cadence::unpaced())?;
     service::start(&node, api, api_tls.clone(), &side, api_threads)?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), socket::adopt(http)?, api_tls));
+    tokio::spawn(cadence::follow_host(node.clone()));
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }
@@ -138,6 +141,7 @@ fn start_lanes(
         transport: node.transport.clone(),
         store: node.store.clone(),
         clock: node.clock.clone(),
+        cadence: node.cadence.clone(),
         waves,
     };
     for lane in 0..lanes {
@@ -149,7 +153,7 @@ fn start_lanes(
             topology: topology.clone(),
             commit_wait: settings.commit_wait,
             admission: settings.admission,
-            limits: Limits { linger: node.options.linger.into(), ..limits(lanes) },
+            limits: limits(lanes),
             seed: u64::from_le_bytes(seed.expose()),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));

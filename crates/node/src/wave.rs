@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
-use crate::Options;
+use crate::cadence::Cadence;
 use crate::lane::{Lanes, Submission};
 use crate::pace::{Pacer, spawn_resting_runtime};
 
@@ -51,7 +51,7 @@ struct Door {
 }
 
 struct Tempo {
-    period: Duration,
+    cadence: Arc<Cadence>,
     /// The requests in all the node's waves so far, and that count at this door's last.
     total: Arc<AtomicUsize>,
     counted: usize,
@@ -60,18 +60,23 @@ struct Tempo {
 }
 
 impl Tempo {
-    fn new(period: Duration, total: Arc<AtomicUsize>) -> Self {
-        Self { period, total, counted: 0, per_s: 0.0, is_heavy: false }
+    fn new(cadence: Arc<Cadence>, total: Arc<AtomicUsize>) -> Self {
+        Self { cadence, total, counted: 0, per_s: 0.0, is_heavy: false }
     }
 
     /// Counts a wave that gathered for `took`, and returns the period of the next.
     fn count_wave(&mut self, requests: usize, took: Duration) -> Duration {
         let total = self.total.fetch_add(requests, Relaxed) + requests;
         let since = total - std::mem::replace(&mut self.counted, total);
-        let per_s = since as f64 / took.max(self.period).as_secs_f64();
+        let period = self.cadence.wave();
+        let per_s = since as f64 / took.max(period).as_secs_f64();
         self.per_s += (per_s - self.per_s) * NEWEST;
         self.is_heavy = self.per_s > if self.is_heavy { LIGHTER_PER_S } else { HEAVY_PER_S };
-        if self.is_heavy { self.period * 3 / 2 } else { self.period }
+        if self.is_heavy { period * 3 / 2 } else { period }
+    }
+
+    fn requests_min(&self) -> usize {
+        if self.cadence.is_pressed() { 1 } else { REQUESTS_MIN }
     }
 }
 
@@ -106,7 +111,7 @@ impl Door {
         }
         self.requests += requests;
         // Twice what keeps the waves going, so that they do not come and go.
-        if self.requests >= 2 * REQUESTS_MIN && !self.period.is_zero() {
+        if self.requests >= 2 * self.tempo.requests_min() && !self.period.is_zero() {
             self.keeper.notify_one();
         }
     }
@@ -122,17 +127,16 @@ impl Waves {
         threads: usize,
         lanes: &Arc<Lanes>,
         clock: &Clock,
-        options: &Options,
+        cadence: &Arc<Cadence>,
     ) -> std::io::Result<(Arc<Self>, Vec<Handle>)> {
         let (mut waves, mut runtimes) = (Self { threads: Vec::new() }, Vec::new());
         let total = Arc::new(AtomicUsize::new(0));
         for number in 0..threads {
-            let pacer = Mutex::new(Pacer::new(2 * options.pace));
-            let reply_gap = (options.wave / REPLY_PACKETS_MAX).max(2 * options.pace);
+            let (pacer, own) = (Mutex::new(Pacer::new()), cadence.clone());
             let runtime =
-                spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer, reply_gap))?;
+                spawn_resting_runtime(format!("api-{number}"), move || rest(&pacer, &own))?;
             let (thread, tempo) =
-                (Arc::new(OnceLock::new()), Tempo::new(options.wave, total.clone()));
+                (Arc::new(OnceLock::new()), Tempo::new(cadence.clone(), total.clone()));
             runtime.spawn(keep_door(thread.clone(), lanes.clone(), clock.clone(), tempo));
             waves.threads.push(thread);
             runtimes.push(runtime);
@@ -146,13 +150,14 @@ impl Waves {
 }
 
 /// Between waves, clients' packets are left in their sockets and wake nobody.
-fn rest(pacer: &Mutex<Pacer>, reply_gap: Duration) {
+fn rest(pacer: &Mutex<Pacer>, cadence: &Cadence) {
+    let pace = 2 * cadence.pace();
     let Some(Some(opens_at)) = with_door(|door| door.opens_at) else {
-        return pacer.lock().rest();
+        return pacer.lock().rest(pace);
     };
     let left = || opens_at.saturating_duration_since(Instant::now());
     // Replies that come while it sleeps share a packet.
-    std::thread::sleep(left().min(reply_gap));
+    std::thread::sleep(left().min(pace.max(cadence.wave() / REPLY_PACKETS_MAX)));
     if !left().is_zero() {
         std::thread::park_timeout(left());
     }
@@ -165,7 +170,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
     me.get_or_init(std::thread::current);
     let keeper = Arc::new(Notify::new());
     DOOR.set(Some(Door {
-        period: tempo.period,
+        period: tempo.cadence.wave(),
         tempo,
         counted_from: Instant::now(),
         requests: 0,
@@ -192,7 +197,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
                 door.opens_at = None;
                 let last = std::mem::replace(&mut door.counted_from, Instant::now());
                 door.period = door.tempo.count_wave(door.requests, last.elapsed());
-                door.requests < REQUESTS_MIN
+                door.requests < door.tempo.requests_min()
             });
             if is_quiet != Some(false) {
                 break;
@@ -226,7 +231,10 @@ fn nodes_agree_on_the_next_wave_and_wide_intervals_bring_it_forward() {
 #[test]
 fn a_heavy_load_lengthens_the_period_until_it_has_clearly_passed() {
     let period = Duration::from_millis(4);
-    let mut tempo = Tempo::new(period, Arc::default());
+    let mut tempo = Tempo::new(
+        Cadence::new(crate::Fixed { wave: Some(period), ..Default::default() }),
+        Arc::default(),
+    );
     let mut after = |requests| (0..200).map(|_| tempo.count_wave(requests, period)).last().unwrap();
     assert_eq!([560, 600, 560, 500].map(|requests| after(requests).as_millis()), [4, 6, 6, 4]);
 }

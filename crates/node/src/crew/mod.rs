@@ -25,6 +25,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
+use crate::cadence::Cadence;
 use crate::pace::Pacer;
 use plan::{Planner, SOCKETS, Worker};
 pub use relief::Relief;
@@ -71,9 +72,9 @@ pub struct Crew {
 
 impl Crew {
     /// `sockets` is the runtime of the thread that turns the lanes while the load is light.
-    pub fn start(lanes: usize, sockets: &Handle, pace: Duration) -> io::Result<Arc<Self>> {
+    pub fn start(lanes: usize, sockets: &Handle, cadence: &Arc<Cadence>) -> io::Result<Arc<Self>> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, pace)
+        Self::with_hands(lanes, if cores > 1 { lanes.min(cores) } else { 0 }, sockets, cadence)
     }
 
     fn new(lanes: usize) -> Self {
@@ -89,13 +90,13 @@ impl Crew {
         lanes: usize,
         hands: usize,
         sockets: &Handle,
-        pace: Duration,
+        cadence: &Arc<Cadence>,
     ) -> io::Result<Arc<Self>> {
         let crew = Arc::new(Self::new(lanes));
         let spawn = |worker: Worker| {
-            let (crew, thread) = (crew.clone(), std::thread::Builder::new());
-            let thread = thread.name(format!("lanes-{worker}"));
-            thread.spawn(move || crew.work_as_hand(worker, pace)).map(|it| it.thread().clone())
+            let (crew, cadence) = (crew.clone(), cadence.clone());
+            let thread = std::thread::Builder::new().name(format!("lanes-{worker}"));
+            thread.spawn(move || crew.work_as_hand(worker, &cadence)).map(|it| it.thread().clone())
         };
         let threads = (1..=hands).map(spawn).collect::<io::Result<_>>()?;
         crew.hands.set(threads).expect("it is set once");
@@ -179,12 +180,12 @@ impl Crew {
         self.seats.iter().any(|it| it.summoned.load(SeqCst) && it.worker.load(SeqCst) == worker)
     }
 
-    fn work_as_hand(&self, worker: Worker, pace: Duration) {
+    fn work_as_hand(&self, worker: Worker, cadence: &Cadence) {
         tighten_timers();
-        let mut pacer = Pacer::new(pace);
+        let mut pacer = Pacer::new();
         loop {
             let (due, _) = self.round(worker);
-            pacer.rest();
+            pacer.rest(cadence.pace());
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
             {
@@ -288,8 +289,8 @@ mod tests {
 
     #[test]
     fn lanes_spread_under_load_and_gather_again_and_no_summons_is_lost_on_the_way() {
-        let sockets = spawn_runtime("sockets".into(), Duration::ZERO).unwrap();
-        let crew = Crew::with_hands(2, 2, &sockets, Duration::ZERO).unwrap();
+        let sockets = spawn_runtime("sockets".into(), Cadence::unpaced()).unwrap();
+        let crew = Crew::with_hands(2, 2, &sockets, &Cadence::unpaced()).unwrap();
         let micros = Arc::new(AtomicU64::new(0));
         let turns = [0, 1].map(|lane| {
             let (turned, turns) = mpsc::channel();

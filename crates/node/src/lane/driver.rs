@@ -12,6 +12,7 @@ use meridian_timekeeper::Clock;
 use super::inbox::Mail;
 use super::waking::Waking;
 use super::{Callers, Lanes, Report};
+use crate::cadence::Cadence;
 use crate::crew::Work;
 use crate::peers::Transport;
 use crate::wave::Waves;
@@ -28,6 +29,7 @@ pub struct Surroundings {
     pub transport: Arc<Transport>,
     pub store: Store,
     pub clock: Clock,
+    pub cadence: Arc<Cadence>,
     pub waves: Arc<Waves>,
 }
 
@@ -63,6 +65,8 @@ impl Work for Driver {
         let requests = self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
+        let cadence = &self.node.cadence;
+        self.engine.set_linger(cadence.linger().into(), cadence.is_pressed());
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();

@@ -43,6 +43,11 @@ pub async fn render(node: &Node) -> String {
         "Memory for telling that a transfer is new. It stops at --filter-mib.",
         node.store.stats().filter_bytes,
     );
+    page.gauge(
+        "thrift",
+        "From 0 to 1: how much latency it gives up because its host is short of CPU.",
+        node.cadence.thrift(),
+    );
     clock(&mut page, node);
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);

@@ -3,12 +3,15 @@
 //! A write costs about the same whatever it holds, so the links in use share a budget of writes,
 //! and frames gather in between. A link that has been quiet for its gap writes at once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
+use crate::cadence::Cadence;
+
 pub struct Budget {
-    per_write: Duration,
+    cadence: Arc<Cadence>,
     usage: Mutex<Usage>,
 }
 
@@ -20,8 +23,8 @@ struct Usage {
 }
 
 impl Budget {
-    pub fn new(writes_per_s: u32) -> Self {
-        Self { per_write: Duration::from_secs(1) / writes_per_s, usage: Mutex::default() }
+    pub fn new(cadence: Arc<Cadence>) -> Self {
+        Self { cadence, usage: Mutex::default() }
     }
 
     /// A link calls this at its first write in each tick, and keeps that gap for the rest of it.
@@ -32,13 +35,14 @@ impl Budget {
             *usage = Usage { tick, links: [0, before] };
         }
         usage.links[0] += 1;
-        self.per_write * usage.links[0].max(usage.links[1])
+        self.cadence.per_write() * usage.links[0].max(usage.links[1])
     }
 }
 
 #[test]
 fn the_gap_follows_the_number_of_links_in_use() {
-    let budget = Budget::new(1_000);
+    let budget =
+        Budget::new(Cadence::new(crate::Fixed { writes_per_s: Some(1_000), ..Default::default() }));
     let gaps = |tick, links| (0..links).map(|_| budget.claim(tick).as_millis()).collect::<Vec<_>>();
     assert_eq!(gaps(1, 3), [1, 2, 3]);
     assert_eq!(gaps(2, 2), [3, 3]);

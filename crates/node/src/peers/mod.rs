@@ -33,6 +33,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
+use crate::cadence::Cadence;
 use budget::Budget;
 use delay::DelayLine;
 pub use handshake::Credentials;
@@ -108,7 +109,7 @@ impl Transport {
         listener: std::net::TcpListener,
         credentials: Credentials,
         peers: Vec<Peer>,
-        writes_per_s: u32,
+        cadence: Arc<Cadence>,
         receiver: impl Receiver,
     ) -> io::Result<Arc<Self>> {
         let _context = runtime.enter();
@@ -119,7 +120,7 @@ impl Transport {
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
-            budget: Budget::new(writes_per_s),
+            budget: Budget::new(cadence),
             copies: copy::Permits::default(),
             runtime: runtime.clone(),
             started: tokio::time::Instant::now(),

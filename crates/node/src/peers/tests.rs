@@ -59,7 +59,11 @@ impl End {
     fn start(credentials: Credentials) -> Self {
         let listener = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
         let port = listener.local_addr().unwrap().port();
-        let runtime = crate::pace::spawn_runtime("peers".into(), Duration::from_micros(250));
+        let cadence = crate::cadence::Cadence::new(crate::Fixed {
+            writes_per_s: Some(1_000),
+            ..Default::default()
+        });
+        let runtime = crate::pace::spawn_runtime("peers".into(), cadence.clone());
         let (sender, received) = mpsc::channel();
         let peers = peers_at([port; 3], Duration::ZERO);
         let transport = Transport::start(
@@ -67,7 +71,7 @@ impl End {
             listener,
             credentials,
             peers,
-            1_000,
+            cadence,
             Collect(sender),
         );
         Self { transport: transport.unwrap(), port, received }

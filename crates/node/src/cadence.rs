@@ -1,0 +1,168 @@
+//! How long a node lets work gather: briefly while its host has CPU to spare, and longer when not.
+//!
+//! A node of a large cluster has dozens of links, and what their packets cost depends on the host:
+//! a few microseconds each on a server, and a hundred on a small virtual machine. No setting suits
+//! both. Much of that cost falls outside this process, so it is the host's idle time that decides.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::time::{Duration, Instant};
+
+use crate::Node;
+
+const fn micros(micros: u64) -> Duration {
+    Duration::from_micros(micros)
+}
+
+/// Each from brisk to thrifty. The wave only doubles, so that the waves of all nodes still meet.
+const WAVE: Duration = micros(4_500);
+const LINGER: [Duration; 2] = [micros(900), micros(2_000)];
+const PACE: [Duration; 2] = [micros(250), micros(2_000)];
+const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
+
+/// Up to this size the links are so few that it is the transfers that cost, and waiting saves little.
+const BRISK_NODES_MAX: usize = 5;
+const WEIGHING: Duration = Duration::from_millis(200);
+/// Beyond this share of the host's CPU, threads begin to queue for a core.
+const BUSY_WANTED: f32 = 0.45;
+/// A full host is thrifty within half a second, and an idle one brisk again within three.
+const RISE: f32 = 0.8;
+const FALL: f32 = 0.15;
+/// A long wave costs the most latency, so it comes last.
+const LONG_WAVE_FROM: f32 = 0.9;
+const LONG_WAVE_UNTIL: f32 = 0.6;
+
+/// What the operator has set, and the host's load then has no say in.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fixed {
+    /// Under load, requests are let in this often.
+    pub wave: Option<Duration>,
+    /// A busy lane lets records gather this long before it proposes them.
+    pub linger: Option<Duration>,
+    /// The least time between two wake-ups of a busy thread.
+    pub pace: Option<Duration>,
+    /// What all links together may write, apart from replication and witnessing.
+    pub writes_per_s: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Cadence {
+    fixed: Fixed,
+    /// The bits of a number from 0, which is brisk, to 1.
+    thrift: AtomicU32,
+    is_pressed: AtomicBool,
+}
+
+impl Cadence {
+    pub fn new(fixed: Fixed) -> Arc<Self> {
+        Arc::new(Self { fixed, ..Self::default() })
+    }
+
+    /// For a thread that never rests.
+    pub fn unpaced() -> Arc<Self> {
+        Self::new(Fixed { pace: Some(Duration::ZERO), ..Fixed::default() })
+    }
+
+    pub fn thrift(&self) -> f32 {
+        f32::from_bits(self.thrift.load(Relaxed))
+    }
+
+    /// Whether CPU is so short that even two requests are worth bringing together.
+    pub fn is_pressed(&self) -> bool {
+        self.is_pressed.load(Relaxed)
+    }
+
+    pub fn wave(&self) -> Duration {
+        self.fixed.wave.unwrap_or(if self.is_pressed() { 2 * WAVE } else { WAVE })
+    }
+
+    pub fn linger(&self) -> Duration {
+        self.fixed.linger.unwrap_or_else(|| self.between(LINGER))
+    }
+
+    pub fn pace(&self) -> Duration {
+        self.fixed.pace.unwrap_or_else(|| self.between(PACE))
+    }
+
+    pub fn per_write(&self) -> Duration {
+        let fixed = self.fixed.writes_per_s.map(|writes| Duration::from_secs(1) / writes);
+        fixed.unwrap_or_else(|| self.between(PER_WRITE))
+    }
+
+    fn between(&self, [brisk, thrifty]: [Duration; 2]) -> Duration {
+        brisk + (thrifty - brisk).mul_f32(self.thrift())
+    }
+
+    /// `busy` is the share of the host's CPU that was not idle, which includes what was stolen.
+    fn weigh(&self, busy: f32, nodes: usize) {
+        let excess = if nodes > BRISK_NODES_MAX { busy - BUSY_WANTED } else { -1.0 };
+        let thrift =
+            (self.thrift() + excess * if excess > 0.0 { RISE } else { FALL }).clamp(0., 1.);
+        let threshold = if self.is_pressed() { LONG_WAVE_UNTIL } else { LONG_WAVE_FROM };
+        self.thrift.store(thrift.to_bits(), Relaxed);
+        self.is_pressed.store(thrift > threshold, Relaxed);
+    }
+}
+
+/// A host that does not tell its idle time is taken to have plenty.
+pub async fn follow_host(node: Arc<Node>) {
+    let mut last = None;
+    while let Some((idle, cores)) =
+        std::fs::read_to_string("/proc/stat").ok().and_then(|text| idle_time(&text))
+    {
+        let now = Instant::now();
+        if let Some((then, idle_then)) = last.replace((now, idle)) {
+            let spare = idle.saturating_sub(idle_then).div_duration_f32((now - then) * cores);
+            node.cadence.weigh(1.0 - spare, node.cluster.load().active_nodes().count());
+        }
+        tokio::time::sleep(WEIGHING).await;
+    }
+}
+
+/// The time that all cores have spent idle or waiting for a disk, and how many there are.
+fn idle_time(stat: &str) -> Option<(Duration, u32)> {
+    let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
+    let columns = lines.next()?.split_whitespace().skip(4).take(2);
+    let hundredths: Option<u64> = columns.map(|ticks| ticks.parse::<u64>().ok()).sum();
+    Some((Duration::from_millis(10 * hundredths?), lines.count().max(1) as u32))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The host's load after a minute, if at the brisk cadence its packets would take `packets` of it.
+    fn settle(cadence: &Cadence, nodes: usize, work: f32, packets: f32) -> f32 {
+        let busy =
+            || (work + packets * PER_WRITE[0].div_duration_f32(cadence.per_write())).min(1.0);
+        (0..300).for_each(|_| cadence.weigh(busy(), nodes));
+        busy()
+    }
+
+    #[test]
+    fn it_waits_no_longer_than_the_host_needs() {
+        let cadence = Cadence::default();
+        settle(&cadence, 48, 0.6, 1.0);
+        assert_eq!((cadence.wave(), cadence.thrift()), (2 * WAVE, 1.0));
+        assert!((settle(&cadence, 48, 0.2, 1.0) - BUSY_WANTED).abs() < 0.05);
+        assert_eq!(cadence.wave(), WAVE);
+        settle(&cadence, 48, 0.2, 0.1);
+        assert_eq!((cadence.pace(), cadence.linger()), (PACE[0], LINGER[0]));
+    }
+
+    #[test]
+    fn a_small_cluster_and_a_fixed_setting_ignore_the_load() {
+        let cadence = Cadence::new(Fixed { wave: Some(WAVE / 2), ..Fixed::default() });
+        settle(&cadence, 3, 1.0, 0.0);
+        assert_eq!(cadence.thrift(), 0.0);
+        settle(&cadence, 6, 1.0, 0.0);
+        assert_eq!((cadence.wave(), cadence.thrift()), (WAVE / 2, 1.0));
+    }
+
+    #[test]
+    fn stolen_time_is_not_idle() {
+        let stat = "cpu  10 0 20 300 40 0 0 999 0 0\ncpu0 5\ncpu1 5\nintr 7\n";
+        assert_eq!(idle_time(stat), Some((Duration::from_millis(3_400), 2)));
+    }
+}
