@@ -84,7 +84,8 @@ pub const RESEND: Span = ms(600);
 /// A participant asks after a Prepare this old. A commit across regions takes less.
 pub const INQUIRY: Span = ms(300);
 const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());
-/// An attempt is aborted at this age if a participant has no known leader, to unblock readers...
+/// An attempt is aborted at this age if a participant has no known leader, or a credit that it rides
+/// on is undecided, to unblock readers...
 pub const ATTEMPT_STRANDED: Span = ms(250);
 /// ...and at this age in any case.
 pub const ATTEMPT: Span = ms(2_000);

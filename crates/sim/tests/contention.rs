@@ -1,7 +1,7 @@
 //! Busy wallets that are nearly empty must not slow each other to a crawl, nor stop money moving.
 //!
 //! Time here is simulated, so the figures are exact for a commit and do not depend on the machine.
-//! `--nocapture` shows them, which is how the rules in `leader/holds.rs` were compared.
+//! `--nocapture` shows them, which is how the rules in `leader/holds` were compared.
 
 use meridian_model::*;
 use meridian_sim::{Options, Shape, Violation, World};
@@ -88,7 +88,7 @@ fn skewed(random: &mut SmallRng, count: usize) -> Vec<WalletId> {
 #[test]
 fn busy_wallets_near_zero_pay_and_are_paid() -> Result<(), Violation> {
     let figures = trade(found(50_000, 100)?, |random| skewed(random, 2))?;
-    assert!(figures.p99 < Span::from_millis(25) && figures.confirmed_percent >= 80);
+    assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 80);
     Ok(())
 }
 
@@ -99,20 +99,20 @@ fn several_busy_payers_share_a_transfer() -> Result<(), Violation> {
         skewed(random, count)
     };
     let figures = trade(found(50_000, 100)?, parties)?;
-    assert!(figures.p99 < Span::from_millis(120) && figures.confirmed_percent >= 50);
+    assert!(figures.p99 < Span::from_millis(60) && figures.confirmed_percent >= 50);
     Ok(())
 }
 
 #[test]
 fn ten_wallets_keep_their_money_moving() -> Result<(), Violation> {
     let figures = trade(found(10, 1_000)?, |random| evenly(random, 10))?;
-    assert!(figures.p99 < Span::from_millis(50) && figures.confirmed_percent >= 80);
+    assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 90);
     Ok(())
 }
 
 #[test]
 fn two_wallets_pay_each_other_more_than_they_can() -> Result<(), Violation> {
     let figures = trade(found(2, 1_000)?, |random| evenly(random, 2))?;
-    assert!(figures.p99 < Span::from_millis(50) && figures.confirmed_percent >= 30);
+    assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 60);
     Ok(())
 }

@@ -216,8 +216,11 @@ impl<B: Book> Group<B> {
                     self.checkpoints.unsaved_bytes += UNPACKING * self.ledger.apply(&entry.data);
                     if let Some(mut leader) = self.leader(lane) {
                         leader.applied();
-                    } else if self.replica.is_ahead_at(entry.index) {
-                        self.vote_for_leader(lane, first);
+                    } else {
+                        self.ledger.state.rides.news.clear();
+                        if self.replica.is_ahead_at(entry.index) {
+                            self.vote_for_leader(lane, first);
+                        }
                     }
                 }
             }
@@ -256,6 +259,9 @@ impl<B: Book> Group<B> {
     }
 
     pub fn propose(&mut self, lane: &mut Lane) {
+        if let Some(mut leader) = self.leader(lane) {
+            leader.give_up_hopes();
+        }
         if let Some(entry) = self.tenure.as_mut().and_then(|tenure| tenure.take_batch()) {
             self.replica.propose(lane, entry);
             if std::mem::take(&mut self.has_far_guest) {

@@ -2,7 +2,7 @@
 //!
 //! An entry costs its replicas as much as several records do, and the log a sync. The records of
 //! one wave of requests reach a group from many lanes, a little apart. So a busy lane lets them
-//! gather for a moment, and then all its groups propose at once. A quiet lane never waits.
+//! gather for a moment, and then all its groups propose at once. A quiet lane waits only before it declines.
 
 use meridian_time::{Monotonic, Span};
 
@@ -17,6 +17,7 @@ pub struct Linger {
     period_ends: Monotonic,
     /// Set while some group has records waiting.
     until: Option<Monotonic>,
+    is_insisted_on: bool,
 }
 
 impl Linger {
@@ -32,8 +33,15 @@ impl Linger {
             self.is_busy = is_recent && self.messages >= limits.busy_messages;
             (self.messages, self.period_ends) = (0, now + timing::SWEEP);
         }
-        let waited = self.until.take_if(|until| now >= *until || !self.is_busy).is_some();
-        waited || !self.is_busy || limits.linger == Span::ZERO
+        let lingers = (self.is_busy || self.is_insisted_on) && limits.linger > Span::ZERO;
+        let waited = self.until.take_if(|until| now >= *until || !lingers).is_some();
+        self.is_insisted_on &= !waited;
+        waited || !lingers
+    }
+
+    /// Makes even a quiet lane linger, once.
+    pub fn insist(&mut self) {
+        self.is_insisted_on = true;
     }
 
     /// Records were left waiting. The first ones start the wait, and later ones do not extend it.

@@ -2,62 +2,26 @@
 //!
 //! **An attempt is committed when every Prepare is committed in its log and the owner's log commits
 //! no Abort.** Its timestamp is the highest stamp. So the client can be answered after one round of
-//! replication, and a successor can work out the same result by asking the participants.
+//! replication, and a successor can work out the same result by asking the participants. An attempt
+//! that [rides](crate::ledger::Standing) also needs the credits that it spends to commit, and lands above them.
 //!
 //! Two rules keep the two from disagreeing. An Abort has no effect until it is committed, and its
 //! proposer never commits that attempt. A successor aborts only on a participant's durable word
 //! that it will never prepare.
 
 use meridian_model::{
-    Admission, Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+    Admission, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
 };
 use meridian_time::{Monotonic, Timestamp};
 
-use super::holds::{Age, Place, Ruling, Waiter};
-use super::{Leader, Rare, Then, Unfit};
-use crate::lane::{Caller, Lane, Passenger, Sent};
-use crate::ledger::{Posting, PrepareNumber, Record};
+use super::admission::Underway;
+use super::holds::Claimant;
+use super::{Leader, Rare, Then};
+use crate::lane::{Lane, Passenger, Sent};
+use crate::ledger::{PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
-
-/// Further requests for an identity that is under way are told to come back.
-const JOINERS_MAX: usize = 16;
-/// A transfer that loses to an older one is tried again here. After this many losses it goes
-/// back to its front, which knows whether anyone still waits for it.
-const LOSSES_MAX: u8 = 16;
-
-/// A transfer that is parked or being attempted. There is one at a time for an identity.
-pub struct Underway {
-    /// None if an earlier tenure began it.
-    caller: Option<Caller>,
-    stamp: Timestamp,
-    /// The stamp of the first request for this identity, which gives it its age.
-    since: Timestamp,
-    losses: u8,
-    transfer: Transfer,
-    currency: Option<Currency>,
-    postings: Few<Posting>,
-    place: Place,
-    /// Later requests with this identity. Their content is judged only against a final outcome.
-    joiners: Vec<(Caller, Timestamp, Transfer)>,
-}
-
-impl Underway {
-    pub fn is_inherited(&self) -> bool {
-        self.caller.is_none()
-    }
-
-    fn rejection(&self, serial: Serial, why: Invalid) -> Record {
-        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
-        Record::Reject { serial, stamp: self.stamp, call: caller.call, why }
-    }
-
-    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
-        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
-        callers.map(|caller| caller.front)
-    }
-}
 
 pub struct Attempt {
     prepare: PrepareNumber,
@@ -91,113 +55,7 @@ enum Ending {
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
-        let identity = transfer.identity;
-        if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
-            if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
-                return;
-            } else if underway.joiners.len() >= JOINERS_MAX {
-                return self.answer(caller, stamp, Answer::Again);
-            }
-            self.lane.counters.joins += 1;
-            return underway.joiners.push((caller, stamp, transfer));
-        }
-        if let Some(decision) = self.ledger.book.decision(identity) {
-            self.lane.counters.replays += 1;
-            let same = decision.transfer == transfer;
-            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
-            return self.answer(caller, decision.outcome.timestamp, answer);
-        }
-        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
-            self.lane.counters.rejections_repeated += 1;
-            return self.answer(caller, stamp, answer);
-        }
-        if self.is_full() {
-            return self.answer(caller, stamp, Answer::Again);
-        }
-        let (sharding, group) = (self.lane.config.topology.sharding, self.group());
-        let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
-        let mut currency = transfer.currency;
-        match self.look_up(own_legs, stamp, &mut currency) {
-            Ok(postings) => {
-                let (caller, joiners) = (Some(caller), vec![]);
-                let since = self.tenure.seniority.since(identity, stamp);
-                self.admit(Box::new(Underway {
-                    caller,
-                    stamp,
-                    since,
-                    losses: 0,
-                    transfer,
-                    currency,
-                    postings,
-                    place: Place::default(),
-                    joiners,
-                }));
-            }
-            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
-            // Committing the stamp proves that no newer leader has opened the wallet.
-            Err(Unfit::Invalid(why)) => {
-                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
-                self.tenure.log_then(&Record::Close(stamp), then);
-            }
-        }
-    }
-
-    pub(super) fn retry_own(&mut self, identity: Identity, age: Age) {
-        let postings = &self.tenure.transfers[&identity].postings;
-        if self.rule(postings, age) != Ruling::Wait {
-            let mut underway = self.tenure.transfers.remove(&identity).expect("it was parked");
-            underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);
-            self.tenure.holds.unpark(&underway.postings, age, Waiter::Own(identity));
-            self.admit(underway);
-        }
-    }
-
-    fn admit(&mut self, mut underway: Box<Underway>) {
-        let identity = underway.transfer.identity;
-        let age = Age::new(underway.since, identity);
-        let stamp = self.tenure.stamp_above_floor(underway.stamp);
-        match self.rule(&underway.postings, age) {
-            Ruling::Admit => {
-                let participants = self.participants(&underway.transfer);
-                // An attempt that cannot finish would only block readers of its other wallets.
-                if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
-                    return self.reply(underway, stamp, Answer::Again);
-                }
-                underway.place = self.tenure.holds.claim(&underway.postings, stamp, age);
-                self.begin(&underway, stamp, participants);
-            }
-            Ruling::Wait => {
-                self.lane.counters.debits_parked += 1;
-                self.tenure.holds.park(
-                    &underway.postings,
-                    age,
-                    Waiter::Own(identity),
-                    self.lane.now,
-                );
-            }
-            Ruling::Yield => {
-                self.lane.counters.credits_yielded += 1;
-                return self.step_aside(underway);
-            }
-            Ruling::Decline(slot) => {
-                let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
-                let outcome = Outcome { verdict, timestamp: stamp };
-                let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
-                let record = Record::Decline(Decision { transfer, outcome, attempt });
-                self.tenure.log_then(&record, Rare::Declined(identity));
-            }
-            Ruling::Overflow(slot) => {
-                let wallet = self.ledger.book.account(slot).wallet;
-                let why = Invalid::Overflow { wallet };
-                let record = underway.rejection(self.next_serial(), why);
-                self.tenure.log_then(&record, Rare::Rejected(identity, why));
-            }
-        }
-        self.tenure.transfers.insert(identity, underway);
-    }
-
-    fn next_serial(&mut self) -> Serial {
+    pub(super) fn next_serial(&mut self) -> Serial {
         self.tenure.next_sequence += 1;
         Serial { term: self.tenure.term, sequence: self.tenure.next_sequence - 1 }
     }
@@ -211,17 +69,32 @@ impl<B: Book> Leader<'_, B> {
         groups.iter().map(|&group| Participant { group, sent: None, prepared: false }).collect()
     }
 
-    fn begin(&mut self, underway: &Underway, stamp: Timestamp, participants: Few<Participant>) {
-        let serial = self.next_serial();
-        let identity = underway.transfer.identity;
+    /// Returns false if a participant has no known leader: an attempt that cannot finish would only
+    /// block readers of its other wallets.
+    pub(super) fn begin(&mut self, underway: &mut Underway, stamp: Timestamp, rides: bool) -> bool {
+        let participants = self.participants(&underway.transfer);
+        if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
+            return false;
+        }
+        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
         self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
         let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
+        if rides {
+            self.lane.counters.rides += 1;
+            underway.loans = self.tenure.holds.borrow(&self.ledger.book, &underway.postings);
+            let credits = underway.loans.iter().map(|loan| loan.credit).collect();
+            self.tenure.log(&Record::Ride { rider: prepare, credits });
+        }
+        let claimant =
+            Claimant { prepare, stamp, age: underway.bid().age, is_funded: underway.is_funded() };
+        underway.place = self.tenure.holds.claim(&underway.postings, claimant);
         let mut attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
         let (id, watermark) = (self.ledger.own(serial), self.tenure.watermark);
         for participant in attempt.participants.iter_mut() {
             participant.sent = send_prepare(self.lane, underway, id, watermark, participant.group);
         }
         self.tenure.attempts.insert(serial, attempt);
+        true
     }
 
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
@@ -235,18 +108,8 @@ impl<B: Book> Leader<'_, B> {
             Attempt::new(prepare, identity, stamp, self.participants(&transfer), self.lane.now);
         attempt.inherited = true;
         self.tenure.attempts.insert(serial, attempt);
-        let underway = Underway {
-            caller: None,
-            stamp,
-            since: stamp,
-            losses: 0,
-            transfer,
-            currency: None,
-            postings,
-            place: Place::default(),
-            joiners: vec![],
-        };
-        let other = self.tenure.transfers.insert(identity, Box::new(underway));
+        let other =
+            self.tenure.transfers.insert(identity, Underway::inherited(stamp, transfer, postings));
         assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
         self.begun(serial);
     }
@@ -258,8 +121,35 @@ impl<B: Book> Leader<'_, B> {
         if let Some(prepared) = self.ledger.state.prepared.get(attempt.prepare) {
             prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
         }
-        if attempt.is_committed() {
-            self.committed(serial);
+        if attempt.has_all_votes()
+            || self.ledger.state.rides.standing(attempt.prepare) == Standing::Void
+        {
+            self.conclude(serial);
+        }
+    }
+
+    pub(super) fn ride_ended(&mut self, rider: PrepareNumber) {
+        if let Some(prepared) = self.ledger.state.prepared.get(rider) {
+            self.conclude(prepared.attempt.serial);
+        }
+    }
+
+    /// Ends the attempt if its result is known.
+    #[inline]
+    fn conclude(&mut self, serial: Serial) {
+        let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
+        match self.ledger.state.rides.standing(attempt.prepare) {
+            Standing::Covered(earliest) if attempt.has_all_votes() => {
+                attempt.timestamp = attempt.timestamp.max(earliest);
+                self.committed(serial);
+            }
+            // The credit's abort is a fact, so no earlier leader can have confirmed this.
+            Standing::Void if attempt.ending.is_none() => {
+                self.lane.counters.rides_void += 1;
+                let ending = if attempt.inherited { Ending::Retry } else { Ending::Lost };
+                self.abort(serial, ending);
+            }
+            _ => {}
         }
     }
 
@@ -276,8 +166,8 @@ impl<B: Book> Leader<'_, B> {
                 attempt.participants[at].prepared = true;
                 attempt.votes_missing -= 1;
                 attempt.timestamp = attempt.timestamp.max(stamp);
-                if attempt.is_committed() {
-                    self.committed(serial);
+                if attempt.has_all_votes() {
+                    self.conclude(serial);
                 }
             }
             Vote::Fenced => self.abort(serial, Ending::Retry),
@@ -361,38 +251,6 @@ impl<B: Book> Leader<'_, B> {
         self.reply(underway, after, answer);
     }
 
-    /// Waits for a round of replication with nothing claimed. If it took its money back at once,
-    /// those queued behind it would starve, and drain this wallet too.
-    fn step_aside(&mut self, underway: Box<Underway>) {
-        let identity = underway.transfer.identity;
-        self.tenure.log_then(&Record::Close(underway.stamp), Rare::SteppedAside(identity));
-        self.tenure.transfers.insert(identity, underway);
-    }
-
-    pub(super) fn try_again(&mut self, identity: Identity) {
-        let mut underway = self.tenure.transfers.remove(&identity).expect("it stepped aside");
-        underway.losses += 1;
-        underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);
-        if underway.losses > LOSSES_MAX || self.lane.clock.is_err() || self.is_full() {
-            let stamp = underway.stamp;
-            return self.reply(underway, stamp, Answer::Again);
-        }
-        self.admit(underway);
-    }
-
-    pub(super) fn declined(&mut self, identity: Identity) {
-        let underway =
-            self.tenure.transfers.remove(&identity).expect("it stays until it is decided");
-        let outcome = self.ledger.book.decision(identity).expect("it was just applied").outcome;
-        self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
-    }
-
-    pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
-        let underway = self.tenure.transfers.remove(&identity).expect("it stays until then");
-        let stamp = underway.stamp;
-        self.reply(underway, stamp, Answer::Invalid(why));
-    }
-
     /// Frees the attempt's claims, here and at its participants. One that misses this will ask.
     fn release(
         &mut self,
@@ -400,8 +258,12 @@ impl<B: Book> Leader<'_, B> {
         attempt: &Attempt,
         committed: Option<Timestamp>,
     ) -> Box<Underway> {
-        let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
-        self.tenure.holds.release(&underway.postings, attempt.stamp, underway.place);
+        let mut underway =
+            self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
+        if committed.is_none() {
+            self.tenure.holds.call_off(&std::mem::take(&mut underway.loans));
+        }
+        self.tenure.holds.release(&underway.postings, attempt.stamp, underway.place, committed);
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
             if let Some(leader) = self.lane.route(group) {
@@ -409,19 +271,6 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         underway
-    }
-
-    /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
-    fn reply(&mut self, underway: Box<Underway>, after: Timestamp, answer: Answer) {
-        if matches!(answer, Answer::Again) {
-            self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
-        }
-        if let Some(caller) = underway.caller {
-            self.answer(caller, after, answer);
-        }
-        for (caller, stamp, transfer) in underway.joiners {
-            self.transfer(caller, stamp, transfer);
-        }
     }
 
     pub(super) fn inquired(
@@ -456,7 +305,8 @@ impl<B: Book> Leader<'_, B> {
         let open = self.tenure.attempts.iter_mut().filter(|(_, attempt)| attempt.ending.is_none());
         for (&serial, attempt) in open {
             let id = self.ledger.own(serial);
-            let mut stranded = false;
+            let mut stranded =
+                self.ledger.state.rides.standing(attempt.prepare) == Standing::Waiting;
             for Participant { group, sent, .. } in
                 attempt.participants.iter_mut().filter(|p| !p.prepared)
             {
@@ -504,7 +354,7 @@ impl Attempt {
         })
     }
 
-    fn is_committed(&self) -> bool {
+    fn has_all_votes(&self) -> bool {
         self.begun && self.votes_missing == 0 && self.ending.is_none()
     }
 }
@@ -525,6 +375,7 @@ fn send_prepare(
         stamp: underway.stamp,
         since: underway.since,
         currency: underway.currency.expect("the owner's own leg has set it"),
+        is_funded: underway.is_funded(),
         legs: legs.copied().collect(),
     };
     lane.ask_leader(to, LedgerMessage::Prepare(prepare))

@@ -6,6 +6,7 @@
 //! The *floor* is at or above every timestamp in the log, every read served, and every earlier
 //! lease. Each new stamp is above it, which is what makes a read repeatable.
 
+mod admission;
 mod coordinator;
 mod holds;
 mod opening;
@@ -21,10 +22,11 @@ use rustc_hash::FxHashMap;
 
 use crate::lane::{Caller, Lane};
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
-use crate::ports::{Book, Safeguard, Serial};
+use crate::ports::{Book, Safeguard, Serial, Slot};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
-use coordinator::{Attempt, Underway};
-use holds::{Age, Holds, Ruling, Seniority, Waiter};
+use admission::Underway;
+use coordinator::Attempt;
+use holds::{Age, Bid, Claimant, Holds, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
 use reads::{BlockedReads, Served};
@@ -82,6 +84,8 @@ pub struct Tenure {
     holds: Holds,
     seniority: Seniority,
     transfers: FxHashMap<Identity, Box<Underway>>,
+    /// Transfers that will be declined when the lane has lingered, and the debit that each cannot pay.
+    hopes: Vec<(Identity, Posting)>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     guests: FxHashMap<AttemptId, Guest>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
@@ -128,6 +132,7 @@ impl Tenure {
             holds: Holds::new(lane.config.admission, lane.profile.starving),
             seniority: Seniority::default(),
             transfers: FxHashMap::default(),
+            hopes: vec![],
             attempts: FxHashMap::default(),
             guests: FxHashMap::default(),
             most_under_way: 0,
@@ -160,12 +165,16 @@ impl Tenure {
     }
 
     pub fn has_proposal(&self) -> bool {
+        self.batch_is_due() || !self.hopes.is_empty()
+    }
+
+    fn batch_is_due(&self) -> bool {
         self.batch.len() > 0 && (self.batch_awaited || self.batch_is_full())
     }
 
     /// The next entry. It must be proposed, or the tenure ended.
     pub fn take_batch(&mut self) -> Option<Vec<u8>> {
-        if !self.has_proposal() {
+        if !self.batch_is_due() {
             return None;
         }
         self.batch_awaited = false;
@@ -240,7 +249,8 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.log_commit(prepare, timestamp);
                 continue;
             }
-            self.tenure.holds.claim(&body.postings(), stamp, Age::default());
+            let claimant = Claimant { prepare, stamp, age: Age::default(), is_funded: false };
+            self.tenure.holds.claim(&body.postings(), claimant);
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
             } else {
@@ -301,23 +311,41 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// Gives another chance to whatever waited for this turn's events. A waiter that leaves a queue
-    /// wakes it again, for the next.
+    /// Gives another chance to whatever waited for this turn's events.
     pub fn wake(&mut self) {
-        while let Some(slot) = self.tenure.holds.woken.pop() {
-            let time = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-            self.tenure.holds.review(slot, self.lane.now, time);
-            match self.tenure.holds.first_waiter(slot) {
-                Some((age, Waiter::Own(identity))) => self.retry_own(identity, age),
-                Some((age, Waiter::Guest(attempt))) => self.retry_guest(attempt, age),
-                None => {}
-            }
-            if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
-                self.evict_guest(attempt);
+        loop {
+            if let Some(rider) = self.ledger.state.rides.news.pop() {
+                self.ride_ended(rider);
+            } else if let Some(slot) = self.tenure.holds.woken.pop() {
+                self.serve_queue(slot);
+            } else if let Some(slot) = self.tenure.holds.unsurveyed.pop() {
+                let short = self.tenure.holds.survey(&self.ledger.book, slot, self.tenure.floor);
+                short.into_iter().for_each(|waiter| self.retry(waiter));
+            } else if !self.review_hopes() {
+                break;
             }
         }
         if std::mem::take(&mut self.tenure.reads_stirred) {
             self.retry_reads();
+        }
+    }
+
+    /// A waiter that leaves a queue wakes it again, for the next.
+    fn serve_queue(&mut self, slot: Slot) {
+        let time = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
+        self.tenure.holds.review(slot, self.lane.now, time);
+        if let Some(waiter) = self.tenure.holds.first_waiter(slot) {
+            self.retry(waiter);
+        }
+        if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
+            self.evict_guest(attempt);
+        }
+    }
+
+    fn retry(&mut self, waiter: Waiter) {
+        match waiter {
+            Waiter::Own(identity) => self.retry_own(identity),
+            Waiter::Guest(attempt) => self.retry_guest(attempt),
         }
     }
 
@@ -372,8 +400,12 @@ impl<B: Book> Leader<'_, B> {
     }
 
     #[inline]
-    fn rule(&self, postings: &[Posting], age: Age) -> Ruling {
-        self.tenure.holds.rule(&self.ledger.book, postings, age)
+    fn rule(&self, bid: Bid) -> Ruling {
+        self.tenure.holds.rule(&self.ledger.book, bid, self.tenure.floor)
+    }
+
+    fn park(&mut self, bid: Bid, waiter: Waiter) {
+        self.tenure.holds.park(bid, waiter, self.lane.now, self.tenure.floor);
     }
 
     /// Whether new writes must wait. Those that finish old ones never do.

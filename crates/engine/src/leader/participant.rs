@@ -6,7 +6,7 @@
 use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::Timestamp;
 
-use super::holds::{Age, Place, Ruling, Waiter};
+use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
 use super::{Leader, Rare, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Record};
@@ -47,6 +47,12 @@ impl Guest {
     pub fn coordinator(&self) -> Option<Endpoint> {
         self.coordinator
     }
+}
+
+/// A guest never rides: two that each paid the other's debit would wait for each other.
+fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
+    let age = Age::new(prepare.since, prepare.identity);
+    Bid { postings, age, stamp: prepare.stamp, may_ride: false }
 }
 
 impl<B: Book> Leader<'_, B> {
@@ -94,21 +100,23 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: Prepare, postings: Few<Posting>) {
-        let Prepare { attempt, watermark, identity, .. } = prepare;
-        let age = Age::new(prepare.since, identity);
+        let Prepare { attempt, watermark, identity, is_funded, .. } = prepare;
+        let bid = bid(&prepare, &postings);
         let stamp = self.tenure.stamp_above_floor(prepare.stamp);
         let coordinator = Some(from);
-        match self.rule(&postings, age) {
+        match self.rule(bid) {
             Ruling::Admit => {
-                let place = self.tenure.holds.claim(&postings, stamp, age);
+                let prepare = self.tenure.next_prepare;
+                let claimant = Claimant { prepare, stamp, age: bid.age, is_funded };
+                let place = self.tenure.holds.claim(&postings, claimant);
                 self.tenure.batch.prepare(attempt, watermark, stamp, &postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
             }
-            Ruling::Wait if self.tenure.holds.may_park(&postings, age) => {
+            Ruling::Wait if self.tenure.holds.may_park(bid) => {
                 self.lane.counters.legs_parked += 1;
-                self.tenure.holds.park(&postings, age, Waiter::Guest(attempt), self.lane.now);
+                self.park(bid, Waiter::Guest(attempt));
                 let stage = Stage::Parked(Box::new((prepare, postings)));
                 self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
             }
@@ -117,6 +125,12 @@ impl<B: Book> Leader<'_, B> {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Declined { wallet, at: stamp });
             }
+            Ruling::DeclineAt(slot, at) => {
+                self.lane.counters.past_declines += 1;
+                let wallet = self.ledger.book.account(slot).wallet;
+                self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at });
+            }
+            Ruling::Ride => unreachable!("a guest does not ask to"),
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
@@ -124,9 +138,9 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn retry_guest(&mut self, attempt: AttemptId, age: Age) {
+    pub(super) fn retry_guest(&mut self, attempt: AttemptId) {
         if let Stage::Parked(parked) = &self.tenure.guests[&attempt].stage
-            && self.rule(&parked.1, age) != Ruling::Wait
+            && self.rule(bid(&parked.0, &parked.1)) != Ruling::Wait
             && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
         {
             self.admit_guest(from, prepare, postings);
@@ -199,13 +213,16 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.guests.remove(&attempt);
                 match committed {
                     Some(timestamp) => self.post(prepare, timestamp),
-                    None => self.tenure.log(&Record::Abort { prepare }),
+                    None => {
+                        self.tenure.log(&Record::Abort { prepare });
+                        self.tenure.batch_awaited |= self.ledger.state.rides.is_ridden(prepare);
+                    }
                 }
                 let prepared = self.ledger.prepared(prepare);
                 let holds = &mut self.tenure.holds;
-                prepared
-                    .body
-                    .for_each_posting(|posting| holds.release(&[posting], prepared.stamp, place));
+                prepared.body.for_each_posting(|posting| {
+                    holds.release(&[posting], prepared.stamp, place, committed)
+                });
                 self.tenure.reads_stirred = true;
             }
             Stage::Proposed { result, .. } => *result = Some(committed),

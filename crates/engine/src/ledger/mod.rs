@@ -13,6 +13,7 @@ mod packing;
 mod reads;
 mod record;
 mod rejections;
+mod rides;
 mod ring;
 mod visitors;
 
@@ -30,6 +31,8 @@ pub use entry::decode_all;
 use entry::{Item, Items};
 pub use record::{PrepareNumber, Record};
 use rejections::Rejections;
+use rides::Rides;
+pub use rides::Standing;
 use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
@@ -57,6 +60,7 @@ pub struct State {
     pub prepared: Ring<Prepared>,
     pub visitors: Visitors,
     pub rejections: Rejections,
+    pub rides: Rides,
 }
 
 pub struct Ledger<B> {
@@ -130,6 +134,17 @@ impl<B: Book> Ledger<B> {
                 let Prepared { attempt, committed, .. } = self.prepared(prepare);
                 assert!(committed.is_none(), "P5: {attempt:?} both committed and aborted");
                 self.state.prepared.remove(prepare);
+                self.state.rides.decided(prepare, None);
+            }
+            Record::Ride { rider, credits } => {
+                credits.iter().for_each(|&credit| self.state.rides.add(rider, credit));
+                // An Abort may be earlier in the log, and a leader may have posted ahead of it.
+                for credit in credits {
+                    match self.state.prepared.get(credit).map(|prepared| prepared.committed) {
+                        Some(None) => {}
+                        ended => self.state.rides.tell_riders(credit, ended.flatten()),
+                    }
+                }
             }
             Record::Decline(decision) => {
                 self.pass(decision.attempt);
@@ -179,6 +194,7 @@ impl<B: Book> Ledger<B> {
             return;
         }
         assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
+        self.state.rides.decided(number, Some(timestamp));
         let (body, book) = (&prepared.body, &mut self.book);
         let position = Position { timestamp, identity: body.identity() };
         body.for_each_posting(|posting| book.post(posting.slot, position, posting.change));

@@ -46,6 +46,11 @@ pub enum Record {
         call: CallId,
         why: Invalid,
     },
+    /// The Begin just before it spends what these earlier Prepares will pay.
+    Ride {
+        rider: PrepareNumber,
+        credits: Vec<PrepareNumber>,
+    },
 }
 
 impl Record {
@@ -57,6 +62,7 @@ impl Record {
             Self::Decline(decision) => decision.outcome.timestamp,
             Self::Abort { .. }
             | Self::Reject { .. }
+            | Self::Ride { .. }
             | Self::Fence { .. }
             | Self::Lease { .. }
             | Self::CutLease { .. } => Timestamp::ZERO,

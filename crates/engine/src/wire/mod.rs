@@ -200,6 +200,8 @@ pub struct Prepare {
     pub stamp: Timestamp,
     pub since: Timestamp,
     pub currency: Currency,
+    /// Whether all the transfer's debits are in the owner's group, which has admitted them.
+    pub is_funded: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
 }

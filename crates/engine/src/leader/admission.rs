@@ -1,0 +1,268 @@
+//! A transfer at its owner's leader, from its request until it has an attempt or an answer.
+//!
+//! An identity has one transfer under way at a time, and none once it has an outcome. What the
+//! wallets allow is ruled by [`holds`](super::holds), and an attempt is the coordinator's.
+
+use meridian_model::{Currency, Endpoint, Few, Identity, Invalid, Outcome, Transfer, Verdict};
+use meridian_time::{Span, Timestamp};
+
+use super::holds::{Age, Bid, Loan, Place, Ruling, Waiter};
+use super::{Leader, Rare, Unfit};
+use crate::lane::Caller;
+use crate::ledger::{Posting, Record};
+use crate::ports::{Book, Decision, Serial, Slot};
+use crate::wire::Answer;
+
+/// Further requests for an identity that is under way are told to come back.
+const JOINERS_MAX: usize = 16;
+/// A transfer that loses to an older one is tried again here. After this many losses it goes
+/// back to its front, which knows whether anyone still waits for it.
+const LOSSES_MAX: u8 = 16;
+/// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
+const RIDING_LOSSES_MAX: u8 = 2;
+
+/// A transfer that is parked or being attempted. There is one at a time for an identity.
+pub struct Underway {
+    /// None if an earlier tenure began it.
+    caller: Option<Caller>,
+    pub stamp: Timestamp,
+    /// The stamp of the first request for this identity, which gives it its age.
+    pub since: Timestamp,
+    losses: u8,
+    /// Whether it is yet to be found unaffordable for the first time.
+    may_hope: bool,
+    pub transfer: Transfer,
+    pub currency: Option<Currency>,
+    pub postings: Few<Posting>,
+    pub place: Place,
+    pub loans: Vec<Loan>,
+    /// Later requests with this identity. Their content is judged only against a final outcome.
+    joiners: Vec<(Caller, Timestamp, Transfer)>,
+}
+
+impl Underway {
+    pub fn inherited(stamp: Timestamp, transfer: Transfer, postings: Few<Posting>) -> Box<Self> {
+        Self::new(None, stamp, transfer, postings)
+    }
+
+    #[inline]
+    fn new(
+        caller: Option<Caller>,
+        stamp: Timestamp,
+        transfer: Transfer,
+        postings: Few<Posting>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            caller,
+            stamp,
+            since: stamp,
+            losses: 0,
+            may_hope: true,
+            transfer,
+            currency: None,
+            postings,
+            place: Place::default(),
+            loans: vec![],
+            joiners: vec![],
+        })
+    }
+
+    #[inline]
+    pub fn bid(&self) -> Bid<'_> {
+        let (age, may_ride) =
+            (Age::new(self.since, self.transfer.identity), self.losses < RIDING_LOSSES_MAX);
+        Bid { postings: &self.postings, age, stamp: self.stamp, may_ride }
+    }
+
+    /// Whether all its debits are in the owner's group.
+    #[inline]
+    pub fn is_funded(&self) -> bool {
+        let debits = self.transfer.legs.iter().filter(|leg| leg.change < 0).count();
+        debits == self.postings.iter().filter(|posting| posting.change < 0).count()
+    }
+
+    pub fn is_inherited(&self) -> bool {
+        self.caller.is_none()
+    }
+
+    pub fn rejection(&self, serial: Serial, why: Invalid) -> Record {
+        let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
+        Record::Reject { serial, stamp: self.stamp, call: caller.call, why }
+    }
+
+    pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
+        let callers = self.caller.iter().chain(self.joiners.iter().map(|joiner| &joiner.0));
+        callers.map(|caller| caller.front)
+    }
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
+        let identity = transfer.identity;
+        if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
+            if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
+                return;
+            } else if underway.joiners.len() >= JOINERS_MAX {
+                return self.answer(caller, stamp, Answer::Again);
+            }
+            self.lane.counters.joins += 1;
+            return underway.joiners.push((caller, stamp, transfer));
+        }
+        if let Some(decision) = self.ledger.book.decision(identity) {
+            self.lane.counters.replays += 1;
+            let same = decision.transfer == transfer;
+            let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
+            return self.answer(caller, decision.outcome.timestamp, answer);
+        }
+        if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
+            self.lane.counters.rejections_repeated += 1;
+            return self.answer(caller, stamp, answer);
+        }
+        if self.is_full() {
+            return self.answer(caller, stamp, Answer::Again);
+        }
+        let (sharding, group) = (self.lane.config.topology.sharding, self.group());
+        let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
+        let mut currency = transfer.currency;
+        match self.look_up(own_legs, stamp, &mut currency) {
+            Ok(postings) => {
+                let mut underway = Underway::new(Some(caller), stamp, transfer, postings);
+                underway.since = self.tenure.seniority.since(identity, stamp);
+                underway.currency = currency;
+                self.admit(underway);
+            }
+            Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
+            // Committing the stamp proves that no newer leader has opened the wallet.
+            Err(Unfit::Invalid(why)) => {
+                let then = Rare::Answer(caller, stamp, Answer::Invalid(why));
+                self.tenure.log_then(&Record::Close(stamp), then);
+            }
+        }
+    }
+
+    pub(super) fn retry_own(&mut self, identity: Identity) {
+        if self.rule(self.tenure.transfers[&identity].bid()) != Ruling::Wait {
+            let mut underway = self.tenure.transfers.remove(&identity).expect("it was parked");
+            let age = underway.bid().age;
+            underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);
+            self.tenure.holds.unpark(&underway.postings, age, Waiter::Own(identity));
+            self.admit(underway);
+        }
+    }
+
+    fn admit(&mut self, mut underway: Box<Underway>) {
+        let identity = underway.transfer.identity;
+        let stamp = self.tenure.stamp_above_floor(underway.stamp);
+        let may_hope = std::mem::take(&mut underway.may_hope);
+        match self.rule(underway.bid()) {
+            ruling @ (Ruling::Admit | Ruling::Ride) => {
+                if !self.begin(&mut underway, stamp, ruling == Ruling::Ride) {
+                    return self.reply(underway, stamp, Answer::Again);
+                }
+            }
+            Ruling::Wait => {
+                self.lane.counters.debits_parked += 1;
+                self.park(underway.bid(), Waiter::Own(identity));
+            }
+            Ruling::Yield => {
+                self.lane.counters.credits_yielded += 1;
+                return self.step_aside(underway);
+            }
+            Ruling::Decline(slot) if may_hope && self.lane.config.limits.linger > Span::ZERO => {
+                let debit = underway.postings.iter().find(|posting| posting.slot == slot);
+                self.tenure.hopes.push((identity, *debit.expect("the ruling names one")));
+                self.lane.linger.insist();
+            }
+            Ruling::Decline(slot) => self.decline(&underway, slot, stamp),
+            Ruling::DeclineAt(slot, at) => {
+                self.lane.counters.past_declines += 1;
+                self.decline(&underway, slot, at);
+            }
+            Ruling::Overflow(slot) => {
+                let wallet = self.ledger.book.account(slot).wallet;
+                let why = Invalid::Overflow { wallet };
+                let record = underway.rejection(self.next_serial(), why);
+                self.tenure.log_then(&record, Rare::Rejected(identity, why));
+            }
+        }
+        self.tenure.transfers.insert(identity, underway);
+    }
+
+    fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {
+        let verdict = Verdict::Declined { wallet: self.ledger.book.account(slot).wallet };
+        let (transfer, attempt) = (underway.transfer.clone(), self.next_serial());
+        let decision = Decision { transfer, outcome: Outcome { verdict, timestamp }, attempt };
+        self.tenure
+            .log_then(&Record::Decline(decision), Rare::Declined(underway.transfer.identity));
+    }
+
+    /// The money for a payment may have come in the same wave, and be a hop behind it. A decline
+    /// would wait for the lane's linger anyway, so until then its transfer hopes for that money.
+    /// Returns whether any has come.
+    pub(super) fn review_hopes(&mut self) -> bool {
+        let (holds, book) = (&self.tenure.holds, &self.ledger.book);
+        let met: Vec<_> =
+            self.tenure.hopes.extract_if(.., |it| !holds.is_short(book, it.1)).collect();
+        self.lane.counters.hopes_met += met.len() as u64;
+        met.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
+        !met.is_empty()
+    }
+
+    pub fn give_up_hopes(&mut self) {
+        if !self.tenure.hopes.is_empty() {
+            let hopes = std::mem::take(&mut self.tenure.hopes);
+            hopes.into_iter().for_each(|(identity, _)| self.stop_hoping(identity));
+            self.wake();
+        }
+    }
+
+    fn stop_hoping(&mut self, identity: Identity) {
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays while it hopes");
+        self.admit(underway);
+    }
+
+    /// Waits for a round of replication with nothing claimed. If it took its money back at once,
+    /// those queued behind it would starve, and drain this wallet too.
+    pub(super) fn step_aside(&mut self, underway: Box<Underway>) {
+        let identity = underway.transfer.identity;
+        self.tenure.log_then(&Record::Close(underway.stamp), Rare::SteppedAside(identity));
+        self.tenure.transfers.insert(identity, underway);
+    }
+
+    pub(super) fn try_again(&mut self, identity: Identity) {
+        let mut underway = self.tenure.transfers.remove(&identity).expect("it stepped aside");
+        underway.losses += 1;
+        underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);
+        if underway.losses > LOSSES_MAX || self.lane.clock.is_err() || self.is_full() {
+            let stamp = underway.stamp;
+            return self.reply(underway, stamp, Answer::Again);
+        }
+        self.admit(underway);
+    }
+
+    pub(super) fn declined(&mut self, identity: Identity) {
+        let underway =
+            self.tenure.transfers.remove(&identity).expect("it stays until it is decided");
+        let outcome = self.ledger.book.decision(identity).expect("it was just applied").outcome;
+        self.reply(underway, outcome.timestamp, Answer::Outcome(outcome));
+    }
+
+    pub(super) fn rejected(&mut self, identity: Identity, why: Invalid) {
+        let underway = self.tenure.transfers.remove(&identity).expect("it stays until then");
+        let stamp = underway.stamp;
+        self.reply(underway, stamp, Answer::Invalid(why));
+    }
+
+    /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
+    pub(super) fn reply(&mut self, underway: Box<Underway>, after: Timestamp, answer: Answer) {
+        if matches!(answer, Answer::Again) {
+            self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
+        }
+        if let Some(caller) = underway.caller {
+            self.answer(caller, after, answer);
+        }
+        for (caller, stamp, transfer) in underway.joiners {
+            self.transfer(caller, stamp, transfer);
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Who goes first when transfers want the same money.
+
+use meridian_model::{Identity, scatter};
+use meridian_time::{Monotonic, Timestamp};
+use rustc_hash::FxHashMap;
+
+use crate::timing;
+
+/// Lower is older. A transfer keeps its age across attempts, so it ends up the oldest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Age(pub(super) Timestamp, u64);
+
+impl Age {
+    pub fn new(stamp: Timestamp, identity: Identity) -> Self {
+        let id = identity.id as u64 ^ (identity.id >> 64) as u64;
+        Self(stamp, scatter(identity.owner) ^ id)
+    }
+}
+
+/// Beyond this many, a transfer that must try again may lose its age. The others still finish.
+const SENIORS_MAX: usize = 8_192;
+
+/// The ages of transfers that were told to try again. A request lives only a few seconds, and its
+/// client's next has a new stamp. Were that its age, then in a long queue the oldest would always
+/// be about to expire, and none would stay the oldest for long enough to win.
+#[derive(Default)]
+pub struct Seniority {
+    /// Two generations, so that forgetting needs no search.
+    recent: FxHashMap<Identity, Timestamp>,
+    earlier: FxHashMap<Identity, Timestamp>,
+    turn_over_at: Monotonic,
+}
+
+impl Seniority {
+    #[inline]
+    pub fn since(&self, identity: Identity, stamp: Timestamp) -> Timestamp {
+        let kept = self.recent.get(&identity).or_else(|| self.earlier.get(&identity));
+        kept.map_or(stamp, |&since| since.min(stamp))
+    }
+
+    pub fn keep(&mut self, identity: Identity, since: Timestamp, now: Monotonic) {
+        if now >= self.turn_over_at || self.recent.len() >= SENIORS_MAX {
+            self.earlier = std::mem::take(&mut self.recent);
+            self.turn_over_at = now + timing::REQUEST_DEADLINE;
+        }
+        self.recent.insert(identity, since);
+    }
+}

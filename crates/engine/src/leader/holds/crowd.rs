@@ -1,0 +1,152 @@
+//! One wallet's claims and waiters, when it has more than a lone claim.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use meridian_time::{Monotonic, Timestamp};
+
+use super::lows::Lows;
+use super::{Age, Loan, Place, Waiter};
+use crate::ledger::PrepareNumber;
+use crate::ports::Slot;
+
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub stamp: Timestamp,
+    pub age: Age,
+    pub is_open: bool,
+    pub change: i64,
+    pub prepare: PrepareNumber,
+    /// What riders may still take of a credit.
+    pub spare: i64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Queued {
+    pub came: Monotonic,
+    /// Its request's stamp, and what it would do to this wallet.
+    pub stamp: Timestamp,
+    pub change: i64,
+}
+
+#[derive(Clone, Copy)]
+pub struct Drain {
+    /// The age of the waiter that starved. Younger credits yield.
+    pub since: Timestamp,
+    /// It ends when no waiter is older than this.
+    pub began: Timestamp,
+}
+
+#[derive(Default)]
+pub struct Crowd {
+    pub debits: i128,
+    pub credits: i128,
+    /// Of those credits, what riders may still take and what they have taken.
+    pub spare: i128,
+    pub lent: i128,
+    /// In order of stamp. The first is never a released one.
+    pub claims: VecDeque<Claim>,
+    live_claims: usize,
+    /// How many have left the front of `claims`.
+    passed: u32,
+    /// `lent`, by the credit's stamp.
+    loans: BTreeMap<Timestamp, i64>,
+    /// No claim below this has anything spare.
+    spare_from: Timestamp,
+    pub queue: BTreeMap<(Age, Waiter), Queued>,
+    pub guests_queued: usize,
+    pub drain: Option<Drain>,
+    /// Kept from when a debit has to wait, until they have gone unused for long.
+    pub lows: Option<Box<Lows>>,
+}
+
+impl Crowd {
+    #[inline]
+    pub fn add(&mut self, claim: Claim) -> Place {
+        *self.side(claim.change) += i128::from(claim.change).abs();
+        self.spare += i128::from(claim.spare);
+        self.claims.push_back(claim);
+        self.live_claims += 1;
+        Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
+    }
+
+    #[inline]
+    pub fn remove(&mut self, stamp: Timestamp, place: Place, committed: Option<Timestamp>) {
+        let mut at = place.0.wrapping_sub(self.passed) as usize;
+        if self.claims.get(at).is_none_or(|claim| claim.stamp != stamp) {
+            at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
+        }
+        let claim = &mut self.claims[at];
+        assert!(std::mem::take(&mut claim.is_open), "a claim is released once");
+        let (change, spare) = (claim.change, std::mem::take(&mut claim.spare));
+        *self.side(change) -= i128::from(change).abs();
+        self.spare -= i128::from(spare);
+        self.live_claims -= 1;
+        if self.lent > 0 {
+            self.lent -= i128::from(self.loans.remove(&stamp).unwrap_or(0));
+        }
+        if let (Some(lows), Some(timestamp)) = (&mut self.lows, committed) {
+            lows.posted(timestamp, change);
+            self.lows.take_if(|lows| lows.is_full());
+        }
+        while self.claims.pop_front_if(|claim| !claim.is_open).is_some() {
+            self.passed = self.passed.wrapping_add(1);
+        }
+        // One claim that is stuck at the front must not keep all the later ones in memory.
+        if self.claims.len() > 4 * self.live_claims + 1_024 {
+            self.claims.retain(|claim| claim.is_open);
+        }
+    }
+
+    /// Takes `amount`, which must be spare, from the credits that will be decided soonest.
+    pub fn lend(&mut self, slot: Slot, mut amount: i128, loans: &mut Vec<Loan>) {
+        (self.spare, self.lent) = (self.spare - amount, self.lent + amount);
+        let first = self.claims.partition_point(|claim| claim.stamp < self.spare_from);
+        let mut lenders = self.claims.range_mut(first..).filter(|claim| claim.spare > 0);
+        while amount > 0 {
+            let credit = lenders.next().expect("P5: a rider takes only what is spare");
+            let taken = amount.min(credit.spare.into()) as i64;
+            (credit.spare, amount) = (credit.spare - taken, amount - i128::from(taken));
+            *self.loans.entry(credit.stamp).or_default() += taken;
+            self.spare_from = credit.stamp;
+            loans.push(Loan { slot, stamp: credit.stamp, credit: credit.prepare, amount: taken });
+        }
+    }
+
+    /// The money is not lent again, so it can be spent once its credit is decided.
+    pub fn call_off(&mut self, loan: &Loan) {
+        if let Some(lent) = self.loans.get_mut(&loan.stamp) {
+            *lent -= loan.amount;
+            self.lent -= i128::from(loan.amount);
+            if *lent == 0 {
+                self.loans.remove(&loan.stamp);
+            }
+        }
+    }
+
+    /// Makes an empty one fit for another wallet.
+    pub fn reset(&mut self) {
+        (self.lows, self.spare_from) = (None, Timestamp::ZERO);
+    }
+
+    fn side(&mut self, change: i64) -> &mut i128 {
+        if change < 0 { &mut self.debits } else { &mut self.credits }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty() && self.live_claims == 0
+    }
+
+    pub fn first(&self) -> Option<(Age, Waiter)> {
+        self.queue.first_key_value().map(|first| *first.0)
+    }
+
+    pub fn pauses_credits_of(&self, age: Age) -> bool {
+        let is_older = |first: (Age, _)| first.0 < age;
+        self.drain.is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
+    }
+
+    pub fn lets_wait(&self, age: Age) -> bool {
+        self.first().is_none_or(|first| age <= first.0)
+            && self.claims.iter().all(|claim| !claim.is_open || age < claim.age)
+    }
+}
