@@ -104,6 +104,8 @@ impl<D: Disk> Engine<D> {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),
             could_hand_over: self.groups.iter().any(|it| it.replica.could_hand_over(&self.lane)),
             requests_under_way: self.front.under_way(),
+            load: self.lane.balance.burden().load,
+            leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
     }
@@ -216,7 +218,7 @@ impl<D: Disk> Engine<D> {
             Message::Witnessed { round, asker, reading: Some(reading) } => {
                 self.front.witnessed(lane, from, round, asker, reading);
             }
-            Message::Leading { group } => lane.routes.learn(group, from),
+            Message::Leading { group, term } => lane.routes.hear_announcement(group, from, term),
             Message::NotLeading { group, heir } => lane.redirect(group, from, heir),
             Message::Answer { group, call, after, answer } => {
                 self.front.answered(lane, from, group, call, after, answer);

@@ -34,7 +34,7 @@ pub enum Goal {
     Serving,
     /// Every group votes on just the nodes that the file wants, and none of them is held or behind.
     Whole,
-    /// Every leader is the preferred one.
+    /// Every leader is the preferred one, or has the group on loan because that one is too loaded.
     Settled,
 }
 
@@ -143,7 +143,7 @@ impl Survey<'_> {
         match goal {
             Goal::Led | Goal::Serving => true,
             Goal::Whole => whole(),
-            Goal::Settled => whole() && leader == wanted[0],
+            Goal::Settled => whole() && (leader == wanted[0] || status.on_loan),
         }
     }
 

@@ -48,6 +48,8 @@ pub struct Options {
     pub direct_peers: usize,
     /// The most memory for the books' filters of transfer ids.
     pub filter_bytes: u64,
+    /// The load, in percent of a core, above which a lane lends groups. `None` is never.
+    pub shed_above: Option<u16>,
 }
 
 /// What the services see of a running node.

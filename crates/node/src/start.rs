@@ -153,7 +153,7 @@ fn start_lanes(
             topology: topology.clone(),
             commit_wait: settings.commit_wait,
             admission: settings.admission,
-            limits: limits(lanes),
+            limits: Limits { shed_above: node.options.shed_above, ..limits(lanes) },
             seed: u64::from_le_bytes(seed.expose()),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));

@@ -120,6 +120,7 @@ impl Shape {
                 // These follow from other draws, so that a seed keeps its faults and its requests.
                 linger: micros(400) * i64::from(nodes % 3),
                 busy_messages: regions.into(),
+                ..Limits::default()
             },
             liars: dice.pick(&[1, 2, 2]),
             clock_width: dice.scaled(micros(50), millis(16)),

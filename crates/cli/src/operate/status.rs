@@ -66,6 +66,9 @@ struct NodeReport {
     /// The shards that it leads.
     leaders: u32,
     groups_led: u32,
+    /// Of those, the ones that it leads for a node with too much to do.
+    groups_borrowed: usize,
+    load_percent: u32,
     replicas: usize,
     held: usize,
     cpu_seconds: f64,
@@ -123,6 +126,8 @@ fn report(survey: &Survey, groups: bool) -> Report {
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
                 leaders: it.shards_led,
                 groups_led: it.groups_led,
+                groups_borrowed: it.groups.iter().filter(|replica| replica.on_loan).count(),
+                load_percent: it.load_percent,
                 replicas: it.groups.len(),
                 held: it.groups.iter().filter(|replica| replica.role() == Role::Held).count(),
                 cpu_seconds: it.cpu_seconds,
@@ -166,6 +171,7 @@ fn render(report: &Report) -> String {
             it.region.to_string(),
             or_dash(it.pid),
             or_dash(it.error_bound_us.map(|us| format!("±{:.3} ms", us as f64 / 1e3))),
+            format!("{}%", it.load_percent),
             it.leaders.to_string(),
             it.replicas.to_string(),
             it.held.to_string(),
@@ -176,15 +182,17 @@ fn render(report: &Report) -> String {
         let verdict = or_dash(it.verdict.as_ref());
         [it.name.clone(), it.region.to_string(), or_dash(it.pid), it.address.clone(), verdict]
     });
-    let header = ["NODE", "REGION", "PID", "CLOCK", "SHARDS LED", "REPLICAS", "HELD", "STATE"];
+    let header =
+        ["NODE", "REGION", "PID", "CLOCK", "LOAD", "SHARDS LED", "REPLICAS", "HELD", "STATE"];
     let mut text = table(header, nodes) + "\n";
     text += &(table(["MASTER", "REGION", "PID", "ADDRESS", "VERDICT"], masters) + "\n");
     text.extend(report.groups.iter().map(|group| format!("{group}\n")));
     if report.groups_without_leader > 0 {
         text += &format!("{} groups have no leader.\n", report.groups_without_leader);
     }
-    text + report
-        .trouble
-        .as_deref()
-        .unwrap_or("Every group is whole and led by its preferred node.")
+    let settled = match report.nodes.iter().map(|node| node.groups_borrowed).sum() {
+        0 => "Every group is whole and led by its preferred node.".to_owned(),
+        lent => format!("Every group is whole. Loaded nodes have lent {lent} to other leaders."),
+    };
+    text + report.trouble.as_ref().unwrap_or(&settled)
 }

@@ -8,7 +8,7 @@ use meridian_model::{GroupId, NodeId};
 use meridian_time::Monotonic;
 
 use super::Group;
-use crate::lane::Lane;
+use crate::lane::{Effort, Lane};
 use crate::ledger::{Ledger, State};
 use crate::ports::{Book, Effect, LogWrite, ReplicaState, Stored};
 use crate::replica::{Base, EntryReader, FOUNDING, Replica};
@@ -58,6 +58,7 @@ impl<B: Book> Group<B> {
         replica.log_mut().has_checkpoint = has_checkpoint;
         Some(Self {
             replica,
+            effort: Effort::default(),
             ledger: Ledger::new(group, book, ledger_state),
             tenure: None,
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },

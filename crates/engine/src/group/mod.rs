@@ -5,16 +5,18 @@
 //! meanwhile, the old leader names its heir, and the heir keeps what comes until it can serve.
 
 mod checkpoints;
+mod lending;
 mod set;
 
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
-use crate::lane::{Books, Caller, Lane};
+use crate::lane::{Books, Caller, Effort, Lane};
 use crate::leader::{Leader, Tenure};
 use crate::ledger::{Ledger, PrepareNumber, Prepared};
 use crate::ports::{Book, GroupStatus, PagingIn, Read, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
+use crate::timing;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
 pub use set::Groups;
@@ -29,6 +31,7 @@ pub struct Group<B> {
     ledger: Ledger<B>,
     tenure: Option<Box<Tenure>>,
     checkpoints: Checkpoints,
+    effort: Effort,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
     askers: Vec<Endpoint>,
     /// What came while we were taking over.
@@ -57,6 +60,7 @@ impl<B: Book> Group<B> {
         {
             return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
         }
+        self.effort.count(&message);
         let group = self.id();
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
@@ -152,7 +156,7 @@ impl<B: Book> Group<B> {
         self.replica.peer_restarted(node);
         // It takes every group to be led by the first in line, and for some that is the node itself.
         if self.tenure.is_some() && lane.clock.is_ok() {
-            lane.announce_to(node, self.id());
+            lane.announce_to(node, self.id(), self.replica.term());
         }
     }
 
@@ -200,7 +204,7 @@ impl<B: Book> Group<B> {
             lane.counters.tenures += 1;
             lane.routes.learn(self.id(), lane.config.me);
             if lane.clock.is_ok() {
-                lane.announce(self.id());
+                lane.announce(self.id(), self.replica.term());
             }
             self.tenure = Some(Tenure::begin(self.replica.term(), &mut self.ledger, lane));
         }
@@ -231,8 +235,9 @@ impl<B: Book> Group<B> {
             self.receive_kept_again(lane);
         }
         if self.tenure.is_some() && lane.clock.is_ok() {
+            let (group, term) = (self.id(), self.replica.term());
             for asker in self.askers.drain(..) {
-                lane.send(asker, Message::Leading { group: self.ledger.group });
+                lane.send(asker, Message::Leading { group, term });
             }
         }
     }
@@ -297,14 +302,22 @@ impl<B: Book> Group<B> {
             self.replica.propose_change(lane, change, replica);
         } else if *handovers > 0
             && self.replica.may_hand_over(lane)
-            && let Some(successor) = self.replica.successor(lane)
-            && let Some(last_entry) = self.resign(lane, Some(successor.node()))
+            && let Some(successor) = self.replica.successor(lane, &self.effort)
         {
             *handovers -= 1;
-            self.replica.propose(lane, last_entry);
-            self.replica.hand_over(lane, successor);
+            self.hand_over(lane, successor);
         }
         true
+    }
+
+    fn hand_over(&mut self, lane: &mut Lane, heir: ReplicaId) {
+        let last_entry = self.resign(lane, Some(heir.node())).expect("it has a tenure");
+        self.replica.propose(lane, last_entry);
+        self.replica.hand_over(lane, heir);
+        // The jitter parts leaders that would otherwise all pick the same peer at the same moments.
+        let rest = lane.balance.rest_after(&self.effort);
+        let until = lane.now + rest + lane.jitter(rest.min(timing::HEARTBEAT));
+        lane.balance.rest_until(until);
     }
 
     pub fn status(&self, lane: &Lane) -> GroupStatus {
@@ -332,6 +345,7 @@ impl<B: Book> Group<B> {
             wallets: self.ledger.book.wallets(),
             open_prepares: self.ledger.state.prepared.len(),
             records: self.ledger.records_applied,
+            on_loan: role == Role::Leader && replica.is_on_loan(lane, &self.effort),
         }
     }
 }

@@ -221,7 +221,11 @@ impl<D: Disk> Groups<D> {
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let mut handovers =
             if lane.clock.is_ok() { 1 + self.hosted.len() / 32 } else { usize::MAX };
+        self.weigh(lane);
         self.each(|group| group.tick(lane, &mut handovers));
+        if handovers > 0 {
+            self.shed(lane);
+        }
         self.checkpoint(lane);
         self.compact(lane);
     }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::ports::Effect;
 use crate::timing;
-use crate::wire::{self, BootId, Fitness, Header, Message};
+use crate::wire::{self, BootId, Burden, Fitness, Header, Message};
 
 /// A frame past this size is closed, so that the transport's limit is never in question.
 const FRAME_BYTES_SOFT: usize = 1 << 20;
@@ -32,6 +32,7 @@ struct Link {
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
     fitness: Fitness,
+    burden: Burden,
     /// Since when its frames have come without a gap, and said that it is fit.
     fit_since: Option<Monotonic>,
 }
@@ -85,7 +86,7 @@ impl Links {
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
         let link = self.links.entry(from).or_default();
-        link.fitness = header.fitness;
+        (link.fitness, link.burden) = (header.fitness, header.burden);
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
         } else if link.fit_since.is_none() || now - link.heard_at > timing::QUORUM {
@@ -168,11 +169,16 @@ impl Links {
         }
     }
 
+    pub fn burden(&self, peer: Endpoint) -> Burden {
+        self.links.get(&peer).map_or_else(Burden::default, |link| link.burden)
+    }
+
     /// Returns how many frames, and bytes, it sent.
     pub fn flush(
         &mut self,
         earliest: Timestamp,
         fitness: Fitness,
+        burden: Burden,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
         for to in self.filling.drain(..) {
@@ -186,7 +192,8 @@ impl Links {
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let (from_boot, to_boot) = (self.boot, self.links[&to].boot);
-            let header = Header { from_boot, to_boot, sequence: self.sequence, earliest, fitness };
+            let header =
+                Header { from_boot, to_boot, sequence: self.sequence, earliest, fitness, burden };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;

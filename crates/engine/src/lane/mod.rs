@@ -1,5 +1,6 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
+mod balance;
 mod counters;
 mod gate;
 mod linger;
@@ -16,6 +17,8 @@ use rand::{Rng, SeedableRng};
 use crate::ports::{Config, Effect, LogBatch, LogWrite, Note, Reading, Safeguard};
 use crate::timing::{self, Profile};
 use crate::wire::{Answer, CallId, Fitness, LedgerMessage, Message, ReplicaMessage};
+use balance::Balance;
+pub use balance::Effort;
 use counters::Counters;
 use gate::Gate;
 pub use gate::Passenger;
@@ -64,6 +67,7 @@ pub struct Lane {
     pub routes: Routes,
     pub gate: Gate,
     pub linger: Linger,
+    pub balance: Balance,
     /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
     pub inbox: VecDeque<(Endpoint, Message)>,
     pub batch: LogBatch,
@@ -91,6 +95,7 @@ impl Lane {
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             linger: Linger::default(),
+            balance: Balance::new(config.limits.shed_above),
             inbox: VecDeque::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
@@ -106,6 +111,7 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         self.now += (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.clock = reading.interval;
+        self.balance.measured = reading.load;
         if let Ok(interval) = self.clock {
             assert!(interval.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {interval:?}");
             self.clock_well_at = self.now;
@@ -119,7 +125,8 @@ impl Lane {
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
-        let (frames, bytes) = self.links.flush(earliest, self.fitness(), effects);
+        let (frames, bytes) =
+            self.links.flush(earliest, self.fitness(), self.balance.burden(), effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);

@@ -31,6 +31,9 @@ struct Route {
 
 pub struct Routes {
     routes: Vec<Route>,
+    /// Each group's newest leader to have announced itself, with its term. These are for clients,
+    /// who then learn of any move from whichever node they ask next.
+    pub announced: Vec<Option<(NodeId, u64)>>,
     /// A leader was found since the last sweep.
     pub found: bool,
     bypass_after: Monotonic,
@@ -59,12 +62,21 @@ impl Routes {
             probes: 0,
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
-        Self { routes, found: false, bypass_after: Monotonic::ZERO }
+        let announced = vec![None; topology.sharding.groups as usize];
+        Self { routes, announced, found: false, bypass_after: Monotonic::ZERO }
     }
 
     #[inline]
     pub fn leader(&self, group: GroupId) -> Option<Endpoint> {
         self.routes[group as usize].leader
+    }
+
+    pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
+        let known = &mut self.announced[group as usize];
+        if known.is_none_or(|(_, newest)| term > newest) {
+            *known = Some((leader.node, term));
+        }
+        self.learn(group, leader);
     }
 
     pub fn learn(&mut self, group: GroupId, leader: Endpoint) {
@@ -143,16 +155,16 @@ impl Lane {
     }
 
     /// Tells every lane of the cluster that we have begun to lead the group.
-    pub fn announce(&mut self, group: GroupId) {
+    pub fn announce(&mut self, group: GroupId, term: u64) {
         let topology = self.config.topology.clone();
         for (node, _) in (0..).zip(&topology.nodes).filter(|(_, info)| !info.retired) {
-            self.announce_to(node, group);
+            self.announce_to(node, group, term);
         }
     }
 
-    pub fn announce_to(&mut self, node: NodeId, group: GroupId) {
+    pub fn announce_to(&mut self, node: NodeId, group: GroupId, term: u64) {
         for lane in 0..self.config.topology.nodes[usize::from(node)].lanes {
-            self.send(Endpoint { node, lane }, Message::Leading { group });
+            self.send(Endpoint { node, lane }, Message::Leading { group, term });
         }
     }
 

@@ -21,12 +21,18 @@ pub use status::*;
 /// Chosen by the driver to match a reply with its request. Each request gets exactly one reply.
 pub type Ticket = u64;
 
-/// One look at the machine's clock.
+/// Of one core's time.
+pub type Percent = u16;
+
+/// One look at the machine's clock, and at how busy it is.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    /// How much of the recent past the lane has spent running, or waiting for a core to run on.
+    /// It bears only on who leads.
+    pub load: Percent,
 }
 
 #[derive(Clone, Debug)]
@@ -54,6 +60,8 @@ pub struct Limits {
     pub linger: Span,
     /// A lane is busy if its groups get this many messages from one sweep to the next.
     pub busy_messages: u32,
+    /// Above this load a lane lends groups to followers that have less. `None` is never.
+    pub shed_above: Option<Percent>,
 }
 
 impl Default for Limits {
@@ -64,6 +72,7 @@ impl Default for Limits {
             retained_bytes: 1 << 30,
             linger: Span::ZERO,
             busy_messages: 64,
+            shed_above: Some(60),
         }
     }
 }

@@ -3,6 +3,8 @@
 use meridian_model::{GroupId, NodeId};
 use serde::Serialize;
 
+use super::Percent;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Role {
@@ -35,6 +37,8 @@ pub struct GroupStatus {
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,
+    /// It leads only because the node that is first in line, though well, has too much to do.
+    pub on_loan: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -43,6 +47,10 @@ pub struct Status {
     /// Whether it leads a group that a peer could lead instead.
     pub could_hand_over: bool,
     pub requests_under_way: usize,
+    /// As it tells its peers.
+    pub load: Percent,
+    /// By group: the last leader that announced itself, and its term.
+    pub leaders: Vec<Option<(NodeId, u64)>>,
     /// Running totals by name, the same names in the same order every time. Besides the paths
     /// taken they include `confirmed`, `declined`, `reads`, `refused`, `frames_sent`, and the sums
     /// `transfer_nanos` and `commit_wait_nanos` over the confirmed and declined.

@@ -1,5 +1,6 @@
 //! Giving the lead to a chosen peer: back to the node that is first in line, or away from one that
-//! is unfit. Raft's election still decides, so nothing here can do worse than cost time.
+//! is unfit or has too much to do. Raft's election still decides, so nothing here can do worse than
+//! cost time.
 
 use meridian_model::{GroupId, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -7,9 +8,12 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use crate::lane::{Books, Lane};
+use crate::lane::{Books, Effort, Lane};
 use crate::timing;
-use crate::wire::{Fitness, LogEnd, ReplicaId};
+use crate::wire::{Burden, Fitness, LogEnd, ReplicaId};
+
+/// A voter that could lead, and what its lane last said of its load.
+type Candidate = (ReplicaId, Burden);
 
 /// The last that this replica began.
 pub struct Handover {
@@ -38,27 +42,73 @@ fn is_overtaken(lane: &Lane, word: &Message) -> bool {
 }
 
 impl Replica {
+    /// The voter on `node`, if it is caught up and has been at least this fit for so long.
+    fn ready(&self, lane: &Lane, node: NodeId, least: Fitness, steady: Span) -> Option<Candidate> {
+        let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
+        let peer = lane.endpoint(node, self.group)?;
+        let (fitness, fit_for) = lane.links.fitness(peer, lane.now);
+        (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter))
+            .then(|| (voter, lane.links.burden(peer)))
+    }
+
+    fn line<'a>(&self, lane: &'a Lane) -> &'a [NodeId] {
+        &lane.config.topology.placement[self.group as usize].wanted
+    }
+
+    /// Whether `node` is as well placed to lead as the first in line. From another region every
+    /// transfer would take a round trip longer, which no load is worth.
+    fn may_borrow(&self, lane: &Lane, node: NodeId) -> bool {
+        let region = |node: NodeId| lane.config.topology.nodes[usize::from(node)].region;
+        let line = self.line(lane);
+        line.contains(&node) && region(node) == region(line[0])
+    }
+
     /// Who should lead in our place, if anyone should and can.
-    pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
-        let ready = |node: NodeId, least: Fitness, steady: Span| {
-            let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
-            let (fitness, fit_for) = lane.links.fitness(lane.endpoint(node, self.group)?, lane.now);
-            (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter))
-                .then_some(voter)
-        };
-        let me = self.id.node();
-        let line = lane.config.topology.placement[self.group as usize].wanted.iter().copied();
-        let mut others = line.clone().filter(|&node| node != me);
-        let steady = |node| ready(node, Fitness::Fit, timing::STEADY);
-        if lane.must_give_up_leads() {
-            let best = others.clone().find_map(steady);
-            best.or_else(|| others.find_map(|node| ready(node, Fitness::Strained, Span::ZERO)))
+    pub fn successor(&self, lane: &Lane, effort: &Effort) -> Option<ReplicaId> {
+        let (me, line) = (self.id.node(), self.line(lane));
+        let mut others = line.iter().copied().filter(|&node| node != me);
+        let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
+        let best = if lane.must_give_up_leads() {
+            let strained = |node| self.ready(lane, node, Fitness::Strained, Span::ZERO);
+            others.clone().find_map(steady).or_else(|| others.find_map(strained))
         } else if lane.books >= Books::Overflowing {
             others.find_map(steady)
         } else {
-            let wait = timing::STEADY + turn_in_spread(self.group);
-            line.take_while(|&node| node != me).find_map(|node| ready(node, Fitness::Fit, wait))
-        }
+            let (wait, balance) = (timing::STEADY + turn_in_spread(self.group), &lane.balance);
+            // Under load a group goes back only to the first in line, and at the pace that it left.
+            let is_due = |&(voter, burden): &Candidate| {
+                !self.may_borrow(lane, me)
+                    || balance.is_light_for(effort, burden)
+                    || voter.node() == line[0]
+                        && balance.is_rested(lane.now)
+                        && balance.has_room_for(effort, burden)
+            };
+            let ahead = line.iter().take_while(|&&node| node != me);
+            ahead.filter_map(|&node| self.ready(lane, node, Fitness::Fit, wait)).find(is_due)
+        };
+        best.map(|(voter, _)| voter)
+    }
+
+    /// Whether nothing but load keeps the group from the first in line.
+    pub fn is_on_loan(&self, lane: &Lane, effort: &Effort) -> bool {
+        let first = self.ready(lane, self.line(lane)[0], Fitness::Fit, Span::ZERO);
+        self.may_borrow(lane, self.id.node())
+            && first.is_some_and(|(_, burden)| !lane.balance.has_room_for(effort, burden))
+    }
+
+    /// The followers that could take the lead for a while. There are none while the group is new to
+    /// us, since its work is not yet known, or while its members are changing.
+    pub fn borrowers(&self, lane: &Lane) -> impl Iterator<Item = Candidate> {
+        let line = self.line(lane);
+        let is_at_rest = lane.now - self.led_since > timing::STEADY
+            && self.may_hand_over(lane)
+            && !self.raft.raft.has_pending_conf()
+            && self.members.learners.is_empty()
+            && self.members.voters.len() == line.len();
+        let others = line.iter().filter(move |&&node| is_at_rest && node != self.id.node());
+        others
+            .filter(|&&node| self.may_borrow(lane, node))
+            .filter_map(|&node| self.ready(lane, node, Fitness::Fit, timing::STEADY))
     }
 
     /// Whether the last handover is long enough ago to try another.

@@ -67,6 +67,7 @@ impl Scene {
         self.lane.links.greet(peer, self.lane.now);
         let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
         let header = Header {
+            burden: Default::default(),
             from_boot: 1,
             to_boot: 0,
             sequence: 0,

@@ -14,7 +14,7 @@ use meridian_model::{
 };
 use meridian_time::{Interval, Timestamp};
 
-use crate::ports::Serial;
+use crate::ports::{Percent, Serial};
 pub use replication::*;
 
 /// Random, and new each time a lane starts. Never zero.
@@ -30,6 +30,17 @@ pub struct Header {
     /// The sender's own `earliest`, for the receiver's gate. Zero while its clock refuses.
     pub earliest: Timestamp,
     pub fitness: Fitness,
+    pub burden: Burden,
+}
+
+/// How much a lane has to do: see `Balance`.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Burden {
+    pub load: Percent,
+    /// What brings that load, for each second. Zero from a lane that neither lends nor borrows.
+    pub work: u32,
+    /// It has lately had to lend a group.
+    pub is_wary: bool,
 }
 
 /// Whether a lane should be handed a group to lead.
@@ -46,7 +57,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 33;
+    pub const BYTES: usize = 40;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -93,6 +104,7 @@ pub enum Message {
     /// The sender serves as the leader of this group.
     Leading {
         group: GroupId,
+        term: u64,
     },
     /// `heir` is the node that the sender handed the group to.
     NotLeading {
@@ -255,7 +267,7 @@ impl Message {
             _ => 0,
         };
         match *self {
-            Self::Leading { group }
+            Self::Leading { group, .. }
             | Self::NotLeading { group, .. }
             | Self::Answer { group, .. }
             | Self::Ledger { group, .. }

@@ -8,6 +8,7 @@
 //! A lane is turned by one thread at a time, under its seat's lock. A summons is never lost: it
 //! raises the seat's flag and then rings its worker, and a move does the same for the new worker.
 
+mod gauge;
 mod plan;
 mod relief;
 
@@ -27,6 +28,7 @@ use tokio::sync::Notify;
 
 use crate::cadence::Cadence;
 use crate::pace::Pacer;
+use gauge::Gauge;
 use plan::{Planner, SOCKETS, Worker};
 pub use relief::Relief;
 
@@ -68,6 +70,7 @@ pub struct Crew {
     /// Worker `n` is hand `n - 1`.
     hands: OnceLock<Vec<Thread>>,
     relief: Mutex<Option<Relief>>,
+    pub gauge: Gauge,
 }
 
 impl Crew {
@@ -83,6 +86,7 @@ impl Crew {
             sockets_bell: Notify::new(),
             hands: OnceLock::new(),
             relief: Mutex::new(None),
+            gauge: Gauge::new(lanes),
         }
     }
 
@@ -182,6 +186,7 @@ impl Crew {
 
     fn work_as_hand(&self, worker: Worker, cadence: &Cadence) {
         tighten_timers();
+        self.gauge.watch_this_thread();
         let mut pacer = Pacer::new();
         loop {
             let (due, _) = self.round(worker);
@@ -195,6 +200,7 @@ impl Crew {
     }
 
     async fn work_beside_sockets(self: Arc<Self>, mut alarm: Alarm, mut planner: Planner) {
+        self.gauge.watch_this_thread();
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let mut in_lanes = Duration::ZERO;
         loop {
@@ -226,8 +232,9 @@ impl Crew {
 
     fn weigh(&self, planner: &mut Planner, period: Duration, in_sockets: Duration) {
         let busy = |seat: &Seat| Duration::from_nanos(seat.busy_nanos.swap(0, Relaxed));
-        let loads = self.seats.iter().map(|seat| busy(seat).div_duration_f64(period));
-        let plan = planner.weigh(loads, in_sockets.div_duration_f64(period), period);
+        let loads: Vec<_> = self.seats.iter().map(|it| busy(it).div_duration_f64(period)).collect();
+        self.gauge.weigh(&loads, period);
+        let plan = planner.weigh(loads.into_iter(), in_sockets.div_duration_f64(period), period);
         for (seat, &worker) in self.seats.iter().zip(plan) {
             self.assign(seat, worker);
         }

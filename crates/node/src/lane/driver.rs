@@ -61,7 +61,8 @@ impl Work for Driver {
         }
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
-        let reading = Reading { counter: clock.counter, interval: clock.interval };
+        let load = lanes.crew.gauge.load(self.me.lane.into());
+        let reading = Reading { counter: clock.counter, interval: clock.interval, load };
         let requests = self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);

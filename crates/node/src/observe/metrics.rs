@@ -119,6 +119,14 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     page.gauge("shards_led", "The shards that this node leads and serves.", shards);
     page.gauge("wallets_led", "The wallets in them.", wallets);
     page.gauge("open_prepares", "Their undecided transfers.", prepares);
+    let on_loan = led().filter(|group| group.on_loan).count();
+    page.gauge(
+        "groups_borrowed",
+        "The groups that it leads for a node with too much to do.",
+        on_loan,
+    );
+    let load = f64::from(survey.load()) / 100.0;
+    page.gauge("lane_load", "How much of the time its busiest lane runs or waits to.", load);
     page.gauge("lanes", "Threads that run an engine.", survey.reports.len());
 }
 

@@ -39,6 +39,27 @@ impl Survey {
         self.lanes().map(|lane| lane.status.requests_under_way).sum()
     }
 
+    /// Of the busiest lane.
+    pub fn load(&self) -> u16 {
+        self.lanes().map(|lane| lane.status.load).max().unwrap_or(0)
+    }
+
+    /// What the node's own replicas know, and what its first lane was told of the other groups.
+    pub fn routes(&self) -> pb::RoutesReply {
+        let mut newest = self.lanes().next().map_or(Vec::new(), |it| it.status.leaders.clone());
+        for replica in self.groups() {
+            let known = &mut newest[replica.group as usize];
+            *known = replica.leader.map(|leader| (leader, replica.term)).or(*known);
+        }
+        let mut routes = pb::RoutesReply::default();
+        for (group, (leader, term)) in (0..).zip(newest).filter_map(|(id, it)| Some((id, it?))) {
+            routes.groups.push(group);
+            routes.leaders.push(leader.into());
+            routes.terms.push(term);
+        }
+        routes
+    }
+
     pub fn counters(&self) -> BTreeMap<&'static str, u64> {
         let mut sums = BTreeMap::new();
         for &(name, count) in self.lanes().flat_map(|lane| &lane.status.counters) {
@@ -137,6 +158,7 @@ impl Node {
             groups: survey.groups().filter(|_| with_groups).map(group_status).collect(),
             counters: counters.map(|(name, count)| (name.to_owned(), count)).collect(),
             requests_under_way: survey.requests_under_way() as u64,
+            load_percent: survey.load().into(),
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),
@@ -191,6 +213,7 @@ fn group_status(group: &GroupStatus) -> pb::GroupStatus {
         wallets: group.wallets,
         open_prepares: group.open_prepares as u64,
         records: group.records,
+        on_loan: group.on_loan,
     }
 }
 

@@ -92,15 +92,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
-        let mut routes = pb::RoutesReply::default();
-        for group in self.node.recent_survey().await.groups() {
-            if let Some(leader) = group.leader {
-                routes.groups.push(group.group);
-                routes.leaders.push(leader.into());
-                routes.terms.push(group.term);
-            }
-        }
-        Ok(Response::new(routes))
+        Ok(Response::new(self.node.recent_survey().await.routes()))
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {

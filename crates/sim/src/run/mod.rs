@@ -13,7 +13,7 @@ use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
-use crate::{Check, Options, Shape, Violation, World, oracle};
+use crate::{Check, Fault, Options, Shape, Violation, World, oracle};
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
 pub use large::{LargeReport, LargeRun};
@@ -46,6 +46,9 @@ pub struct Run {
     clients: Clients,
     workload: Workload,
     nemesis: Nemesis,
+    /// In every third seed, nodes are slowed as well, so that groups are lent amid the other faults.
+    /// It has dice of its own, and takes the place of no other fault or request.
+    slowing: Option<Dice>,
 }
 
 impl Run {
@@ -56,6 +59,7 @@ impl Run {
             clients: Clients::new(Dice::new(dice.seed())),
             workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),
             nemesis: Nemesis::new(Dice::new(dice.seed())),
+            slowing: (seed % 3 == 1).then(|| Dice::new(!seed)),
             dice,
             world,
         }
@@ -85,6 +89,7 @@ impl Run {
         self.world.spite = self.dice.pick(&[0, 0, 5, 25]);
         let gap_max = self.dice.pick(&[millis(300), secs(1), secs(3), secs(10)]);
         for _ in 0..self.dice.between(4, 14) {
+            self.slow_a_node();
             let spread = self.burst(self.world.now(), None);
             let into_it = self.dice.up_to(spread * 2);
             self.clients.run_for(&mut self.world, into_it)?;
@@ -99,6 +104,14 @@ impl Run {
             self.clients.run_for(&mut self.world, gap)?;
         }
         Ok(self.world.now() + FAULT_LENGTH_MAX)
+    }
+
+    fn slow_a_node(&mut self) {
+        let Some(dice) = &mut self.slowing else { return };
+        let node = dice.below(self.world.node_ids().len()) as NodeId;
+        let (per_byte, length) = (dice.scaled(micros(20), millis(1)), dice.up_to(FAULT_LENGTH_MAX));
+        self.world.count("fault: slow processor");
+        self.world.inject(Fault::SlowCpu { node, per_byte, length });
     }
 
     /// Returns the time over which the requests are spread.

@@ -82,6 +82,12 @@ pub enum Fault {
         node: NodeId,
         length: Span,
     },
+    /// The node's lanes find themselves loaded, as if each byte of a frame took so long.
+    SlowCpu {
+        node: NodeId,
+        per_byte: Span,
+        length: Span,
+    },
     /// The node finishes no checkpoint, although its log is written as ever.
     StuckBooks {
         node: NodeId,
@@ -169,6 +175,9 @@ impl World {
             }
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
+            }
+            Fault::SlowCpu { node, per_byte, length } => {
+                self.nodes[usize::from(node)].cpu_per_byte = (per_byte, now + length);
             }
             Fault::StuckBooks { node, length } => {
                 self.nodes[usize::from(node)].books_stuck_until = now + length;

@@ -4,6 +4,7 @@
 
 mod calls;
 mod clocks;
+mod cpu;
 mod fault;
 mod narrate;
 mod network;

@@ -2,11 +2,12 @@
 
 use std::hash::Hash;
 
-use meridian_engine::{Book, Config, Effect, Engine, GroupStatus, Input, LogBatch};
+use meridian_engine::{Book, Config, Effect, Engine, GroupStatus, Input, LogBatch, Status};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
+use super::cpu::Meter;
 use super::{Cut, Event, Fault, Loss, World};
 use crate::Safeguard;
 use crate::dice::{micros, millis};
@@ -23,6 +24,8 @@ pub struct Node {
     pub time_lag: (Span, Timestamp),
     pub disk_stalled_until: Timestamp,
     pub books_stuck_until: Timestamp,
+    /// What a byte costs its lanes, and until when. Otherwise it is nothing.
+    pub cpu_per_byte: (Span, Timestamp),
 }
 
 pub struct Process {
@@ -42,6 +45,7 @@ pub struct Lane {
     wake: Timestamp,
     /// Turns in a row in which nothing came in or went out.
     idle_turns: u32,
+    meter: Meter,
 }
 
 impl World {
@@ -68,8 +72,8 @@ impl World {
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
-            let wake = Timestamp::MAX;
-            Lane { engine, inbox: Vec::new(), unfinished: Vec::new(), wake, idle_turns: 0 }
+            let (wake, meter) = (Timestamp::MAX, Meter::new(self.now));
+            Lane { engine, inbox: Vec::new(), unfinished: Vec::new(), wake, idle_turns: 0, meter }
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
         let (clock, now) = (self.new_clock(id), self.now);
@@ -84,6 +88,9 @@ impl World {
     }
 
     pub(super) fn deliver(&mut self, to: Endpoint, input: Input<MemoryBook>) {
+        if let Input::Frame { frame, .. } = &input {
+            self.lane(to).meter.bytes += frame.len();
+        }
         self.lane(to).inbox.push(input);
         let at = self.now + self.dice.up_to(self.shape.wake_delay);
         self.wake_lane(to, at);
@@ -109,7 +116,9 @@ impl World {
         for effect in std::mem::take(&mut self.lane(me).unfinished) {
             self.carry_out(me, effect);
         }
-        let reading = self.read_clock(me.node);
+        let (now, (per_byte, until)) = (self.now, self.nodes[usize::from(me.node)].cpu_per_byte);
+        let load = self.lane(me).meter.read(now, if now < until { per_byte } else { Span::ZERO });
+        let reading = self.read_clock(me.node, load);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         let had_input = !lane.inbox.is_empty();
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);
@@ -168,6 +177,7 @@ impl World {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
                 }
+                self.lane(me).meter.bytes += frame.len();
                 self.send(me, to, frame)
             }
             Effect::Persist(batch) => self.persist(me, batch),
@@ -241,9 +251,14 @@ impl World {
         process.is_some_and(|process| process.paused_until <= self.now)
     }
 
+    /// The status of each of `node`'s lanes, if it is up.
+    pub fn lanes_of(&self, node: NodeId) -> impl Iterator<Item = Status> {
+        let lanes = self.nodes[usize::from(node)].process.iter().flat_map(|it| &it.lanes);
+        lanes.map(|lane| lane.engine.status())
+    }
+
     /// The replicas on `node`, if it is up.
     pub fn replicas_on(&self, node: NodeId) -> Vec<GroupStatus> {
-        let lanes = self.nodes[usize::from(node)].process.iter().flat_map(|it| &it.lanes);
-        lanes.flat_map(|lane| lane.engine.status().groups).collect()
+        self.lanes_of(node).flat_map(|lane| lane.groups).collect()
     }
 }

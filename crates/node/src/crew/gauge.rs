@@ -1,0 +1,150 @@
+//! How loaded each lane is, for the engine to compare with its peers'.
+//!
+//! CPU time alone would make a starved machine look idle. So the time that the crew's threads spent
+//! waiting for a core counts too, and so does their part of what a hypervisor gave to other guests.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::atomic::AtomicU16;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use meridian_engine::Percent;
+use parking_lot::Mutex;
+
+const PERIOD: Duration = Duration::from_millis(100);
+/// The kernel counts the machine's time in hundredths of a second, so several periods are pooled.
+const MACHINE_MEMORY: f64 = 0.7;
+
+pub struct Gauge {
+    loads: Vec<AtomicU16>,
+    /// How many lanes could run at once.
+    width: f64,
+    tally: Mutex<Tally>,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// Since the loads were last worked out: the time, and the seconds of it in each lane's turns.
+    period: Duration,
+    in_turns: Vec<f64>,
+    /// Of nanoseconds running and waiting to, for each thread.
+    threads: Vec<Totals<2>>,
+    /// Of the machine's time: see [`Tally::stretch`].
+    machine: Option<Totals<8>>,
+    used: f64,
+    stolen: f64,
+}
+
+/// The running totals at the start of a file in `/proc`.
+struct Totals<const N: usize>(File, [u64; N]);
+
+impl<const N: usize> Totals<N> {
+    fn open(path: &str) -> Option<Self> {
+        let mut totals = Self(File::open(path).ok()?, [0; N]);
+        totals.growth();
+        Some(totals)
+    }
+
+    fn growth(&mut self) -> [f64; N] {
+        let mut text = [0; 192];
+        let length = self.0.read_at(&mut text, 0).unwrap_or(0);
+        let words = str::from_utf8(&text[..length]).unwrap_or("").split_ascii_whitespace();
+        let mut numbers = words.filter_map(|word| word.parse::<u64>().ok());
+        self.1.each_mut().map(|total| {
+            let now = numbers.next().unwrap_or(*total);
+            now.saturating_sub(std::mem::replace(total, now)) as f64
+        })
+    }
+}
+
+impl Tally {
+    /// How much longer than its CPU time a computation has lately taken because of other guests.
+    fn stretch(&mut self) -> f64 {
+        let growth = self.machine.as_mut().map(Totals::growth).unwrap_or_default();
+        let [user, nice, system, _idle, _waiting, interrupts, soft_interrupts, stolen] = growth;
+        self.used =
+            self.used * MACHINE_MEMORY + user + nice + system + interrupts + soft_interrupts;
+        self.stolen = self.stolen * MACHINE_MEMORY + stolen;
+        1.0 + self.stolen / self.used.max(1.0)
+    }
+}
+
+impl Gauge {
+    pub fn new(lanes: usize) -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let (in_turns, machine) = (vec![0.0; lanes], Totals::open("/proc/stat"));
+        Self {
+            loads: (0..lanes).map(|_| AtomicU16::new(0)).collect(),
+            width: lanes.min(cores) as f64,
+            tally: Mutex::new(Tally { in_turns, machine, ..Tally::default() }),
+        }
+    }
+
+    /// Each thread of the crew calls it once.
+    pub fn watch_this_thread(&self) {
+        self.tally.lock().threads.extend(Totals::open("/proc/thread-self/schedstat"));
+    }
+
+    pub fn load(&self, lane: usize) -> Percent {
+        self.loads[lane].load(Relaxed)
+    }
+
+    /// Takes the share of `period` that each lane spent in turns.
+    pub fn weigh(&self, lanes: &[f64], period: Duration) {
+        let tally = &mut *self.tally.lock();
+        tally.period += period;
+        for (sum, share) in tally.in_turns.iter_mut().zip(lanes) {
+            *sum += share * period.as_secs_f64();
+        }
+        if tally.period < PERIOD {
+            return;
+        }
+        let add = |(a, b), [running, waiting]: [f64; 2]| (a + running / 1e9, b + waiting / 1e9);
+        let (running, waiting) = tally.threads.iter_mut().map(Totals::growth).fold((0.0, 0.0), add);
+        let wanted = running * tally.stretch() + waiting;
+        let seconds = std::mem::take(&mut tally.period).as_secs_f64();
+        let shares = share_out(wanted, running, &tally.in_turns, self.width);
+        for (load, share) in self.loads.iter().zip(shares) {
+            load.store((100.0 * share / seconds).round() as Percent, Relaxed);
+        }
+        tally.in_turns.fill(0.0);
+    }
+}
+
+/// Each lane's part of the time that the crew `wanted` a core. Which lanes share a thread just now
+/// does not matter, since they can spread. But none has less than the mean over the cores there are.
+fn share_out(wanted: f64, running: f64, in_turns: &[f64], width: f64) -> impl Iterator<Item = f64> {
+    let all: f64 = in_turns.iter().sum();
+    // Where the kernel tells nothing, the turns are all that is known.
+    let wanted = wanted.max(all);
+    let stretch = wanted / running.max(all).max(f64::EPSILON);
+    in_turns.iter().map(move |own| (own * stretch).max(wanted / width))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percents(wanted: f64, running: f64, in_turns: &[f64], width: f64) -> Vec<f64> {
+        share_out(wanted, running, in_turns, width).map(|it| (it * 100.0).round()).collect()
+    }
+
+    #[test]
+    fn a_lane_is_loaded_if_it_is_hot_or_its_machine_is_short_of_cores() {
+        assert_eq!(percents(0.8, 0.8, &[0.4, 0.1, 0.1, 0.1], 4.0), [40.0, 20.0, 20.0, 20.0]);
+        assert_eq!(percents(1.6, 0.8, &[0.4, 0.1, 0.1, 0.1], 4.0), [80.0, 40.0, 40.0, 40.0]);
+        assert_eq!(percents(0.8, 0.8, &[0.4, 0.1, 0.1, 0.1], 1.0), [80.0; 4]);
+        assert_eq!(percents(0.0, 0.0, &[0.3, 0.1], 2.0), [30.0, 20.0]);
+    }
+
+    #[test]
+    fn a_thread_that_never_sleeps_shows_as_loaded_outside_turns_too() {
+        let gauge = Gauge::new(1);
+        gauge.watch_this_thread();
+        let began = crate::crew::thread_cpu();
+        while crate::crew::thread_cpu() - began < PERIOD {}
+        gauge.weigh(&[0.0], PERIOD);
+        assert!(gauge.load(0) >= 80, "{}", gauge.load(0));
+    }
+}

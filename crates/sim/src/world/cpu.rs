@@ -1,0 +1,33 @@
+//! What a lane is told of its load. A turn takes no simulated time, so the load is made up: each
+//! byte that the lane sends or receives has a price. The engine counts its work in another way, and
+//! so its forecasts are only roughly right, as on a real machine.
+
+use meridian_engine::Percent;
+use meridian_time::{Span, Timestamp};
+
+use crate::dice::millis;
+
+const PERIOD: Span = millis(100);
+const LOAD_MAX: i64 = 200;
+
+pub struct Meter {
+    since: Timestamp,
+    pub bytes: usize,
+    load: Percent,
+}
+
+impl Meter {
+    pub fn new(now: Timestamp) -> Self {
+        Self { since: now, bytes: 0, load: 0 }
+    }
+
+    pub fn read(&mut self, now: Timestamp, per_byte: Span) -> Percent {
+        let period = now - self.since;
+        if period >= PERIOD {
+            let busy = per_byte * std::mem::take(&mut self.bytes) as i64;
+            self.load = (100 * busy.as_nanos() / period.as_nanos()).min(LOAD_MAX) as Percent;
+            self.since = now;
+        }
+        self.load
+    }
+}
