@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::alarms::{Alarm, Alarms};
+use super::courtesy::Courtesy;
 use super::link::{Link, State, Try};
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
@@ -74,6 +75,8 @@ struct Pending<T> {
     avoid: Option<NodeId>,
     /// The current try took a token from the budget.
     paid: bool,
+    /// It also counts against [`Courtesy`].
+    resumed: bool,
 }
 
 pub struct Dispatcher<T> {
@@ -91,7 +94,9 @@ pub struct Dispatcher<T> {
     /// Only items that have failed are here. A first try is timed by its place in a link's queues.
     alarms: Alarms,
     parked: VecDeque<Key>,
+    refused: VecDeque<Key>,
     budget: Budget,
+    courtesy: Courtesy,
     rng: SmallRng,
     completed: Vec<Completion<T>>,
 }
@@ -114,7 +119,9 @@ impl<T> Dispatcher<T> {
             table: Table::new(),
             alarms: Alarms::default(),
             parked: VecDeque::new(),
+            refused: VecDeque::new(),
             budget: Budget::new(Monotonic::ZERO),
+            courtesy: Courtesy::new(),
             rng: SmallRng::seed_from_u64(seed),
             completed: Vec::new(),
         }
@@ -148,6 +155,7 @@ impl<T> Dispatcher<T> {
         }
         self.ring_alarms();
         self.retry_parked();
+        self.courtesy.adapt(now);
         submitted.into_iter().for_each(|(tag, item)| self.admit(tag, item));
         self.to_dial.drain(..).for_each(|node| wires.open(node));
         self.ask_routes(wires);
@@ -160,6 +168,7 @@ impl<T> Dispatcher<T> {
         if self.table.is_empty() {
             self.alarms.clear();
             self.parked.clear();
+            self.refused.clear();
         }
         let next_alarm = self.alarms.next();
         self.wake_at = (!self.table.is_empty()).then(|| next_flush.min(next_alarm).min(now + TICK));
@@ -202,6 +211,7 @@ impl<T> Dispatcher<T> {
                     last_cause: None,
                     avoid: None,
                     paid: false,
+                    resumed: false,
                 });
                 self.enqueue(key);
             }
@@ -325,6 +335,10 @@ impl<T> Dispatcher<T> {
             }
         };
         self.budget.succeeded(current && pending.paid);
+        self.courtesy.out -= usize::from(pending.resumed);
+        if pending.failures == 0 {
+            self.courtesy.first_try_took(self.now + self.deadline - pending.deadline);
+        }
         let Pending { tag, item, .. } = self.table.remove(key).expect("it was just found");
         self.completed.push(Completion { tag, item, result });
     }
@@ -352,6 +366,7 @@ impl<T> Dispatcher<T> {
         let pending = self.table.get_mut(key).expect("the key is current");
         pending.failures += 1;
         pending.paid = false;
+        self.courtesy.out -= usize::from(mem::take(&mut pending.resumed));
         let wait = backoff(pending.failures, &cause, &mut self.rng);
         // Another node would only pass the work on to the overloaded one.
         let overloaded = matches!(
@@ -359,6 +374,9 @@ impl<T> Dispatcher<T> {
             Cause::Node(Failure::Refused(meridian_model::Refusal::Overloaded { .. }))
         );
         pending.avoid = (!overloaded).then_some(node);
+        if overloaded && pending.failures == 1 {
+            self.courtesy.first_try_refused();
+        }
         let hopeless = cause.is_permanent() || self.now >= pending.deadline;
         // A try that the deadline cut short says less than the failure before it.
         if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
@@ -373,14 +391,18 @@ impl<T> Dispatcher<T> {
         if move_now && pending.failures <= FREE_MOVES {
             self.enqueue(key);
         } else {
-            self.alarms.set(self.now + wait, Alarm::Retry, key);
+            let alarm = if overloaded { Alarm::Resume } else { Alarm::Retry };
+            self.alarms.set(self.now + wait, alarm, key);
         }
     }
 
     fn give_up(&mut self, key: Key) {
-        let Some(Pending { tag, item, open_tries, last_cause, .. }) = self.table.remove(key) else {
+        let Some(Pending { tag, item, open_tries, last_cause, resumed, .. }) =
+            self.table.remove(key)
+        else {
             return;
         };
+        self.courtesy.out -= usize::from(resumed);
         let in_doubt = open_tries > 0 && matches!(item, Item::Transfer(_));
         let error = last_cause.map_or(Cause::NoAnswer, |cause| *cause).into_error(in_doubt);
         self.completed.push(Completion { tag, item, result: Err(error) });
@@ -392,26 +414,34 @@ impl<T> Dispatcher<T> {
                 match alarm {
                     Alarm::Deadline => self.give_up(key),
                     Alarm::Retry => self.parked.push_back(key),
+                    Alarm::Resume => self.refused.push_back(key),
                 }
             }
         }
     }
 
-    /// Retries as many as the budget allows, from either end. The oldest are about to miss
-    /// their deadline. The newest can still be quick, and should not all wait out an old backlog.
     fn retry_parked(&mut self) {
-        loop {
-            while self.parked.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
-            while self.parked.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
-            if self.parked.is_empty() || !self.budget.spend(self.now) {
-                return;
-            }
-            let key =
-                if self.rng.random() { self.parked.pop_front() } else { self.parked.pop_back() };
-            let key = key.expect("it is not empty");
-            self.table.get_mut(key).expect("the key is current").paid = true;
-            self.enqueue(key);
+        while self.retry_one(false) {}
+        while self.retry_one(true) {}
+    }
+
+    /// If the budget allows, and from either end. The oldest are about to miss their deadline. The
+    /// newest can still be quick, and should not all wait out an old backlog.
+    fn retry_one(&mut self, of_refused: bool) -> bool {
+        let queue = if of_refused { &mut self.refused } else { &mut self.parked };
+        while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
+        while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
+        let has_room = !of_refused || self.courtesy.has_room();
+        if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
+            return false;
         }
+        let key = if self.rng.random() { queue.pop_front() } else { queue.pop_back() };
+        let key = key.expect("it is not empty");
+        let pending = self.table.get_mut(key).expect("the key is current");
+        (pending.paid, pending.resumed) = (true, of_refused);
+        self.courtesy.out += usize::from(of_refused);
+        self.enqueue(key);
+        true
     }
 
     fn any_usable(&self) -> bool {

@@ -25,6 +25,8 @@ enum Mood {
     /// Answers pings, and holds on to every item.
     Holding,
     Failing(Failure),
+    /// Answers this many a millisecond in order, and refuses what would wait for over 50 ms.
+    Finishing(usize),
 }
 
 struct Node {
@@ -43,7 +45,18 @@ impl Nodes {
     fn answer(&mut self, id: NodeId) {
         let (node, mut answers) = (&mut self.nodes[usize::from(id)], AnswersBuilder::default());
         let timestamp = Timestamp::from_nanos(id.into());
-        for (tag, request) in node.held.extract_if(.., |_| node.mood != Mood::Holding) {
+        let due = match node.mood {
+            Mood::Holding => 0,
+            Mood::Finishing(count) => count.min(node.held.len()),
+            _ => node.held.len(),
+        };
+        if let Mood::Finishing(count) = node.mood {
+            let refusal = Refusal::Overloaded { retry_after: Span::from_millis(50) };
+            for (tag, _) in node.held.drain(node.held.len().min(50 * count)..) {
+                answers.push(tag, Reply::Failed(refusal.into()));
+            }
+        }
+        for (tag, request) in node.held.drain(..due) {
             let reply = match (&node.mood, request) {
                 (Mood::Failing(failure), _) => Reply::Failed(failure.clone()),
                 (_, Request::Balances { wallets, .. }) => {
@@ -82,7 +95,7 @@ impl Wires for Nodes {
         let node = &mut self.nodes[usize::from(id)];
         node.received += batch.items();
         batch.for_each_request(|tag, request| node.held.push((tag, request.unwrap()))).unwrap();
-        if ![Mood::Paused, Mood::Dead].contains(&node.mood) {
+        if !matches!(node.mood, Mood::Paused | Mood::Dead | Mood::Finishing(_)) {
             self.answer(id);
         }
     }
@@ -137,6 +150,9 @@ impl World {
     fn run(&mut self, millis: u32, mut load: impl FnMut() -> Vec<Item>) {
         for _ in 0..millis {
             self.now += MILLISECOND;
+            if matches!(self.wires.nodes[0].mood, Mood::Finishing(_)) {
+                self.wires.answer(0);
+            }
             let (now, events) = (self.now, std::mem::take(&mut self.wires.events));
             self.dispatcher.turn(
                 now,
@@ -343,4 +359,20 @@ fn overload_is_not_amplified_and_its_backlog_drains_afterwards() {
     world.run(5, Vec::new);
     assert_eq!(world.done.len(), 150_000);
     world.slowest_success();
+}
+
+#[test]
+fn new_items_are_quick_again_as_soon_as_a_surge_ends_and_its_backlog_takes_the_spare_room() {
+    let mut world = World::new();
+    world.set(0, Mood::Finishing(100));
+    let item = world.transfer_to(0);
+    world.run(2_000, || vec![item.clone(); 50]);
+    world.run(2_000, || vec![item.clone(); 200]);
+    let calm_from = world.now + Span::from_millis(250);
+    // The backlog of 200,000 needs four of these seconds if no room is wasted.
+    world.run(4_500, || vec![item.clone(); 50]);
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+    let later = world.done.iter().filter(|(_, done)| done.tag > calm_from);
+    assert!(later.map(|&(took, _)| took).max() < Some(Span::from_millis(25)));
 }
