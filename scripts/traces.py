@@ -309,6 +309,68 @@ def nation(t):
     t.audit(t.seconds / 4)
 
 
+@shape(100_000, 100, rate=15_000)
+def marketplace(t):
+    """Buyers pay an empty clearing wallet, which within 3 ms pays a busy seller and takes a fee."""
+    for at in t.arrivals():
+        buyer, seller, price = t.anyone(3), 3 + t.zipf() % (t.wallets - 2), 1 + t.amount(20)
+        t.pay(at, buyer, 1, price)
+        t.transfer(at + 0.003 * t.random.random(), [(1, -price), (seller, price - 1), (2, 1)])
+        t.read(at, [seller])
+
+
+@shape(100_000, 2_000)
+def swaps(t):
+    """Customers trade with a dealer, whose two wallets are both thin and never own the transfer."""
+    for at in t.arrivals():
+        account, amount = 2 * t.random.randrange(t.wallets // 2 - 1), t.amount()
+        sold, bought = t.random.sample((1, 2), 2)
+        dealer = t.wallets - 2
+        legs = [(account + sold, -amount), (dealer + sold, amount)]
+        t.transfer(at, [*legs, (dealer + bought, -amount), (account + bought, amount)])
+
+
+@shape(1_000_000, 100_000, rate=60_000)
+def cashback(t):
+    """Every purchase also draws on one pool of rewards, which runs out half way."""
+    for at in t.arrivals():
+        buyer, shop = t.distinct(2, lambda: t.anyone() % (t.wallets - 1) + 1)
+        price = 1 + t.amount()
+        t.transfer(at, [(buyer, 1 - price), (shop, price), (t.wallets, -1)])
+
+
+@shape(1_000_000, 100, rate=20_000)
+def renewals(t):
+    """Each second one service bills 10,000 wallets at once, and those who fail again 50 ms later."""
+    t.background()
+    for second in range(math.ceil(t.seconds)):
+        for subscriber in t.distinct(10_000, lambda: t.anyone(2)):
+            price = t.amount(140)
+            t.pay(second + 0.5, subscriber, 1, price)
+            if price > 100:
+                t.pay(second + 0.55, subscriber, 1, price)
+
+
+@shape(200, 1_000, rate=20_000)
+def netting(t):
+    """Banks with little to spare pay each other, and 50 times a second 40 of them settle at once."""
+    for at in t.arrivals():
+        t.pay(at, *t.distinct(2, t.zipf), t.amount())
+    for at in t.arrivals(50):
+        banks, amounts = t.distinct(40, t.zipf), [t.amount(20) for _ in range(20)]
+        t.random.shuffle(banks)
+        t.transfer(at, list(zip(banks, amounts + [-amount for amount in amounts])))
+
+
+@shape(1_000_000, AMPLE)
+def baskets(t):
+    """Each payment is shared among up to 30 sellers, busy ones among them, and is then read back."""
+    for at in t.arrivals():
+        *sellers, buyer = t.distinct(2 + min(29, int(t.random.expovariate(1 / 8))), t.zipf)
+        t.transfer(at, [(buyer, -7 * len(sellers)), *((seller, 7) for seller in sellers)])
+        t.read(at + 0.002, [buyer, sellers[0]])
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("name", choices=["list", *SHAPES])
