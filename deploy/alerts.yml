@@ -83,6 +83,13 @@ groups:
           summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
           action: "If it is overloaded, run `meridian rebalance` or `meridian add-node`."
 
+      - alert: MeridianClusterFilesDiffer
+        expr: increase(meridian_cluster_files_refused_total[10m]) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} cannot take a peer's cluster file."
+          action: "Its log says why. See 'The cluster files have parted' in the runbook."
+
       - alert: MeridianLanesBusy
         expr: rate(meridian_lane_busy_seconds_total[5m]) / meridian_lanes > 0.8
         for: 10m

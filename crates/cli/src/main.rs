@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use measure::{bench, check, clock_bench, sim};
-use operate::{drill, init, local, placement, release, resize, status};
+use operate::{drill, init, local, placement, rebalance, release, resize, status};
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 /// A clock-and-transaction service for payments. Try `meridian demo` first.
@@ -47,7 +47,7 @@ enum Command {
     /// Give all that a node holds to a new one.
     Replace(resize::ReplaceArgs),
     /// Measure the load, and pin the leaders of hot groups to nodes with room for them.
-    Rebalance(resize::RebalanceArgs),
+    Rebalance(rebalance::Args),
     /// Bring back groups that wait for a node that is gone for good. It can lose data.
     Release(release::Args),
     /// Check a cluster file, and show where it places leaders and replicas.
@@ -91,7 +91,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::AddNode(args) => resize::add(args),
         Command::Drain(args) => resize::drain(args),
         Command::Replace(args) => resize::replace(args),
-        Command::Rebalance(args) => resize::rebalance(args),
+        Command::Rebalance(args) => rebalance::run(args),
         Command::Release(args) => release::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.

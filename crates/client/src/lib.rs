@@ -23,6 +23,7 @@
 mod calls;
 mod dial;
 mod error;
+mod files;
 mod pipeline;
 mod retry;
 mod routes;
@@ -31,6 +32,7 @@ use std::time::Duration;
 
 pub use calls::{Audit, Client, Opened};
 pub use error::{Cause, Error, SetupError};
+pub use files::Courier;
 pub use meridian_api::Period;
 pub use meridian_cluster::Role;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};

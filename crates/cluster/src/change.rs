@@ -25,8 +25,18 @@ pub struct Lead {
 /// What makes a group hot is mostly credits, and such a record costs about this part of an ordinary
 /// one, which brings a client's request and reads with it.
 const HOT_RECORD_SHARE: f64 = 0.5;
-/// A group is pinned anew only if its load has changed by more than this part. Less is noise.
-const CHANGE_MIN: u16 = 4;
+
+/// Whether a group's extra load has changed by more than noise would.
+fn has_changed(before: u16, now: f64) -> bool {
+    (now - f64::from(before)).abs() > (f64::from(before) / 4.0).max(0.75)
+}
+
+impl Lead {
+    pub fn is_much_like(&self, other: &Self) -> bool {
+        (self.group, self.node) == (other.group, other.node)
+            && self.extra_load.abs_diff(other.extra_load) <= 1 + self.extra_load / 4
+    }
+}
 
 impl ClusterFile {
     /// The next epoch. Nothing is written.
@@ -49,6 +59,15 @@ impl ClusterFile {
 
     /// Applies `change` to the file as it now is on disk, with certificates for the new nodes.
     pub fn commit(&self, change: &Change) -> Result<Self> {
+        self.commit_if(change, |_| Ok(()))
+    }
+
+    /// The same, but the new epoch is saved only once `approve` has let it pass.
+    pub fn commit_if<E: From<Error>>(
+        &self,
+        change: &Change,
+        approve: impl FnOnce(&Self) -> std::result::Result<(), E>,
+    ) -> std::result::Result<Self, E> {
         // Two editors must not both write the same epoch. The file itself is replaced, not locked.
         let lock = std::fs::File::open(self.folder()).and_then(|it| it.lock().map(|()| it));
         let _lock = lock.map_err(Error::io("lock", self.folder()))?;
@@ -58,8 +77,8 @@ impl ClusterFile {
             (current.nodes.len()..next.nodes.len())
                 .try_for_each(|id| secrets.certify(&next, id as NodeId))?;
         }
-        next.save()?;
-        Ok(next)
+        approve(&next)?;
+        Ok(current.adopt(&next)?)
     }
 
     /// Up to `limit` pins that even out `records`, which is indexed by group, over the nodes' weights.
@@ -68,16 +87,22 @@ impl ClusterFile {
     /// keep the hot ones apart: the hottest first, on the node of its region that it burdens least.
     pub fn pins_for(&self, records: &[u64], limit: usize) -> Vec<Lead> {
         let topology = self.topology();
-        let mut groups: Vec<GroupId> = (0..self.groups).collect();
-        groups.sort_by_key(|&group| Reverse(records[group as usize]));
-        let ordinary = records[groups[groups.len() / 2] as usize].max(1);
-        let mut hot_load = vec![0; self.nodes.len()];
-        let mut pins = Vec::new();
-        for group in groups {
-            let excess = records[group as usize].saturating_sub(ordinary) as f64 / ordinary as f64;
-            let extra_load = (excess * HOT_RECORD_SHARE).round().min(self.groups.into()) as u16;
+        let mut sorted = records.to_vec();
+        sorted.sort_unstable();
+        let ordinary = sorted[(sorted.len() - 1) / 2].max(1) as f64;
+        let weigh = |(group, &records): (GroupId, &u64)| {
+            let excess = (records as f64 / ordinary - 1.0).max(0.0);
+            let now = (excess * HOT_RECORD_SHARE).min(self.groups.into());
             let before = self.pins.iter().rfind(|pin| pin.group == group);
             let before = before.map_or(0, |pin| pin.extra_load);
+            (group, before, if has_changed(before, now) { now.round() as u16 } else { before })
+        };
+        // Noise is left out before they are ranked, or two that are alike would keep changing places.
+        let mut groups: Vec<_> = (0..).zip(records).map(weigh).collect();
+        groups.sort_by_key(|&(_, _, extra_load)| Reverse(extra_load));
+        let mut hot_load = vec![0; self.nodes.len()];
+        let mut pins = Vec::new();
+        for (group, before, extra_load) in groups {
             let leader = topology.placement[group as usize].wanted[0];
             let (mut node, size) = (leader, 1 + u64::from(extra_load));
             if extra_load > 0 {
@@ -91,7 +116,7 @@ impl ClusterFile {
                 node = best;
                 hot_load[usize::from(node)] += size;
             }
-            if node != leader || extra_load.abs_diff(before) > before / CHANGE_MIN {
+            if node != leader || extra_load != before {
                 pins.push(Lead { group, node, extra_load });
             }
         }

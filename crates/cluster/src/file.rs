@@ -201,8 +201,12 @@ impl ClusterFile {
     /// Replaces the file in one step, because running nodes may read it at any moment.
     pub fn save(&self) -> Result<()> {
         self.validate()?;
+        write_atomically(&self.path, &self.to_text()?, 0o644)
+    }
+
+    pub fn to_text(&self) -> Result<String> {
         let body = toml::to_string(self).map_err(|error| self.faulty(error.to_string()))?;
-        write_atomically(&self.path, &format!("{HEADER}{body}"), 0o644)
+        Ok(format!("{HEADER}{body}"))
     }
 
     pub fn folder(&self) -> &Path {

@@ -6,6 +6,7 @@
 mod address;
 mod change;
 mod file;
+mod history;
 mod layout;
 mod placement;
 mod secrets;
@@ -26,6 +27,8 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, cause: std::io::Error },
     #[error("the cluster file {} is faulty: {problem}", path.display())]
     Faulty { path: PathBuf, problem: String },
+    #[error("two copies of the cluster file disagree: {problem}")]
+    Parted { problem: String },
     #[error("the cluster has no {kind} named `{name}`")]
     NoSuch { kind: &'static str, name: String },
     #[error("cannot resolve {address}: {cause}")]

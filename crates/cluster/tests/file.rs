@@ -3,7 +3,7 @@
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
-use meridian_cluster::{Address, ClusterFile, Error, LocalLayout, PeerTls, Role};
+use meridian_cluster::{Address, Change, ClusterFile, Error, Lead, LocalLayout, PeerTls, Role};
 use rustls::{ClientConnection, Connection, ServerConnection};
 use tempfile::TempDir;
 
@@ -142,4 +142,30 @@ fn peers_know_each_other_and_refuse_strangers() {
     std::fs::copy(our_authority, theirs_folder.path().join("secrets/ca.pem")).unwrap();
     handshake(&tls(&theirs, "node2").client, &node1, 1).unwrap_err();
     handshake(&node2.client, &tls(&theirs, "node1"), 1).unwrap_err();
+}
+
+#[test]
+fn a_copy_takes_only_history_and_only_what_continues_its_own() {
+    let (_folder, ours) = created();
+    let pinned = |file: &ClusterFile, node| {
+        let pin = vec![Lead { group: 0, node, extra_load: 0 }];
+        file.with(&Change { pin, ..Change::default() }).unwrap()
+    };
+    let add = vec![ours.next_node(0, "127.0.0.1")];
+    let change = Change { add, retire: vec!["node0".into()], ..Change::default() };
+    let second = pinned(&ours.with(&change).unwrap(), 1);
+    let mut offered = ClusterFile { secrets: None, ..second.clone() };
+    offered.settings.allow_faults = !ours.settings.allow_faults;
+    offered.nodes[1].data_dir = "/elsewhere".into();
+    assert_eq!(offered.history_digest(), second.history_digest());
+    assert_eq!(ours.adopt(&offered).unwrap(), second);
+    assert_eq!(ours.adopt(&ours).unwrap(), second, "an older epoch is no news");
+
+    let rival = pinned(&ours.with(&change).unwrap(), 2);
+    assert_ne!(rival.history_digest(), second.history_digest());
+    let stranger = ClusterFile { id: "another".into(), ..pinned(&second, 1) };
+    for parted in [pinned(&ours, 1), pinned(&rival, 1), rival, stranger] {
+        assert!(matches!(ours.adopt(&parted), Err(Error::Parted { .. })));
+    }
+    assert_eq!(ClusterFile::load(&ours.path).unwrap(), second);
 }

@@ -209,6 +209,18 @@ fn the_nodes_of_a_hot_group_shed_their_other_groups_and_get_them_back_when_it_co
     assert_sound(&rebalanced(&hot, &[100; 192]));
 }
 
+#[test]
+fn noise_does_not_move_pinned_groups_about() {
+    let mut cluster = cluster(4, 1, 28, 1);
+    cluster.nodes[3].weight = 2;
+    let mut records = vec![100; 28];
+    (records[0], records[1], records[2]) = (1_020, 1_000, 205);
+    let pin = cluster.pins_for(&records, 8);
+    let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+    (records[0], records[1], records[2]) = (950, 1_080, 195);
+    assert_eq!(pinned.pins_for(&records, 8), []);
+}
+
 /// If this fails, existing clusters would look for their groups on the wrong nodes.
 #[test]
 fn the_answers_never_change() {

@@ -7,6 +7,7 @@ pub mod disk;
 mod fleet;
 mod ports;
 mod process;
+mod publish;
 mod survey;
 mod traffic;
 
@@ -15,5 +16,6 @@ pub use demo::demo;
 pub use fleet::{Fleet, PATIENCE};
 pub use ports::Ports;
 pub use process::{Lifetime, Process, running, spawn};
+pub use publish::Canvass;
 pub use survey::{Goal, Survey, Surveyor, block_on};
 pub use traffic::{Audits, Findings, Load, Measured, Traffic, Workload};

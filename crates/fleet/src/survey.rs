@@ -153,12 +153,20 @@ impl Survey<'_> {
 
     /// The first thing that stands between the cluster and `goal`, in words.
     pub fn shortfall(&self, goal: Goal) -> Option<String> {
+        let digest = self.cluster.history_digest();
         let node_trouble = self.cluster.active_nodes().find_map(|(id, node)| {
             let why = match &self.nodes[usize::from(id)] {
                 Err(why) => format!("does not answer: {why}"),
                 Ok(it) if !it.serving => format!("is not serving: {}", it.not_serving_because),
                 Ok(it) if goal >= Goal::Whole && it.epoch < self.cluster.epoch => {
-                    format!("still has epoch {} of the cluster file: copy the new one", it.epoch)
+                    format!("still has epoch {} of the cluster file", it.epoch)
+                }
+                Ok(it)
+                    if goal >= Goal::Whole
+                        && it.epoch == self.cluster.epoch
+                        && it.history_digest != digest =>
+                {
+                    format!("has another epoch {} of the cluster file: see the runbook", it.epoch)
                 }
                 Ok(_) => return None,
             };

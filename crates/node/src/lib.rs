@@ -25,7 +25,7 @@ mod start;
 mod wave;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use arc_swap::ArcSwap;
 use meridian_cluster::ClusterFile;
@@ -65,5 +65,7 @@ struct Node {
     store: Store,
     access: service::Access,
     is_leaving: AtomicBool,
+    /// Times that a peer's cluster file had parted from ours, or could not be saved.
+    files_refused: AtomicU64,
     last_survey: tokio::sync::Mutex<Option<observe::Survey>>,
 }

@@ -2,18 +2,28 @@
 //!
 //! A file that is faulty, or that does not continue the one we follow, is reported and ignored:
 //! an operator's slip must not stop a running node.
+//!
+//! A new epoch comes from whoever made it, or from a peer: each node asks one, now and then. Either
+//! way it goes into the file first, so a node never follows an epoch that a restart would forget.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use meridian_client::{Courier, Role};
 use meridian_cluster::ClusterFile;
 use meridian_engine::Input;
 use meridian_model::NodeId;
+use rand::seq::IteratorRandom;
 
 use crate::Node;
 use crate::peers::{Peer, grid};
 
 const PERIOD: Duration = Duration::from_millis(500);
+/// Between two peers being asked, if the first answered and if it did not.
+const ASKING: Duration = Duration::from_secs(5);
+const ASKING_AGAIN: Duration = Duration::from_secs(1);
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
 
 pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<Peer> {
     let regions = cluster.nodes.iter().map(|node| node.retired.is_none().then_some(node.region));
@@ -30,7 +40,39 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
     (0..).zip(&cluster.nodes).map(peer).collect()
 }
 
+/// For a node that was down or cut off when an epoch was made. A peer is picked at random, so the cost
+/// for each node does not grow with the cluster.
+pub async fn ask_peers(node: Arc<Node>) {
+    loop {
+        let ours = node.cluster.load_full();
+        let others = ours.active_nodes().filter(|&(id, _)| id != node.id);
+        let Some((peer, entry)) = others.choose(&mut rand::rng()) else { return };
+        let answer = match Courier::new(&ours, Role::Auditor, ANSWER_WAIT) {
+            Ok(courier) => courier.fetch(peer, &ours).await.ok(),
+            Err(_) => None,
+        };
+        let gap = if answer.is_some() { ASKING } else { ASKING_AGAIN };
+        if let Some(text) = answer.flatten()
+            && let Err(error) = node.adopt(text).await
+        {
+            node.files_refused.fetch_add(1, Relaxed);
+            tracing::error!(peer = entry.name, %error, "cannot take a peer's cluster file");
+        }
+        tokio::time::sleep(gap).await;
+    }
+}
+
 impl Node {
+    /// Saves the epochs of another copy of the file that continue ours. They are followed shortly.
+    pub(crate) async fn adopt(&self, text: String) -> meridian_cluster::Result<()> {
+        let followed = self.cluster.load_full();
+        let save = move || {
+            let offered = ClusterFile::parse(&text, &followed.path)?;
+            followed.adopt(&followed.extended_by(&offered)?).map(drop)
+        };
+        tokio::task::spawn_blocking(save).await.expect("a panic ends the process")
+    }
+
     pub(crate) fn follow_cluster_file(&self) -> ! {
         let path = self.cluster.load().path.clone();
         // The text is compared, because a file's times and size can survive a change.

@@ -104,6 +104,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         store,
         access,
         is_leaving: false.into(),
+        files_refused: 0.into(),
         last_survey,
     });
     let api_threads = options.api_threads.unwrap_or(node.lanes.count().div_ceil(3)).max(1);
@@ -115,6 +116,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), socket::adopt(http)?, api_tls));
     tokio::spawn(cadence::follow_host(node.clone()));
+    tokio::spawn(reload::ask_peers(node.clone()));
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }

@@ -4,6 +4,7 @@ pub mod drill;
 pub mod init;
 pub mod local;
 pub mod placement;
+pub mod rebalance;
 pub mod release;
 pub mod resize;
 mod shape;

@@ -1,21 +1,21 @@
-//! `meridian add-node`, `drain`, `replace` and `rebalance`.
+//! `meridian add-node`, `drain` and `replace`.
 //!
-//! Each only writes a new epoch of the cluster file. Nodes notice it, and every group's leader moves
+//! Each only gives the nodes a new epoch of the cluster file. Every group's leader then moves
 //! its own replicas, so a move goes on if the command is interrupted.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, Node};
-use meridian_fleet::{Fleet, Goal, Lifetime, Survey, Surveyor};
+use meridian_cluster::{Change, ClusterFile, LOOPBACK, Node};
+use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Survey, Surveyor};
 use serde_json::json;
 
-use crate::common::{ClusterArg, Output, Usage, table};
+use crate::common::{ClusterArg, Output, Usage};
 
 #[derive(clap::Args)]
 pub struct Follow {
     #[command(flatten)]
-    cluster: ClusterArg,
+    pub cluster: ClusterArg,
     /// Return once the file is written. Follow the move with `meridian status --wait settled`.
     #[arg(long)]
     no_wait: bool,
@@ -23,7 +23,7 @@ pub struct Follow {
     #[arg(long, default_value_t = 3600)]
     timeout_s: u32,
     #[command(flatten)]
-    output: Output,
+    pub output: Output,
 }
 
 #[derive(clap::Args)]
@@ -76,21 +76,6 @@ pub struct ReplaceArgs {
     follow: Follow,
 }
 
-#[derive(clap::Args)]
-pub struct RebalanceArgs {
-    /// How long to measure the groups' load.
-    #[arg(long, default_value_t = 10)]
-    seconds: u32,
-    /// The most leaders to pin.
-    #[arg(long, default_value_t = 16)]
-    limit: usize,
-    /// Only say what would move.
-    #[arg(long)]
-    dry_run: bool,
-    #[command(flatten)]
-    follow: Follow,
-}
-
 impl Size {
     fn applied_to(&self, node: Node, like: &Node) -> Node {
         let lanes = self.lanes.unwrap_or(like.lanes);
@@ -104,9 +89,10 @@ fn local_host(cluster: &ClusterFile) -> Result<String> {
 }
 
 pub fn add(args: AddArgs) -> Result<()> {
-    let cluster = args.follow.cluster.load()?;
+    let canvass = args.follow.canvass()?;
+    let cluster = &canvass.newest;
     let hosts = match args.hosts.is_empty() {
-        true => vec![local_host(&cluster)?; args.count.into()],
+        true => vec![local_host(cluster)?; args.count.into()],
         false => args.hosts,
     };
     let mut draft = cluster.clone();
@@ -117,61 +103,32 @@ pub fn add(args: AddArgs) -> Result<()> {
         draft.nodes.push(args.size.applied_to(node.clone(), &node));
     }
     let add = draft.nodes.split_off(cluster.nodes.len());
-    args.follow.carry_out(&cluster, Change { add, ..Change::default() })
+    args.follow.carry_out(&canvass, Change { add, ..Change::default() })
 }
 
 pub fn drain(args: DrainArgs) -> Result<()> {
-    let cluster = args.follow.cluster.load()?;
-    args.follow.carry_out(&cluster, Change { retire: args.nodes, ..Change::default() })
+    args.follow
+        .carry_out(&args.follow.canvass()?, Change { retire: args.nodes, ..Change::default() })
 }
 
 pub fn replace(args: ReplaceArgs) -> Result<()> {
-    let cluster = args.follow.cluster.load()?;
+    let canvass = args.follow.canvass()?;
+    let cluster = &canvass.newest;
     let (_, old) = cluster.node(&args.node)?;
     ensure!(old.retired.is_none(), "{} is already retired", old.name);
-    let host = args.host.map_or_else(|| local_host(&cluster), Ok)?;
+    let host = args.host.map_or_else(|| local_host(cluster), Ok)?;
     let add = vec![args.size.applied_to(cluster.next_node(old.region, &host), old)];
-    args.follow.carry_out(&cluster, Change { add, retire: vec![args.node], pin: Vec::new() })
-}
-
-pub fn rebalance(args: RebalanceArgs) -> Result<()> {
-    let cluster = args.follow.cluster.load()?;
-    let surveyor = Surveyor::new(&cluster)?;
-    eprintln!("Measuring the load for {} s.", args.seconds);
-    let before = surveyor.survey();
-    std::thread::sleep(Duration::from_secs(args.seconds.into()));
-    let after = surveyor.survey();
-    // Replicas apply the same records, so any one that was there throughout will do.
-    let load_of = |group| {
-        let grew = |(node, now): (_, &meridian_api::pb::GroupStatus)| {
-            now.records.checked_sub(before.replica(node, group)?.records)
-        };
-        let load = after.replicas(group).filter_map(grew).max();
-        load.with_context(|| format!("cannot measure {}", after.describe(group)))
-    };
-    let load = (0..cluster.groups).map(load_of).collect::<Result<Vec<_>>>()?;
-    let pin = cluster.pins_for(&load, args.limit);
-    let rows = pin.iter().map(|&Lead { group, node: to, extra_load }| {
-        let from = after.topology.placement[group as usize].wanted[0];
-        let rate = load[group as usize] / u64::from(args.seconds.max(1));
-        let [from, to] = [from, to].map(|node| after.name(node).into());
-        [group.to_string(), rate.to_string(), (1 + u32::from(extra_load)).to_string(), from, to]
-    });
-    let moves = table(["GROUP", "RECORDS/S", "COUNTS AS", "FROM", "TO"], rows);
-    if pin.is_empty() || args.dry_run {
-        let pins: Vec<_> = pin.iter().map(|it| (it.group, after.name(it.node))).collect();
-        return args.follow.output.print(&json!({ "pins": pins }), |_| match pin.is_empty() {
-            true => "No move would even out the load.".to_owned(),
-            false => moves,
-        });
-    }
-    eprint!("{moves}");
-    args.follow.carry_out(&cluster, Change { pin, ..Change::default() })
+    args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], pin: Vec::new() })
 }
 
 impl Follow {
-    fn carry_out(&self, before: &ClusterFile, change: Change) -> Result<()> {
-        let cluster = before.commit(&change)?;
+    /// Brings our copy of the file up to date, since the last change may have been made elsewhere.
+    pub fn canvass(&self) -> Result<Canvass> {
+        Canvass::of(&self.cluster.load()?)?.catch_up()
+    }
+
+    pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
+        let (cluster, missed) = canvass.publish(&change)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);
@@ -179,10 +136,17 @@ impl Follow {
         if local {
             added.iter().try_for_each(|name| fleet.start(name))?;
         } else {
-            eprintln!("Copy it to every node and client.");
+            if missed.len() == canvass.newest.active_nodes().count() {
+                eprintln!("No node took it. Copy it to one, and the others will fetch it.");
+            } else if !missed.is_empty() {
+                eprintln!("{} did not take it, and will fetch it from a peer.", missed.join(", "));
+            }
             for node in &change.add {
                 let Node { name, api, .. } = node;
-                eprintln!("On {}, with {name}'s keys: meridian node --name {name}", api.host);
+                eprintln!(
+                    "On {}, with it and {name}'s keys: meridian node --name {name}",
+                    api.host
+                );
             }
         }
         if !self.no_wait {

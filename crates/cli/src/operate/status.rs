@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meridian_api::pb::group_status::Role;
-use meridian_fleet::{Goal, Survey, Surveyor, running};
+use meridian_fleet::{Canvass, Goal, Survey, Surveyor, running};
 use serde::Serialize;
 
 use crate::common::{ClusterArg, Output, table};
@@ -35,7 +35,7 @@ enum State {
     Serving,
     /// Every replica votes, so any one node may now be stopped.
     Whole,
-    /// Every leader is the preferred one.
+    /// Every leader is the preferred one, unless that one is too loaded and has lent the group.
     Settled,
 }
 
@@ -89,7 +89,7 @@ struct MasterReport {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let surveyor = Surveyor::new(&args.cluster.load()?)?;
+    let surveyor = Surveyor::new(&Canvass::of(&args.cluster.load()?)?.newest)?;
     let waited = args.wait.map_or(Ok(()), |state| {
         let goal = match state {
             State::Led => Goal::Led,

@@ -14,3 +14,4 @@ mod long_reads;
 mod measuring;
 mod observe;
 mod resizing;
+mod spreading;

@@ -111,13 +111,14 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 17] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 18] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
             ("lane_busy_nanos", survey.lanes().map(|lane| lane.busy.as_nanos() as u64).sum()),
             ("requests_shed", self.lanes.shed.load(Relaxed)),
             ("tokens_refused", self.access.refused()),
+            ("cluster_files_refused", self.files_refused.load(Relaxed)),
             ("peer_connections", peers.connections.load(Relaxed)),
             ("peer_callers_refused", peers.callers_refused.load(Relaxed)),
             ("peer_writes", peers.writes.load(Relaxed)),
@@ -153,6 +154,7 @@ impl Node {
             not_serving_because: serving.err().unwrap_or_default(),
             error_bound_nanos: clock.error_bound.map(Span::as_nanos),
             epoch: cluster.epoch,
+            history_digest: cluster.history_digest(),
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
             groups: survey.groups().filter(|_| with_groups).map(group_status).collect(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use meridian_api::pb;
-use meridian_cluster::Role;
+use meridian_cluster::{Error, Role};
 use meridian_engine::{Input, Role as ReplicaRole};
 use meridian_model::NodeId;
 use tonic::{Request, Response, Status};
@@ -45,6 +45,30 @@ impl pb::admin_server::Admin for Admin {
             released.push(group);
         }
         Ok(Response::new(pb::ReleaseReply { released }))
+    }
+
+    async fn get_cluster_file(
+        &self,
+        call: Request<pb::GetClusterFileRequest>,
+    ) -> Result<Response<pb::GetClusterFileReply>, Status> {
+        let (ours, theirs) = (self.0.cluster.load(), call.get_ref());
+        let is_news = ours.epoch >= theirs.epoch && ours.history_digest() != theirs.digest;
+        let text = is_news.then(|| ours.to_text()).transpose();
+        let text = text.map_err(|error| Status::internal(error.to_string()))?;
+        Ok(Response::new(pb::GetClusterFileReply { text }))
+    }
+
+    async fn offer_cluster_file(
+        &self,
+        call: Request<pb::OfferClusterFileRequest>,
+    ) -> Result<Response<pb::OfferClusterFileReply>, Status> {
+        require(&call, Role::Operator)?;
+        let conflict = match self.0.adopt(call.into_inner().text).await {
+            Ok(()) => None,
+            Err(parted @ Error::Parted { .. }) => Some(parted.to_string()),
+            Err(error) => return Err(Status::failed_precondition(error.to_string())),
+        };
+        Ok(Response::new(pb::OfferClusterFileReply { conflict }))
     }
 
     async fn cut_links(

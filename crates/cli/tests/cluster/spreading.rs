@@ -1,0 +1,138 @@
+//! How a new epoch of the cluster file reaches nodes that each have a copy of their own.
+
+use meridian_client::{Cause, Courier, Role};
+use meridian_cluster::{Change, ClusterFile, Lead, LocalLayout};
+use meridian_fleet::{
+    Canvass, Fleet, Goal, Lifetime, Load, PATIENCE, Traffic, Workload, block_on, spawn,
+};
+
+use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, small};
+
+/// The cluster's own file is the operator's, and no node reads it.
+struct Hosts {
+    nodes: Vec<Fleet>,
+    cluster: Cluster,
+}
+
+fn copy_of(cluster: &Cluster, name: &str) -> ClusterFile {
+    let path = cluster.folder().join(format!("{name}.toml"));
+    let copy = ClusterFile { path, ..cluster.fleet.cluster().clone() };
+    copy.save().unwrap();
+    copy
+}
+
+fn pin(group: u32, node: u16) -> Change {
+    Change { pin: vec![Lead { group, node, extra_load: 0 }], ..Change::default() }
+}
+
+impl Hosts {
+    fn start(layout: &LocalLayout) -> Self {
+        let (mut cluster, mut nodes) = (Cluster::create(layout), Vec::new());
+        for name in cluster.fleet.names() {
+            if cluster.fleet.cluster().node(&name).is_ok() {
+                nodes.push(Fleet::of(BINARY.as_ref(), copy_of(&cluster, &name), Lifetime::Tied));
+                nodes.last_mut().unwrap().start(&name).unwrap();
+            } else {
+                cluster.fleet.start(&name).unwrap();
+            }
+        }
+        cluster.fleet.wait_for(Goal::Whole).unwrap();
+        Self { nodes, cluster }
+    }
+
+    fn saved_by(&self, node: usize) -> ClusterFile {
+        ClusterFile::load(&self.nodes[node].cluster().path).unwrap()
+    }
+}
+
+#[test]
+fn a_drain_reaches_every_node_and_one_that_was_down_gets_it_from_a_peer() {
+    let mut hosts = Hosts::start(&LocalLayout { nodes: 4, ..small() });
+    let stale = Fleet::of(BINARY.as_ref(), copy_of(&hosts.cluster, "stale"), Lifetime::Tied);
+    let traffic = hosts.cluster.load(6);
+    hosts.nodes[0].kill("node0").unwrap();
+    hosts.cluster.run("drain node3 --no-wait").succeeds();
+    assert_eq!([0, 1, 2, 3].map(|node| hosts.saved_by(node).epoch), [0, 1, 1, 1]);
+
+    hosts.nodes[0].start("node0").unwrap();
+    let status = stale.command("status").args(["--wait", "settled", "--json"]).output();
+    assert_eq!(Ran(status.unwrap()).json()["epoch"], 1, "an old copy is enough to watch with");
+    assert!(hosts.saved_by(0).nodes[3].retired.is_some());
+    hosts.nodes[3].kill("node3").unwrap();
+    assert_sound(traffic);
+}
+
+#[test]
+fn of_two_writers_one_is_refused_and_only_an_operator_may_write() {
+    let hosts = Hosts::start(&small());
+    let canvass = |name| Canvass::of(&copy_of(&hosts.cluster, name)).unwrap().catch_up().unwrap();
+    let (first, second) = (canvass("first"), canvass("second"));
+    let (winner, missed) = first.publish(&pin(0, 1)).unwrap();
+    assert!(missed.is_empty());
+    let refusal = second.publish(&pin(0, 2)).unwrap_err().to_string();
+    assert!(refusal.contains("try again"), "{refusal}");
+    assert_eq!(ClusterFile::load(&second.newest.path).unwrap().epoch, 0);
+    assert!((0..3).all(|node| hosts.saved_by(node).pins == winner.pins));
+
+    let payer = Courier::new(&winner, Role::Payer, PATIENCE).unwrap();
+    let text = winner.with(&pin(0, 2)).unwrap().to_text().unwrap();
+    assert!(matches!(block_on(payer.offer(0, &text)), Err(Cause::Denied(_))));
+    let operator = Courier::new(&winner, Role::Operator, PATIENCE).unwrap();
+    assert!(block_on(operator.offer(0, &text.replace("group = 0", "group = 99"))).is_err());
+    assert_eq!(hosts.saved_by(0).epoch, 1);
+
+    // Its second try builds on the winner's epoch.
+    let (next, _) = canvass("second").publish(&pin(1, 2)).unwrap();
+    assert_eq!((next.epoch, next.pins.len()), (2, 2));
+}
+
+#[test]
+fn files_that_have_parted_are_reported_and_stop_further_changes_but_no_transfers() {
+    let mut hosts = Hosts::start(&small());
+    let founding = hosts.cluster.fleet.cluster().clone();
+    let traffic = hosts.cluster.load(3);
+    hosts.nodes[2].kill("node2").unwrap();
+    let (ours, _) = Canvass::of(&founding).unwrap().publish(&pin(0, 1)).unwrap();
+    hosts.saved_by(2).commit(&pin(0, 2)).unwrap();
+    hosts.nodes[2].start("node2").unwrap();
+
+    hosts.cluster.fleet.reload().unwrap();
+    let surveyor = hosts.cluster.surveyor();
+    eventually("a node and a survey both tell", || {
+        let survey = surveyor.survey();
+        let trouble = survey.shortfall(Goal::Whole).unwrap_or_default();
+        trouble.contains("node2 has another epoch 1") && survey.total("cluster_files_refused") > 0
+    });
+    hosts.cluster.run("add-node").fails(1, "node2's cluster file has parted");
+    assert_sound(traffic);
+
+    // As the runbook says.
+    hosts.nodes[2].stop("node2").unwrap();
+    std::fs::copy(&ours.path, hosts.saved_by(2).path).unwrap();
+    hosts.nodes[2].start("node2").unwrap();
+    hosts.cluster.fleet.wait_for(Goal::Settled).unwrap();
+}
+
+#[test]
+fn across_regions_a_watcher_gives_a_hot_group_room_with_no_one_copying_a_file() {
+    let mut layout = LocalLayout { nodes: 6, lanes: 1, ..small() };
+    (layout.shape.regions, layout.shape.shards, layout.shape.groups) = (3, 48, Some(48));
+    let hosts = Hosts::start(&layout);
+    let load = Load { workload: Workload::Peak, wallets: 1_000, rate: 300, seconds: 12, seed: 1 };
+    let traffic = Traffic::start(&hosts.cluster.fleet, load).unwrap();
+    let mut command = hosts.cluster.fleet.command("rebalance");
+    command.args(["--watch", "--seconds", "1", "--above", "0"]);
+    let mut watcher = spawn(command, Lifetime::Tied).unwrap();
+    eventually("every node has a pin", || (0..6).all(|node| hosts.saved_by(node).epoch > 0));
+    watcher.kill().unwrap();
+    watcher.wait().unwrap();
+
+    // The move goes on without it.
+    hosts.cluster.run("status --wait settled").succeeds();
+    let file = hosts.saved_by(0);
+    let hot = file.pins.iter().max_by_key(|pin| pin.extra_load).unwrap();
+    let survey = hosts.cluster.run("status --json").json();
+    let led = &survey["nodes"][usize::from(file.node(&hot.node).unwrap().0)]["groups_led"];
+    assert!(led.as_u64().unwrap() < 8, "it leads {led} groups, as many as any: {:?}", file.pins);
+    assert_sound(traffic);
+}

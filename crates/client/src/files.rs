@@ -1,0 +1,48 @@
+//! Fetching and offering the cluster file. Each call has a connection of its own, so that nodes that
+//! ask each other now and then do not end up with one to every other.
+
+use std::time::Duration;
+
+use meridian_api::pb;
+use meridian_cluster::{ClusterFile, Role};
+use meridian_model::NodeId;
+use tonic::{Response, Status};
+
+use crate::dial::{Admin, Dialer};
+use crate::{Cause, SetupError};
+
+pub struct Courier {
+    dialer: Dialer,
+    patience: Duration,
+}
+
+impl Courier {
+    /// To fetch takes an auditor, and to offer an operator.
+    pub fn new(cluster: &ClusterFile, role: Role, patience: Duration) -> Result<Self, SetupError> {
+        Ok(Self { dialer: Dialer::new(cluster, role)?, patience })
+    }
+
+    /// The node's file, if it has any history that `ours` lacks. It may turn out not to continue ours.
+    pub async fn fetch(&self, node: NodeId, ours: &ClusterFile) -> Result<Option<String>, Cause> {
+        let known = pb::GetClusterFileRequest { epoch: ours.epoch, digest: ours.history_digest() };
+        Ok(self.call(node, async |mut admin| admin.get_cluster_file(known).await).await?.text)
+    }
+
+    /// Returns why the node's history rules the file out, or `None` once the node has saved it.
+    pub async fn offer(&self, node: NodeId, text: &str) -> Result<Option<String>, Cause> {
+        let offer = pb::OfferClusterFileRequest { text: text.to_owned() };
+        Ok(self.call(node, async |mut admin| admin.offer_cluster_file(offer).await).await?.conflict)
+    }
+
+    async fn call<R>(
+        &self,
+        node: NodeId,
+        call: impl AsyncFnOnce(Admin) -> Result<Response<R>, Status>,
+    ) -> Result<R, Cause> {
+        let exchange = async {
+            let answer = call(self.dialer.connect(node).await?.admin).await;
+            answer.map(Response::into_inner).map_err(|it| Cause::of(self.dialer.label(node), &it))
+        };
+        tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))
+    }
+}

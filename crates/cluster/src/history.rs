@@ -1,0 +1,54 @@
+//! Passing new epochs from one copy of the file to another.
+//!
+//! The *history* is what placement is computed from: the nodes and pins, by epoch. A copy takes from
+//! another only what continues its own history. So a host's addresses, paths and settings are never
+//! changed from afar, and of two different epochs with one number a copy holds the first that it got.
+
+use std::fmt::Write;
+use std::fs::File;
+
+use crate::{ClusterFile, Error, Node, Pin, Result, validate};
+
+impl ClusterFile {
+    /// Equal for two copies only if they have the same history.
+    pub fn history_digest(&self) -> String {
+        let mut text = format!("{} {}\n", self.id, self.epoch);
+        for Node { region, machine, lanes, weight, joined, retired, .. } in &self.nodes {
+            let retired = retired.unwrap_or(u32::MAX);
+            let _ = writeln!(text, "{region} {lanes} {weight} {joined} {retired} {machine}");
+        }
+        for Pin { epoch, group, node, extra_load } in &self.pins {
+            let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
+        }
+        hex::encode(&ring::digest::digest(&ring::digest::SHA256, text.as_bytes()).as_ref()[..8])
+    }
+
+    /// This copy with the epochs that `other` has beyond it, if any. It fails if the two have parted.
+    pub fn extended_by(&self, other: &Self) -> Result<Self> {
+        let (older, newer) = if other.epoch < self.epoch { (other, self) } else { (self, other) };
+        validate::check_successor(older, newer).map_err(|problem| Error::Parted { problem })?;
+        if other.epoch <= self.epoch {
+            return Ok(self.clone());
+        }
+        let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
+        for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
+            ours.retired = theirs.retired;
+        }
+        next.nodes.extend_from_slice(&other.nodes[self.nodes.len()..]);
+        next.validate().map(|()| next)
+    }
+
+    /// Extends the file as it now is on disk, and returns once that is durable.
+    pub fn adopt(&self, other: &Self) -> Result<Self> {
+        // Several nodes may share a file. It is replaced and not written to, so it cannot be the lock.
+        let lock_path = self.path.with_extension("lock");
+        let lock = File::create(&lock_path).and_then(|it| it.lock().map(|()| it));
+        let _lock = lock.map_err(Error::io("lock", &lock_path))?;
+        let current = Self::load(&self.path)?;
+        let next = current.extended_by(other)?;
+        if next.epoch > current.epoch {
+            next.save()?;
+        }
+        Ok(next)
+    }
+}
