@@ -64,9 +64,10 @@ fn role_needed(path: &str) -> Role {
         "Now" | "Lookup" | "Balances" | "Statement" | "Journal" | "Audit" => Role::Auditor,
         // An exchange may carry only reads. Its transfers are tried below.
         "Routes" | "Status" | "Exchange" => Role::Auditor,
+        "GetClusterFile" => Role::Auditor,
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
-        "OpenWallets" | "Release" | "CutLinks" => Role::Operator,
+        "OpenWallets" | "Release" | "CutLinks" | "OfferClusterFile" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }
 }

@@ -121,7 +121,7 @@ fn across_regions_a_watcher_gives_a_hot_group_room_with_no_one_copying_a_file() 
     let load = Load { workload: Workload::Peak, wallets: 1_000, rate: 300, seconds: 12, seed: 1 };
     let traffic = Traffic::start(&hosts.cluster.fleet, load).unwrap();
     let mut command = hosts.cluster.fleet.command("rebalance");
-    command.args(["--watch", "--seconds", "1", "--above", "0"]);
+    command.args(["--watch", "--seconds", "1", "--above", "1"]);
     let mut watcher = spawn(command, Lifetime::Tied).unwrap();
     eventually("every node has a pin", || (0..6).all(|node| hosts.saved_by(node).epoch > 0));
     watcher.kill().unwrap();
