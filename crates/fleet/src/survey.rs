@@ -12,6 +12,8 @@ use meridian_cluster::ClusterFile;
 use meridian_model::{GroupId, NodeId, Topology};
 use tokio::runtime::Runtime;
 
+use crate::Canvass;
+
 /// A node that takes longer than this to say how it is counts as silent.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -71,19 +73,35 @@ impl Surveyor {
         Survey { cluster: &self.cluster, topology: &self.topology, nodes }
     }
 
-    /// Surveys until `goal` is reached. `watch` sees each survey that falls short, and may give up.
+    /// One with a newer cluster file than ours, if the survey shows that there is one.
+    pub fn successor(&self, survey: &Survey) -> Result<Option<Self>> {
+        if survey.nodes.iter().flatten().all(|node| node.epoch <= self.cluster.epoch) {
+            return Ok(None);
+        }
+        let newest = Canvass::of(&self.cluster)?.newest;
+        (newest.epoch > self.cluster.epoch).then(|| Self::new(&newest)).transpose()
+    }
+
+    /// Surveys until `goal` is reached, by the newest cluster file that any node has. `watch` sees each
+    /// survey that falls short, and may give up.
     pub fn wait_for(
         &self,
         goal: Goal,
         patience: Duration,
         mut watch: impl FnMut(&Survey) -> Result<()>,
     ) -> Result<()> {
+        let mut successor = None;
         let deadline = Instant::now() + patience;
         // Under load no follower is ever level with its leader. So it must reach where the leader
         // was when all else first looked well.
         let mut log_ends = None;
         loop {
-            let survey = self.survey();
+            let surveyor = successor.as_ref().unwrap_or(self);
+            let survey = surveyor.survey();
+            if let Some(next) = surveyor.successor(&survey)? {
+                (successor, log_ends) = (Some(next), None);
+                continue;
+            }
             let laggard = || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()));
             let shortfall =
                 survey.shortfall(goal).or_else(|| (goal >= Goal::Whole).then(laggard)?);
@@ -167,6 +185,9 @@ impl Survey<'_> {
                         && it.history_digest != digest =>
                 {
                     format!("has another epoch {} of the cluster file: see the runbook", it.epoch)
+                }
+                Ok(it) if goal >= Goal::Whole && it.epoch > self.cluster.epoch => {
+                    format!("has epoch {} of the cluster file, unlike this copy", it.epoch)
                 }
                 Ok(_) => return None,
             };

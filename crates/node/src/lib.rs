@@ -59,6 +59,8 @@ struct Node {
     cadence: Arc<cadence::Cadence>,
     /// The newest cluster file that it follows.
     cluster: ArcSwap<ClusterFile>,
+    /// Held from reading the file to following it, so that epochs are followed in order.
+    following: parking_lot::Mutex<()>,
     lanes: Arc<lane::Lanes>,
     transport: Arc<peers::Transport>,
     clock: Clock,

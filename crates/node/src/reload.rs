@@ -63,12 +63,15 @@ pub async fn ask_peers(node: Arc<Node>) {
 }
 
 impl Node {
-    /// Saves the epochs of another copy of the file that continue ours. They are followed shortly.
-    pub(crate) async fn adopt(&self, text: String) -> meridian_cluster::Result<()> {
-        let followed = self.cluster.load_full();
+    /// Saves the epochs of another copy of the file that continue ours.
+    /// They are followed before it returns, so that whoever asks next is told of them.
+    pub(crate) async fn adopt(self: &Arc<Self>, text: String) -> meridian_cluster::Result<()> {
+        let node = self.clone();
         let save = move || {
+            let _turn = node.following.lock();
+            let followed = node.cluster.load_full();
             let offered = ClusterFile::parse(&text, &followed.path)?;
-            followed.adopt(&followed.extended_by(&offered)?).map(drop)
+            node.follow(followed.adopt(&followed.extended_by(&offered)?)?)
         };
         tokio::task::spawn_blocking(save).await.expect("a panic ends the process")
     }
@@ -78,6 +81,7 @@ impl Node {
         // The text is compared, because a file's times and size can survive a change.
         let mut seen = None;
         loop {
+            let turn = self.following.lock();
             let text = std::fs::read_to_string(&path).map_err(|error| error.kind());
             if seen.as_ref() != Some(&text) {
                 let followed = match &text {
@@ -92,6 +96,7 @@ impl Node {
                 }
                 seen = Some(text);
             }
+            drop(turn);
             std::thread::sleep(PERIOD);
         }
     }

@@ -104,6 +104,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         store,
         access,
         is_leaving: false.into(),
+        following: ().into(),
         files_refused: 0.into(),
         last_survey,
     });

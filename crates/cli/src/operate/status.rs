@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use meridian_api::pb::group_status::Role;
-use meridian_fleet::{Canvass, Goal, Survey, Surveyor, running};
+use meridian_fleet::{Goal, Survey, Surveyor, running};
 use serde::Serialize;
 
 use crate::common::{ClusterArg, Output, table};
@@ -89,7 +89,7 @@ struct MasterReport {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let surveyor = Surveyor::new(&Canvass::of(&args.cluster.load()?)?.newest)?;
+    let surveyor = Surveyor::new(&args.cluster.load()?)?;
     let waited = args.wait.map_or(Ok(()), |state| {
         let goal = match state {
             State::Led => Goal::Led,
@@ -99,7 +99,10 @@ pub fn run(args: Args) -> Result<()> {
         };
         surveyor.wait_for(goal, Duration::from_secs(args.timeout_s.into()), |_| Ok(()))
     });
-    args.output.print(&report(&surveyor.survey(), args.groups), render)?;
+    let survey = surveyor.survey();
+    let successor = surveyor.successor(&survey)?;
+    let survey = successor.as_ref().map_or(survey, Surveyor::survey);
+    args.output.print(&report(&survey, args.groups), render)?;
     waited
 }
 

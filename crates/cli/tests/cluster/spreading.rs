@@ -1,5 +1,7 @@
 //! How a new epoch of the cluster file reaches nodes that each have a copy of their own.
 
+use std::process::Stdio;
+
 use meridian_client::{Cause, Courier, Role};
 use meridian_cluster::{Change, ClusterFile, Lead, LocalLayout};
 use meridian_fleet::{
@@ -122,6 +124,7 @@ fn across_regions_a_watcher_gives_a_hot_group_room_with_no_one_copying_a_file() 
     let traffic = Traffic::start(&hosts.cluster.fleet, load).unwrap();
     let mut command = hosts.cluster.fleet.command("rebalance");
     command.args(["--watch", "--seconds", "1", "--above", "1"]);
+    command.stderr(Stdio::null());
     let mut watcher = spawn(command, Lifetime::Tied).unwrap();
     eventually("every node has a pin", || (0..6).all(|node| hosts.saved_by(node).epoch > 0));
     watcher.kill().unwrap();
