@@ -29,7 +29,9 @@ pub struct Paging {
 fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
     Some(match message {
         LedgerMessage::Ask { stamp, query, .. } => match query {
-            Query::Transfer(transfer) => Read::Decision(transfer.identity),
+            Query::Transfer(transfer) | Query::HastyTransfer(transfer) => {
+                Read::Decision(transfer.identity)
+            }
             Query::Lookup(identity) => Read::Decision(*identity),
             Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
             Query::Scan { scan, limit } => Read::Page(*scan, *stamp, (*limit).min(PAGE_ROWS_MAX)),

@@ -18,11 +18,14 @@ pub struct Call {
     pub arrived: Monotonic,
     /// The witnessed stamp, or for a read the timestamp that it reads at.
     pub stamp: Timestamp,
+    pub is_hasty: bool,
     pub stage: Stage,
 }
 
 pub enum Stage {
     Stamping,
+    /// It was hasty, so a copy of it may yet take effect.
+    Restamping,
     /// At the gate until the timestamp that it reads at has passed.
     Early,
     Asking(Asking),
@@ -95,12 +98,13 @@ impl Asking {
         self.places.partition_point(|p| p.0 < group)..self.places.partition_point(|p| p.0 <= group)
     }
 
-    pub fn query(&self, request: &Request, group: GroupId) -> Query {
+    pub fn query(&self, request: &Request, is_hasty: bool, group: GroupId) -> Query {
         match request {
             Request::Now => unreachable!("it has no parts"),
             Request::Open { terms, wallets } => {
                 Query::Open { terms: *terms, wallets: wallets.clone() }
             }
+            Request::Transfer(transfer) if is_hasty => Query::HastyTransfer(transfer.clone()),
             Request::Transfer(transfer) => Query::Transfer(transfer.clone()),
             Request::Lookup(identity) => Query::Lookup(*identity),
             Request::Scan { scan, limit, .. } => Query::Scan { scan: *scan, limit: *limit },

@@ -41,6 +41,7 @@ pub struct Front {
     queue: VecDeque<(Monotonic, Ticket, Request)>,
     witnesses: Witnesses,
     lead: Lead,
+    haste_after: Monotonic,
 }
 
 impl Front {
@@ -56,6 +57,7 @@ impl Front {
             queue: VecDeque::new(),
             witnesses: Witnesses::new(lane),
             lead: Lead::default(),
+            haste_after: Monotonic::ZERO,
         }
     }
 
@@ -102,14 +104,27 @@ impl Front {
         };
         let past = read_at(&request).filter(|&at| at < lane.frontier());
         let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
-        let id = self.calls.insert(|id| Call { id, ticket, request, arrived, stamp, stage });
+        let is_hasty = self.may_hasten(lane, &request);
+        let call = |id| Call { id, ticket, request, arrived, stamp, is_hasty, stage };
+        let id = self.calls.insert(call);
+        lane.counters.hasty += u64::from(is_hasty);
         if let Some(at) = past {
             self.start(lane, id, at);
-        } else if self.witnesses.are_needed(lane) {
+        } else if self.witnesses.are_needed(lane) && !is_hasty {
             self.witnesses.enqueue(id);
         } else {
             self.stamp(lane, id, own.latest);
         }
+    }
+
+    fn may_hasten(&self, lane: &Lane, request: &Request) -> bool {
+        let Request::Transfer(transfer) = request else { return false };
+        let owner = lane.config.topology.sharding.group_of(transfer.identity.owner);
+        lane.now >= self.haste_after
+            && self.witnesses.are_needed(lane)
+            && lane.clock_is_plausible()
+            && lane.routes.leader(owner).is_some_and(|it| it.node == lane.config.me.node)
+            && lane.second_clock_for(transfer).is_some()
     }
 
     pub fn witnessed(
@@ -131,7 +146,9 @@ impl Front {
         let Some(call) = self.calls.get(id) else { return };
         if matches!(call.request, Request::Transfer(_)) {
             lane.counters.stamp_wait_nanos += (lane.now - call.arrived).as_nanos() as u64;
-            return self.start(lane, id, stamp + self.lead.span(lane));
+            // Not below a hasty stamp, so that what is invalid now is so for a late hasty copy too.
+            let stamp = call.stamp.max(stamp + self.lead.span(lane));
+            return self.start(lane, id, stamp);
         }
         let at = match call.request {
             Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),
@@ -187,7 +204,15 @@ impl Front {
                 }
                 return;
             }
-            Answer::Again => {
+            Answer::Again | Answer::NeedsWitness if call.is_hasty => {
+                if matches!(answer, Answer::Again) {
+                    self.haste_after = lane.now + timing::HASTE_PAUSE;
+                }
+                lane.counters.hasty_returned += 1;
+                (call.is_hasty, call.stage) = (false, Stage::Restamping);
+                return self.witnesses.enqueue(id);
+            }
+            Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
                 part.not_before = lane.now + lane.jitter(backoff(&call.request, part.tries));
                 part.sent = None;
@@ -351,7 +376,7 @@ fn send(lane: &mut Lane, call: &mut Call, at: usize) {
     let group = asking.parts[at].group;
     let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
     let sent = nearby.or_else(|| lane.route(group)).map(|to| {
-        let query = asking.query(&call.request, group);
+        let query = asking.query(&call.request, call.is_hasty, group);
         lane.ask(to, group, LedgerMessage::Ask { call: call.id, stamp: call.stamp, query })
     });
     let part = &mut asking.parts[at];

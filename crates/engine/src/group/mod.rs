@@ -104,7 +104,10 @@ impl<B: Book> Group<B> {
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
                 wallets.iter().for_each(|&wallet| book.prefetch_wallet(wallet, step));
             }
-            LedgerMessage::Ask { query: Query::Transfer(transfer), .. } => {
+            LedgerMessage::Ask {
+                query: Query::Transfer(transfer) | Query::HastyTransfer(transfer),
+                ..
+            } => {
                 book.prefetch_wallet(transfer.identity.owner, step);
                 if step == 0 {
                     book.prefetch_decision(transfer.identity);

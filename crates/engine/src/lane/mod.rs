@@ -3,6 +3,7 @@
 mod balance;
 mod counters;
 mod gate;
+mod haste;
 mod linger;
 mod links;
 mod routes;

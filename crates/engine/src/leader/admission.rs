@@ -3,7 +3,9 @@
 //! An identity has one transfer under way at a time, and none once it has an outcome. What the
 //! wallets allow is ruled by [`holds`](super::holds), and an attempt is the coordinator's.
 
-use meridian_model::{Currency, Endpoint, Few, Identity, Invalid, Outcome, Transfer, Verdict};
+use meridian_model::{
+    Currency, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+};
 use meridian_time::{Span, Timestamp};
 
 use super::holds::{Age, Bid, Loan, Place, Ruling, Waiter};
@@ -28,6 +30,8 @@ pub struct Underway {
     pub stamp: Timestamp,
     /// The stamp of the first request for this identity, which gives it its age.
     pub since: Timestamp,
+    /// Set if `stamp` is from one clock: the participant that adds the second.
+    pub second_clock: Option<GroupId>,
     losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
     may_hope: bool,
@@ -56,6 +60,7 @@ impl Underway {
             caller,
             stamp,
             since: stamp,
+            second_clock: None,
             losses: 0,
             may_hope: true,
             transfer,
@@ -98,10 +103,33 @@ impl Underway {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
-        let identity = transfer.identity;
+        self.take_transfer(caller, stamp, None, transfer);
+    }
+
+    /// This may be a late copy of a request that has since been rejected, under a later stamp.
+    pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
+        let is_sound = caller.front.node == self.lane.config.me.node
+            && !self.ledger.state.rejections.any_since(stamp);
+        match self.lane.second_clock_for(&transfer).filter(|_| is_sound) {
+            None => self.answer(caller, stamp, Answer::NeedsWitness),
+            second_clock => self.take_transfer(caller, stamp, second_clock, transfer),
+        }
+    }
+
+    #[inline]
+    fn take_transfer(
+        &mut self,
+        caller: Caller,
+        stamp: Timestamp,
+        second_clock: Option<GroupId>,
+        transfer: Transfer,
+    ) {
+        let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
         if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
                 return;
+            } else if is_hasty {
+                return self.answer(caller, stamp, Answer::NeedsWitness);
             } else if underway.joiners.len() >= JOINERS_MAX {
                 return self.answer(caller, stamp, Answer::Again);
             }
@@ -128,9 +156,10 @@ impl<B: Book> Leader<'_, B> {
             Ok(postings) => {
                 let mut underway = Underway::new(Some(caller), stamp, transfer, postings);
                 underway.since = self.tenure.seniority.since(identity, stamp);
-                underway.currency = currency;
+                (underway.currency, underway.second_clock) = (currency, second_clock);
                 self.admit(underway);
             }
+            Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
             Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
             // Committing the stamp proves that no newer leader has opened the wallet.
             Err(Unfit::Invalid(why)) => {
@@ -159,6 +188,9 @@ impl<B: Book> Leader<'_, B> {
                 if !self.begin(&mut underway, stamp, ruling == Ruling::Ride) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
+            }
+            _ if underway.second_clock.is_some() => {
+                return self.reply(underway, stamp, Answer::NeedsWitness);
             }
             Ruling::Wait => {
                 self.lane.counters.debits_parked += 1;

@@ -221,8 +221,15 @@ impl<B: Book> Leader<'_, B> {
 
     fn abort(&mut self, serial: Serial, ending: Ending) {
         let attempt = self.tenure.attempts.get_mut(&serial).expect("it is open");
-        attempt.ending = Some(ending);
         let underway = &self.tenure.transfers[&attempt.identity];
+        // A verdict is as of the request's stamp, and one clock does not vouch for that.
+        let ending = match ending {
+            Ending::Declined(_) | Ending::Invalid(_) if underway.second_clock.is_some() => {
+                Ending::Retry
+            }
+            ending => ending,
+        };
+        attempt.ending = Some(ending);
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
@@ -376,6 +383,7 @@ fn send_prepare(
         since: underway.since,
         currency: underway.currency.expect("the owner's own leg has set it"),
         is_funded: underway.is_funded(),
+        needs_clock: underway.second_clock == Some(to),
         legs: legs.copied().collect(),
     };
     lane.ask_leader(to, LedgerMessage::Prepare(prepare))

@@ -267,6 +267,7 @@ impl<B: Book> Leader<'_, B> {
                 let caller = Caller { front: from, call };
                 match query {
                     Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
+                    Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
                     Query::Open { terms, wallets } => self.open(caller, stamp, terms, wallets),
                     read => self.read(caller, stamp, read),
                 }

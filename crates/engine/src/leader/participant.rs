@@ -99,10 +99,22 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.log_then(&Record::Close(stamp), Rare::Vote(to, attempt, vote));
     }
 
+    #[inline]
+    fn witnessed_stamp(&self, from: Endpoint, prepare: &Prepare) -> Option<Timestamp> {
+        if !prepare.needs_clock {
+            return Some(prepare.stamp);
+        }
+        self.lane.second_stamp(prepare.stamp).filter(|_| self.lane.is_other_machine(from.node))
+    }
+
     fn admit_guest(&mut self, from: Endpoint, prepare: Prepare, postings: Few<Posting>) {
         let Prepare { attempt, watermark, identity, is_funded, .. } = prepare;
         let bid = bid(&prepare, &postings);
-        let stamp = self.tenure.stamp_above_floor(prepare.stamp);
+        let Some(stamp) = self.witnessed_stamp(from, &prepare) else {
+            self.lane.counters.hasty_refused += 1;
+            return self.vote(from, attempt, Vote::Busy);
+        };
+        let stamp = self.tenure.stamp_above_floor(stamp);
         let coordinator = Some(from);
         match self.rule(bid) {
             Ruling::Admit => {

@@ -27,6 +27,12 @@ impl Rejections {
         known.or((stamp <= self.forgotten_until).then_some(Answer::Again))
     }
 
+    #[inline]
+    pub fn any_since(&self, stamp: Timestamp) -> bool {
+        let newest = self.by_stamp.last_key_value().map(|(&(newest, _), _)| newest);
+        stamp <= newest.unwrap_or_default().max(self.forgotten_until)
+    }
+
     pub fn remember(&mut self, stamp: Timestamp, call: CallId, why: Invalid) {
         self.by_stamp.insert((stamp, call), why);
         // A front has given up on a request of this age, so refusing those costs nothing.

@@ -168,6 +168,8 @@ pub enum LedgerMessage {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     Transfer(Transfer),
+    /// Its stamp is from the front's clock alone, and a participant is to add the second.
+    HastyTransfer(Transfer),
     Open {
         terms: Terms,
         wallets: Vec<WalletId>,
@@ -188,6 +190,8 @@ pub enum Query {
 pub enum Answer {
     /// Nothing is decided. Ask again shortly.
     Again,
+    /// The same for a hasty transfer, which is to come back at once with a witnessed stamp.
+    NeedsWitness,
     NotLeader,
     Invalid(Invalid),
     Outcome(Outcome),
@@ -214,6 +218,8 @@ pub struct Prepare {
     pub currency: Currency,
     /// Whether all the transfer's debits are in the owner's group, which has admitted them.
     pub is_funded: bool,
+    /// Whether `stamp` lacks its second clock, which this participant must add.
+    pub needs_clock: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
 }

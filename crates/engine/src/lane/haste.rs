@@ -1,0 +1,52 @@
+//! Rule 1 without a trip to a witness, for a transfer that must visit another machine anyway.
+//!
+//! A *hasty* transfer is stamped by its front's clock alone. One participant, on another machine,
+//! prepares it at or above its own `latest`. The attempt cannot commit without that Prepare, nor
+//! below it. So a hasty transfer may end as a commit and in no other way: for a decline, a wait or
+//! an error it goes back to its front, to be stamped with a witness after all.
+//!
+//! Each of the two clocks counts only if it is near another's, so one that is far ahead does not
+//! get into a log.
+
+use meridian_model::{GroupId, Transfer};
+use meridian_time::{Span, Timestamp};
+
+use super::Lane;
+
+/// How far a reading may be above another machine's, which is a hop old and may be narrower.
+const AHEAD_MAX: Span = Span::from_millis(25);
+
+impl Lane {
+    /// Whether another machine has lately told of a time not far below our `latest`.
+    #[inline]
+    pub fn clock_is_plausible(&self) -> bool {
+        self.clock.is_ok_and(|own| own.latest <= self.frontier() + AHEAD_MAX)
+    }
+
+    /// The participant that would give the second reading. A far one would find the first too old.
+    #[inline]
+    pub fn second_clock_for(&self, transfer: &Transfer) -> Option<GroupId> {
+        let sharding = self.config.topology.sharding;
+        let owner = sharding.group_of(transfer.identity.owner);
+        let mut found = None;
+        for leg in transfer.legs.iter().filter(|leg| leg.wallet != transfer.identity.owner) {
+            // It could be declined there, and a round of replication would be lost.
+            if leg.change < 0 {
+                return None;
+            }
+            let group = sharding.group_of(leg.wallet);
+            let suits = |node| self.is_other_machine(node) && self.is_in_our_region(node);
+            if group != owner && self.routes.leader(group).is_some_and(|it| suits(it.node)) {
+                found = found.or(Some(group));
+            }
+        }
+        found
+    }
+
+    /// As that participant: the stamp that both clocks vouch for.
+    #[inline]
+    pub fn second_stamp(&self, first: Timestamp) -> Option<Timestamp> {
+        let latest = self.clock.ok()?.latest;
+        (latest <= first + AHEAD_MAX).then(|| first.max(latest))
+    }
+}
