@@ -25,10 +25,10 @@ const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
 const BRISK_NODES_MAX: usize = 5;
 const WEIGHING: Duration = Duration::from_millis(200);
 /// Beyond this share of the host's CPU, threads begin to queue for a core.
-const BUSY_WANTED: f32 = 0.45;
+const BUSY_WANTED: f32 = 0.6;
 /// A full host is thrifty within half a second, and an idle one brisk again within three.
-const RISE: f32 = 0.8;
-const FALL: f32 = 0.15;
+const RISE: f32 = 1.0;
+const FALL: f32 = 0.12;
 /// A long wave costs the most latency, so it comes last.
 const LONG_WAVE_FROM: f32 = 0.9;
 const LONG_WAVE_UNTIL: f32 = 0.6;
@@ -143,7 +143,7 @@ mod tests {
     #[test]
     fn it_waits_no_longer_than_the_host_needs() {
         let cadence = Cadence::default();
-        settle(&cadence, 48, 0.6, 1.0);
+        settle(&cadence, 48, 0.7, 1.0);
         assert_eq!((cadence.wave(), cadence.thrift()), (2 * WAVE, 1.0));
         assert!((settle(&cadence, 48, 0.2, 1.0) - BUSY_WANTED).abs() < 0.05);
         assert_eq!(cadence.wave(), WAVE);
