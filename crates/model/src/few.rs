@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
 /// A list that needs no allocation for up to three items, which covers nearly every transfer.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Few<T>(SmallVec<[T; 3]>);
 
 impl<T> Default for Few<T> {
@@ -29,9 +29,22 @@ impl<T> DerefMut for Few<T> {
     }
 }
 
+/// `SmallVec`'s own way of collecting is made for long lists, and takes 80 instructions to start.
 impl<T> FromIterator<T> for Few<T> {
+    #[inline(always)]
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        Self(items.into_iter().collect())
+        let mut few = Self::default();
+        for item in items {
+            few.push(item);
+        }
+        few
+    }
+}
+
+impl<T: Clone> Clone for Few<T> {
+    #[inline]
+    fn clone(&self) -> Self {
+        self.iter().cloned().collect()
     }
 }
 

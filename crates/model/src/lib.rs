@@ -1,7 +1,8 @@
 //! The ledger's vocabulary, shared by nodes, clients and the simulator. It holds no behaviour
-//! beyond checking its own invariants.
+//! beyond checking its own invariants and spelling itself.
 
 mod few;
+pub mod packing;
 mod prefetch;
 mod request;
 mod settings;

@@ -5,10 +5,10 @@
 
 use std::io;
 
-use meridian_engine::{Decision, Serial, Slot};
-use meridian_model::{
-    Currency, Few, Identity, Leg, Outcome, Position, Terms, Transfer, Verdict, WalletId,
-};
+use meridian_engine::{Decision, PackedDecision, Serial, Slot};
+use meridian_model::packing::Unpacker;
+pub use meridian_model::packing::{put_signed, put_unsigned};
+use meridian_model::{Currency, Identity, Outcome, Position, Terms, Verdict, WalletId};
 use meridian_time::Timestamp;
 
 use crate::failure::{damaged, ensure};
@@ -17,8 +17,8 @@ pub const POSITION_BYTES: usize = 32;
 pub const POSTING_KEY_BYTES: usize = 4 + POSITION_BYTES;
 pub type PositionKey = [u8; POSITION_BYTES];
 
+const CONFIRMED: u8 = 0;
 const DECLINED: u8 = 1;
-const HAS_CURRENCY: u8 = 2;
 
 #[inline]
 pub fn timestamp_key(timestamp: Timestamp) -> [u8; 8] {
@@ -42,24 +42,6 @@ pub fn posting_key(slot: Slot, position: Position) -> [u8; POSTING_KEY_BYTES] {
     key
 }
 
-/// Seven bits a byte. The first byte's trailing zeros count the others, so neither writing nor
-/// reading branches on the length. After a zero byte come all 64 bits.
-#[inline]
-pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
-    let more = (value | 1).ilog2() / 7;
-    if more >= 8 {
-        out.push(0);
-        return out.extend_from_slice(&value.to_le_bytes());
-    }
-    out.extend_from_slice(&((value << 1 | 1) << more).to_le_bytes());
-    out.truncate(out.len() - 7 + more as usize);
-}
-
-#[inline]
-pub fn put_signed(out: &mut Vec<u8>, value: i64) {
-    put_unsigned(out, ((value << 1) ^ (value >> 63)) as u64);
-}
-
 /// Bytes not yet decoded.
 pub struct Input<'a>(pub &'a [u8]);
 
@@ -76,24 +58,20 @@ impl<'a> Input<'a> {
 
     #[inline]
     pub fn unsigned(&mut self) -> io::Result<u64> {
-        let word = u64::from_le_bytes(
-            self.0
-                .first_chunk()
-                .copied()
-                .unwrap_or_else(|| std::array::from_fn(|at| self.0.get(at).copied().unwrap_or(0))),
-        );
-        let bytes = (word as u8).trailing_zeros() + 1;
-        if bytes > 8 {
-            return self.bytes(1).and_then(|_| self.array()).map(u64::from_le_bytes);
-        }
-        self.bytes(bytes as usize)?;
-        Ok(word << (64 - 8 * bytes) >> (64 - 7 * bytes))
+        self.unpack(Unpacker::unsigned)
     }
 
     #[inline]
     pub fn signed(&mut self) -> io::Result<i64> {
-        let value = self.unsigned()?;
-        Ok((value >> 1) as i64 ^ -((value & 1) as i64))
+        self.unpack(Unpacker::signed)
+    }
+
+    #[inline]
+    fn unpack<T>(&mut self, read: impl FnOnce(&mut Unpacker<'a>) -> Option<T>) -> io::Result<T> {
+        let mut rest = Unpacker(self.0);
+        let value = read(&mut rest).ok_or_else(|| damaged("a row is cut short"))?;
+        self.0 = rest.0;
+        Ok(value)
     }
 
     #[inline]
@@ -115,52 +93,37 @@ impl<'a> Input<'a> {
     }
 }
 
-pub fn position_of(decision: &Decision) -> Position {
-    Position { timestamp: decision.outcome.timestamp, identity: decision.transfer.identity }
-}
-
-pub fn decision_bytes_max(decision: &Decision) -> usize {
-    64 + 20 * decision.transfer.legs.len() + decision.transfer.reference.len()
+pub fn decision_bytes_max(decision: &PackedDecision) -> usize {
+    // Three numbers, each of which is written as a whole word before it is cut to size.
+    1 + 3 * 9 + decision.content.len()
 }
 
 /// Writes all of a decision but its position, which is in its key.
-pub fn put_decision(out: &mut Vec<u8>, decision: &Decision) {
-    let Decision { transfer, outcome: Outcome { verdict, timestamp: _ }, attempt } = decision;
-    let Transfer { identity: _, legs, currency, reference } = transfer;
-    let declined = if *verdict == Verdict::Confirmed { 0 } else { DECLINED };
-    out.push(declined | currency.map_or(0, |_| HAS_CURRENCY));
-    if let Verdict::Declined { wallet } = verdict {
-        put_unsigned(out, *wallet);
+#[inline]
+pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
+    match decision.verdict {
+        Verdict::Confirmed => out.push(CONFIRMED),
+        Verdict::Declined { wallet } => {
+            out.push(DECLINED);
+            put_unsigned(out, wallet);
+        }
     }
-    if let Some(currency) = currency {
-        out.extend_from_slice(&currency.0);
-    }
-    put_unsigned(out, attempt.term);
-    put_unsigned(out, attempt.sequence);
-    put_unsigned(out, legs.len() as u64);
-    for leg in legs.iter() {
-        put_unsigned(out, leg.wallet);
-        put_signed(out, leg.change);
-    }
-    out.extend_from_slice(reference.as_bytes());
+    put_unsigned(out, decision.attempt.term);
+    put_unsigned(out, decision.attempt.sequence);
+    out.extend_from_slice(decision.content);
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
     let mut input = Input(bytes);
-    let [flags] = input.array()?;
-    let verdict = match flags & DECLINED {
-        0 => Verdict::Confirmed,
-        _ => Verdict::Declined { wallet: input.unsigned()? },
+    let verdict = match input.array()? {
+        [CONFIRMED] => Verdict::Confirmed,
+        [DECLINED] => Verdict::Declined { wallet: input.unsigned()? },
+        _ => return Err(damaged("a decision has no verdict")),
     };
-    let currency = (flags & HAS_CURRENCY != 0).then(|| input.array().map(Currency)).transpose()?;
     let attempt = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-    let mut legs = Few::default();
-    for _ in 0..input.unsigned()? {
-        legs.push(Leg { wallet: input.unsigned()?, change: input.signed()? });
-    }
-    let reference = str::from_utf8(input.0).map_err(damaged)?.into();
+    let transfer = Unpacker(input.0).transfer(position.identity);
     Ok(Decision {
-        transfer: Transfer { identity: position.identity, legs, currency, reference },
+        transfer: transfer.ok_or_else(|| damaged("a decision's transfer is malformed"))?,
         outcome: Outcome { verdict, timestamp: position.timestamp },
         attempt,
     })
@@ -202,6 +165,8 @@ impl Opening {
 
 #[cfg(test)]
 mod tests {
+    use meridian_model::{Leg, Transfer};
+
     use super::*;
     use crate::testing::mutations;
 
@@ -223,20 +188,6 @@ mod tests {
     }
 
     #[test]
-    fn numbers_of_every_length_round_trip_unless_cut_short() {
-        for value in (0..64).flat_map(|bit| [1 << bit, (1 << bit) - 1, u64::MAX >> bit]) {
-            let mut bytes = Vec::new();
-            put_unsigned(&mut bytes, value);
-            assert!(Input(&bytes[..bytes.len() - 1]).unsigned().is_err());
-            for rest in [&[][..], &[0xff; 9]] {
-                let followed = [&bytes, rest].concat();
-                let mut input = Input(&followed);
-                assert_eq!((input.unsigned().unwrap(), input.0), (value, rest));
-            }
-        }
-    }
-
-    #[test]
     fn a_decision_round_trips_and_its_mutations_never_panic() {
         let legs = [(1, -i64::MAX), (u64::MAX, i64::MAX)];
         let legs = legs.into_iter().map(|(wallet, change)| Leg { wallet, change }).collect();
@@ -248,9 +199,11 @@ mod tests {
             },
             attempt: Serial { term: u64::MAX, sequence: 3 },
         };
-        let (position, mut bytes) = (position_of(&original), Vec::new());
-        put_decision(&mut bytes, &original);
-        assert!(bytes.len() <= decision_bytes_max(&original));
+        let (mut content, mut bytes) = (Vec::new(), Vec::new());
+        let packed = original.pack(&mut content);
+        put_decision(&mut bytes, &packed);
+        assert!(bytes.len() <= decision_bytes_max(&packed));
+        let position = packed.position;
         assert_eq!(decision(position, &bytes).unwrap(), original);
         assert!(mutations(&bytes, 20_000).filter(|m| decision(position, m).is_err()).count() > 0);
     }

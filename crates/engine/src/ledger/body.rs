@@ -4,12 +4,13 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{Currency, Few, Identity, Leg, Outcome, Transfer};
-use smallvec::SmallVec;
+use meridian_model::packing::{Unpacker, put_content, put_signed, put_unsigned};
+use meridian_model::{Few, Identity, Transfer};
 
-use super::packing::{Unpacker, put_signed, put_unsigned};
-use crate::ports::{Decision, Serial, Slot};
+use crate::ports::Slot;
 
+/// With its length and its tag, a cache line. That is enough for a payment with a fee.
+const SHORT_BYTES: usize = 62;
 const INTACT: &str = "a body that passed its checksum unpacks";
 
 /// A leg whose wallet has been looked up.
@@ -19,117 +20,118 @@ pub struct Posting {
     pub change: i64,
 }
 
-/// The group's own postings, the identity, and in the owner's group the rest of the transfer.
-#[derive(Default)]
-pub struct Body(SmallVec<[u8; 56]>);
+/// The identity, the group's own postings, and in the owner's group the rest of the transfer.
+pub enum Body {
+    Short { length: u8, bytes: [u8; SHORT_BYTES] },
+    Long(Box<[u8]>),
+}
 
+#[inline(always)]
 pub fn pack(out: &mut Vec<u8>, postings: &[Posting], identity: Identity) {
+    out.extend_from_slice(&identity.id.to_le_bytes());
+    put_unsigned(out, identity.owner);
     put_unsigned(out, postings.len() as u64);
     for posting in postings {
         put_unsigned(out, posting.slot.into());
         put_signed(out, posting.change);
     }
-    put_unsigned(out, identity.owner);
-    out.extend_from_slice(&identity.id.to_le_bytes());
 }
 
+#[inline(always)]
 pub fn pack_with_transfer(out: &mut Vec<u8>, postings: &[Posting], transfer: &Transfer) {
     pack(out, postings, transfer.identity);
-    put_unsigned(out, (transfer.legs.len() as u64) << 1 | u64::from(transfer.currency.is_some()));
-    for leg in transfer.legs.iter() {
-        put_unsigned(out, leg.wallet);
-        put_signed(out, leg.change);
-    }
-    transfer.currency.inspect(|currency| out.extend_from_slice(&currency.0));
-    out.extend_from_slice(transfer.reference.as_bytes());
+    put_content(out, transfer);
 }
 
-/// Returns the identity, and the transfer's bytes if there are any.
+/// Returns the identity, and the bytes behind the postings.
 #[inline(always)]
-fn unpack(bytes: &[u8], mut each: impl FnMut(Posting)) -> Option<(Identity, Unpacker<'_>)> {
+fn unpack(bytes: &[u8], mut each: impl FnMut(Identity, Posting)) -> Option<(Identity, &[u8])> {
     let mut input = Unpacker(bytes);
+    let identity = Identity { id: u128::from_le_bytes(input.array()?), owner: input.unsigned()? };
     for _ in 0..input.unsigned()? {
-        each(Posting { slot: input.small()?, change: input.signed()? });
+        each(identity, Posting { slot: input.small()?, change: input.signed()? });
     }
-    Some((Identity { owner: input.unsigned()?, id: u128::from_le_bytes(input.array()?) }, input))
+    Some((identity, input.0))
 }
 
-#[inline(always)]
-fn unpack_transfer(mut input: Unpacker, into: &mut Transfer) -> Option<()> {
-    let shape = input.unsigned()?;
-    for _ in 0..shape >> 1 {
-        into.legs.push(Leg { wallet: input.unsigned()?, change: input.signed()? });
+impl Default for Body {
+    #[inline]
+    fn default() -> Self {
+        Self::Short { length: 0, bytes: [0; SHORT_BYTES] }
     }
-    if shape & 1 == 1 {
-        into.currency = Some(Currency(input.array()?));
-    }
-    if !input.0.is_empty() {
-        into.reference = str::from_utf8(input.0).ok()?.into();
-    }
-    Some(())
-}
-
-#[inline(always)]
-fn blank(identity: Identity) -> Transfer {
-    Transfer { identity, legs: Few::default(), currency: None, reference: Box::default() }
 }
 
 impl Body {
     fn new(packed: &[u8]) -> Self {
-        Self(SmallVec::from_slice(packed))
+        let mut body = Self::default();
+        body.fill(packed);
+        body
     }
 
     /// In place, because moving a body that was only just written stalls the processor.
     #[inline]
     pub fn fill(&mut self, packed: &[u8]) {
-        self.0.extend_from_slice(packed);
+        match self {
+            Self::Short { length, bytes } if packed.len() <= SHORT_BYTES => {
+                *length = packed.len() as u8;
+                bytes[..packed.len()].copy_from_slice(packed);
+            }
+            _ => *self = Self::Long(packed.into()),
+        }
+    }
+
+    /// The bytes and their padding, and how many are not padding. A number is much quicker to read
+    /// with some bytes behind it.
+    #[inline(always)]
+    fn padded(&self) -> (&[u8], usize) {
+        match self {
+            Self::Short { length, bytes } => (bytes, usize::from(*length)),
+            Self::Long(bytes) => (bytes, bytes.len()),
+        }
+    }
+
+    /// Shows each posting. Returns the identity and the transfer's content, still packed, which is
+    /// empty except in the owner's group.
+    #[inline(always)]
+    pub fn unpack(&self, each: impl FnMut(Identity, Posting)) -> (Identity, &[u8]) {
+        let (bytes, length) = self.padded();
+        let (identity, rest) = unpack(bytes, each).expect(INTACT);
+        (identity, &bytes[bytes.len() - rest.len()..length])
     }
 
     #[inline(always)]
-    pub fn for_each_posting(&self, each: impl FnMut(Posting)) {
-        unpack(&self.0, each).expect(INTACT);
+    pub fn for_each_posting(&self, mut each: impl FnMut(Posting)) {
+        unpack(self.padded().0, |_, posting| each(posting)).expect(INTACT);
     }
 
-    #[inline]
     pub fn postings(&self) -> Few<Posting> {
         let mut postings = Few::default();
         self.for_each_posting(|posting| postings.push(posting));
         postings
     }
 
-    #[inline]
     pub fn identity(&self) -> Identity {
-        unpack(&self.0, drop).expect(INTACT).0
+        self.unpack(|_, _| ()).0
     }
 
     /// Only the owner's group has it.
     pub fn transfer(&self) -> Transfer {
-        let (identity, rest) = unpack(&self.0, drop).expect(INTACT);
-        let mut transfer = blank(identity);
-        unpack_transfer(rest, &mut transfer).expect(INTACT);
-        transfer
-    }
-
-    /// The same as part of a decision, which is lent so that it need not be moved.
-    #[inline(always)]
-    pub fn with_decision(&self, outcome: Outcome, attempt: Serial, take: impl FnOnce(&Decision)) {
-        let (identity, rest) = unpack(&self.0, drop).expect(INTACT);
-        let mut decision = Decision { transfer: blank(identity), outcome, attempt };
-        unpack_transfer(rest, &mut decision.transfer).expect(INTACT);
-        take(&decision);
+        let (identity, content) = self.unpack(|_, _| ());
+        Unpacker(content).transfer(identity).expect(INTACT)
     }
 
     #[cfg(any(test, feature = "sabotage"))]
     pub fn is_intact(packed: &[u8]) -> bool {
-        unpack(packed, drop).is_some_and(|(id, rest)| {
-            rest.0.is_empty() || unpack_transfer(rest, &mut blank(id)).is_some()
+        unpack(packed, |_, _| ()).is_some_and(|(identity, content)| {
+            content.is_empty() || Unpacker(content).transfer(identity).is_some()
         })
     }
 }
 
 impl BorshSerialize for Body {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        self.0[..].serialize(writer)
+        let (bytes, length) = self.padded();
+        bytes[..length].serialize(writer)
     }
 }
 
@@ -141,11 +143,15 @@ impl BorshDeserialize for Body {
 
 #[test]
 fn a_transfer_comes_back_whole_at_the_extremes() {
-    let legs = [(u64::MAX, i64::MAX), (0, -i64::MAX + 7), (1 << 40, -7)];
-    let legs: Few<_> = legs.into_iter().map(|(wallet, change)| Leg { wallet, change }).collect();
+    use meridian_model::{Currency, Leg};
+    let (short, long) =
+        ([(1, 5), (0, 2), (9, -7)], [(u64::MAX, i64::MAX), (0, -i64::MAX + 7), (1 << 40, -7)]);
     let postings = [Posting { slot: Slot::MAX, change: -7 }];
-    for (currency, reference) in [(None, ""), (Some(Currency(*b"EUR")), ""), (None, "août")] {
-        let transfer = Transfer::new(u128::MAX, None, legs.clone(), currency, reference.into());
+    let extras = [(None, ""), (Some(Currency(*b"EUR")), ""), (None, "août")];
+    for (legs, (currency, reference)) in extras.into_iter().flat_map(|it| [(short, it), (long, it)])
+    {
+        let legs = legs.into_iter().map(|(wallet, change)| Leg { wallet, change }).collect();
+        let transfer = Transfer::new(u128::MAX, None, legs, currency, reference.into());
         let (transfer, mut packed) = (transfer.unwrap(), vec![]);
         pack_with_transfer(&mut packed, &postings, &transfer);
         assert!(Body::is_intact(&packed) && !Body::is_intact(&packed[..9]));

@@ -7,11 +7,11 @@
 //! This is on disk: a change needs a new `FORMAT` in the store.
 
 use borsh::BorshDeserialize;
+use meridian_model::packing::{Unpacker, put_signed, put_unsigned};
 use meridian_model::{Identity, Transfer};
 use meridian_time::Timestamp;
 
 use super::body::{self, Posting};
-use super::packing::{Unpacker, put_signed, put_unsigned};
 use super::record::{PrepareNumber, Record};
 use crate::ports::Serial;
 use crate::wire::{self, AttemptId};

@@ -9,7 +9,6 @@
 
 mod body;
 mod entry;
-mod packing;
 mod reads;
 mod record;
 mod rejections;
@@ -18,11 +17,11 @@ mod ring;
 mod visitors;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, Outcome, Position, Verdict};
+use meridian_model::{GroupId, Position, Verdict};
 use meridian_time::{Span, Timestamp};
 use smallvec::SmallVec;
 
-use crate::ports::{Book, Serial};
+use crate::ports::{Book, PackedDecision, Serial};
 use crate::wire::AttemptId;
 pub use body::{Body, Posting};
 pub use entry::Draft;
@@ -195,12 +194,18 @@ impl<B: Book> Ledger<B> {
         }
         assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
         self.state.rides.decided(number, Some(timestamp));
-        let (body, book) = (&prepared.body, &mut self.book);
-        let position = Position { timestamp, identity: body.identity() };
-        body.for_each_posting(|posting| book.post(posting.slot, position, posting.change));
+        let book = &mut self.book;
+        let (identity, content) = prepared.body.unpack(|identity, posting| {
+            book.post(posting.slot, Position { timestamp, identity }, posting.change);
+        });
         if attempt.owner == self.group {
-            let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
-            body.with_decision(outcome, attempt.serial, |decision| book.decide(decision));
+            let (position, verdict) = (Position { timestamp, identity }, Verdict::Confirmed);
+            book.decide_packed(&PackedDecision {
+                position,
+                verdict,
+                attempt: attempt.serial,
+                content,
+            });
         }
     }
 

@@ -76,17 +76,16 @@ impl<T> Ring<T> {
 
     /// Gives up the vacant places at the front.
     pub fn tidy(&mut self) {
-        while let Some(front) = self.places.front() {
-            if front.is_none() {
-                self.places.drain(..1);
-            } else if self.places.len() > 4 * self.occupied as usize + SLACK {
-                self.stragglers
-                    .extend(self.places.pop_front().flatten().map(|item| (self.first, item)));
-                self.occupied -= 1;
-            } else {
+        loop {
+            let vacant = self.places.iter().take_while(|place| place.is_none()).count();
+            self.places.drain(..vacant);
+            self.first += vacant as u64;
+            if self.places.len() <= 4 * self.occupied as usize + SLACK {
                 break;
             }
-            self.first += 1;
+            let item = self.places[0].take().expect("the vacant ones are gone");
+            self.stragglers.insert(self.first, item);
+            self.occupied -= 1;
         }
         // Going round a buffer that a burst left large would miss the cache at every step.
         if self.places.capacity() > 8 * self.places.len().max(SLACK / 4) {

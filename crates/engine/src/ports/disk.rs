@@ -6,8 +6,10 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, Outcome, Position, Scan, StatementLine, Terms, Transfer, WalletId,
+    Commit, GroupId, Identity, Outcome, Position, Scan, StatementLine, Terms, Transfer, Verdict,
+    WalletId,
 };
 use meridian_time::Timestamp;
 pub use raft::eraftpb::Entry;
@@ -51,6 +53,26 @@ pub struct Decision {
     pub outcome: Outcome,
     /// The attempt that reached this outcome.
     pub attempt: Serial,
+}
+
+impl Decision {
+    /// `content` is scratch space.
+    pub fn pack<'a>(&self, content: &'a mut Vec<u8>) -> PackedDecision<'a> {
+        content.clear();
+        put_content(content, &self.transfer);
+        let Outcome { verdict, timestamp } = self.outcome;
+        let position = Position { timestamp, identity: self.transfer.identity };
+        PackedDecision { position, verdict, attempt: self.attempt, content }
+    }
+}
+
+/// A decision whose transfer is still as the log has it. Most are never read, so never unpacked.
+pub struct PackedDecision<'a> {
+    pub position: Position,
+    pub verdict: Verdict,
+    pub attempt: Serial,
+    /// As [`put_content`] writes it.
+    pub content: &'a [u8],
 }
 
 /// A read that may reach history on disk.
@@ -97,7 +119,10 @@ pub trait Book {
     ) -> Vec<StatementLine>;
 
     /// Called once for an identity.
-    fn decide(&mut self, decision: &Decision);
+    fn decide_packed(&mut self, decision: &PackedDecision);
+    fn decide(&mut self, decision: &Decision) {
+        self.decide_packed(&decision.pack(&mut Vec::with_capacity(64)));
+    }
     /// Asked for every new transfer, so a miss must be cheap.
     fn decision(&self, identity: Identity) -> Option<Decision>;
     /// The first `limit` confirmed decisions above `after` and at or below `until`, in order.

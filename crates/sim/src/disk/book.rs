@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use meridian_engine::{Account, Book, Decision, PagingIn, Read, Slot};
+use meridian_engine::{Account, Book, Decision, PackedDecision, PagingIn, Read, Slot};
+use meridian_model::packing::Unpacker;
 use meridian_model::{
-    Commit, Identity, Position, StatementLine, Terms, Verdict, WalletId, scatter,
+    Commit, Identity, Outcome, Position, StatementLine, Terms, Verdict, WalletId, scatter,
 };
 use meridian_time::Timestamp;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -131,7 +132,11 @@ impl Book for MemoryBook {
         lines.filter(|line| line.position > after).take(limit).collect()
     }
 
-    fn decide(&mut self, decision: &Decision) {
+    fn decide_packed(&mut self, packed: &PackedDecision) {
+        let PackedDecision { position, verdict, attempt, content } = *packed;
+        let transfer = Unpacker(content).transfer(position.identity).expect("it is well formed");
+        let outcome = Outcome { verdict, timestamp: position.timestamp };
+        let decision = Decision { transfer, outcome, attempt };
         let decisions = &mut self.0.lock().live.decisions;
         let earlier = decisions.insert(decision.transfer.identity, Arc::new(decision.clone()));
         assert_eq!(earlier, None, "decided again, as {decision:?}");

@@ -15,7 +15,7 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::{Account, Decision, PagingIn, Read, Slot};
+use meridian_engine::{Account, Decision, PackedDecision, PagingIn, Read, Slot};
 use meridian_model::{
     Commit, Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, WalletId,
 };
@@ -231,7 +231,8 @@ impl meridian_engine::Book for Book {
         firsts.into_rows().into_iter().map(line).collect()
     }
 
-    fn decide(&mut self, decision: &Decision) {
+    #[inline]
+    fn decide_packed(&mut self, decision: &PackedDecision) {
         self.refresh();
         self.active.decisions.push(decision);
     }

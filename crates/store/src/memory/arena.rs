@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 /// to the chunks of 40M wallets stay in cache.
 pub const CHUNK_WORDS: usize = 2_048;
 const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
-const WRITE_AHEAD_BYTES: usize = 320;
+pub const WRITE_AHEAD_BYTES: usize = 320;
 const REGION_BYTES: usize = 16 << 20;
 /// With fewer free chunks than this, another region is made ready.
 const RESERVE_CHUNKS: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;
@@ -130,12 +130,14 @@ impl<T: Pod> Arena<T> {
     #[inline]
     pub fn push(&mut self, row: T) -> u32 {
         let index = self.len;
-        if index as usize == self.chunks.len() * Self::ROWS {
+        self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
+        let (chunk, at) = (index as usize / Self::ROWS, index as usize % Self::ROWS);
+        if at == 0 {
             self.chunks.push(take_chunk());
         }
-        self.len = index.checked_add(1).expect("an arena holds under 2^32 rows");
-        meridian_model::prefetch_beyond(&self[index], WRITE_AHEAD_BYTES);
-        self[index] = row;
+        let place = &mut bytemuck::cast_slice_mut(&mut self.chunks[chunk][..Self::WORDS])[at];
+        meridian_model::prefetch_beyond(place, WRITE_AHEAD_BYTES);
+        *place = row;
         index
     }
 }

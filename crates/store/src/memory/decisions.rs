@@ -4,12 +4,12 @@ use std::hash::{BuildHasher, RandomState};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
-use meridian_engine::Decision;
+use meridian_engine::{Decision, PackedDecision};
 use meridian_model::{Commit, Identity, Position};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
-use super::arena::Arena;
+use super::arena::{Arena, WRITE_AHEAD_BYTES};
 use super::index::HashIndex;
 use super::sort;
 use crate::book::Firsts;
@@ -74,24 +74,27 @@ impl Decisions {
         self.rows.len()
     }
 
-    pub fn push(&mut self, decision: &Decision) {
+    #[inline]
+    pub fn push(&mut self, decision: &PackedDecision) {
         let room = codec::decision_bytes_max(decision);
         assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
         if self.pages.last().is_none_or(|page| page.len() + room > PAGE_BYTES) {
             // The first page grows by itself, since most of 2,000 small books never fill it.
             self.pages.push(Vec::with_capacity(if self.pages.is_empty() { 0 } else { PAGE_BYTES }));
         }
-        let page = self.pages.len() - 1;
-        let start = self.pages[page].len() as u16;
-        codec::put_decision(&mut self.pages[page], decision);
-        let Position { timestamp, identity } = codec::position_of(decision);
+        let number = self.pages.len() - 1;
+        let page = &mut self.pages[number];
+        let start = page.len() as u16;
+        page.last().inspect(|&last| meridian_model::prefetch_beyond(last, WRITE_AHEAD_BYTES));
+        codec::put_decision(page, decision);
+        let Position { timestamp, identity } = decision.position;
         let row = self.rows.push(Row {
             timestamp: timestamp.as_nanos(),
             owner: identity.owner,
             id: bytemuck::cast(identity.id),
-            page: page as u32,
+            page: number as u32,
             start,
-            end: self.pages[page].len() as u16,
+            end: page.len() as u16,
         });
         match self.zones.get_mut((row / ZONE_ROWS) as usize) {
             Some(zone) => *zone = (zone.0.min(timestamp), zone.1.max(timestamp)),

@@ -1,7 +1,12 @@
-//! Integers in as few bytes as they need, read and written without a loop.
+//! The compact spelling that the log and the books share, so that a transfer passes from one to the
+//! other as bytes. This is on disk: a change needs a new `FORMAT` in the store.
+//!
+//! Integers take as few bytes as they need, and are read and written without a loop.
 //!
 //! The zeros at the bottom of the first byte count the bytes that follow, each of which adds seven
 //! bits. A first byte of zero is followed by all 64. No input makes a reader panic.
+
+use crate::{Currency, Few, Identity, Leg, Transfer};
 
 #[inline]
 pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
@@ -18,6 +23,21 @@ pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put_unsigned(out, (value << 1 ^ value >> 63) as u64);
+}
+
+/// All of a transfer but its identity. It runs to the end of the bytes, so it must come last.
+#[inline]
+pub fn put_content(out: &mut Vec<u8>, transfer: &Transfer) {
+    let Transfer { identity: _, legs, currency, reference } = transfer;
+    put_unsigned(out, (legs.len() as u64) << 1 | u64::from(currency.is_some()));
+    for leg in legs.iter() {
+        put_unsigned(out, leg.wallet);
+        put_signed(out, leg.change);
+    }
+    currency.inspect(|currency| out.extend_from_slice(&currency.0));
+    if !reference.is_empty() {
+        out.extend_from_slice(reference.as_bytes());
+    }
 }
 
 /// Bytes not yet read.
@@ -43,15 +63,21 @@ impl<'a> Unpacker<'a> {
                 self.0 = &self.0[length as usize..];
                 Some(word << (64 - 8 * length) >> (64 - 7 * length))
             }
-            _ => self.unsigned_bytewise(),
+            _ => {
+                let value;
+                (value, *self) = self.unsigned_bytewise()?;
+                Some(value)
+            }
         }
     }
 
-    fn unsigned_bytewise(&mut self) -> Option<u64> {
+    /// By value, so that the caller's place in the bytes can stay in registers.
+    #[cold]
+    fn unsigned_bytewise(mut self) -> Option<(u64, Self)> {
         let length = self.0.first()?.trailing_zeros() as usize + 1;
         let bytes = self.bytes(length)?;
         let whole = bytes.iter().rev().fold(0, |sum, &byte| sum << 8 | u128::from(byte));
-        Some((whole >> length.min(8)) as u64)
+        Some(((whole >> length.min(8)) as u64, self))
     }
 
     #[inline(always)]
@@ -62,6 +88,16 @@ impl<'a> Unpacker<'a> {
     #[inline(always)]
     pub fn small(&mut self) -> Option<u32> {
         self.unsigned()?.try_into().ok()
+    }
+
+    /// Reads what [`put_content`] wrote.
+    pub fn transfer(mut self, identity: Identity) -> Option<Transfer> {
+        let (shape, mut legs) = (self.unsigned()?, Few::default());
+        for _ in 0..shape >> 1 {
+            legs.push(Leg { wallet: self.unsigned()?, change: self.signed()? });
+        }
+        let currency = if shape & 1 == 1 { Some(Currency(self.array()?)) } else { None };
+        Some(Transfer { identity, legs, currency, reference: str::from_utf8(self.0).ok()?.into() })
     }
 }
 
