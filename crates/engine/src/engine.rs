@@ -1,5 +1,6 @@
 //! One turn of a lane: inputs are handed to their parts, and then the parts run until they are quiet.
 
+use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_time::{Monotonic, Span};
 
@@ -10,9 +11,12 @@ use crate::paging::{Letter, Paging};
 use crate::ports::*;
 use crate::replica::FOUNDING;
 use crate::timing;
-use crate::wire::{self, Header, LedgerMessage, Message, ReplicaId};
+use crate::wire::{self, Answer, Header, LedgerMessage, Message, ReplicaId};
 
-const PREFETCH_BATCH: usize = 32;
+/// Messages that are unpacked before any is acted on.
+const INBOX_BATCH: usize = 64;
+/// By how many messages each step of a prefetch is ahead of the next.
+const PREFETCH_LEAD: usize = 4;
 
 /// One lane of a node.
 pub struct Engine<D: Disk> {
@@ -20,6 +24,8 @@ pub struct Engine<D: Disk> {
     front: Front,
     groups: Groups<D>,
     paging: Paging,
+    /// Empty between uses. It changes places with the inbox, which its messages may add to.
+    taken: Vec<(Endpoint, Message)>,
     tick_at: Monotonic,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
@@ -48,6 +54,7 @@ impl<D: Disk> Engine<D> {
             front,
             groups,
             paging: Paging::default(),
+            taken: vec![],
             tick_at: Monotonic::ZERO,
             sweep_at: Monotonic::ZERO,
             busy: false,
@@ -70,7 +77,7 @@ impl<D: Disk> Engine<D> {
         self.lane.begin_turn(reading);
         inputs.into_iter().for_each(|input| self.take(input));
         for Letter { from, group, message } in self.paging.take_ready() {
-            self.hand_to_group(from, group, message);
+            self.hand_to_group(from, group, &message);
         }
         self.run_timers();
         self.settle();
@@ -149,43 +156,39 @@ impl<D: Disk> Engine<D> {
             lane.gate.hear(header.earliest, own);
         }
         let fresh = lane.links.receive(from, &header, lane.now);
-        for message in wire::decode_each::<Message>(messages) {
-            let mut malformed = false;
-            match message {
-                Ok(Message::Replica { .. }) if !fresh => {
-                    self.lane.counters.frames_fenced += 1;
-                    self.lane.links.greet(from, self.lane.now);
-                }
-                Ok(Message::Hello { challenge }) => {
-                    self.lane.send(from, Message::Welcome { challenge });
-                    if !fresh {
-                        self.lane.links.greet(from, self.lane.now);
-                    }
-                }
-                Ok(Message::Welcome { challenge }) => self.welcomed(from, &header, challenge),
-                Ok(message) if !message.fits(self.lane.config.topology.sharding.groups) => {
-                    malformed = true
-                }
-                // A vote or a commit comes of an earlier round, so it has nothing to overtake.
-                Ok(
-                    message @ Message::Ledger {
-                        message:
-                            LedgerMessage::Vote { .. }
-                            | LedgerMessage::Resolve { committed: Some(_), .. },
-                        ..
-                    },
-                ) => self.deliver(from, message),
-                Ok(message @ Message::Ledger { .. }) => self.lane.inbox.push_back((from, message)),
-                Ok(message) => self.deliver(from, message),
-                Err(_) => malformed = true,
-            }
-            if malformed {
+        let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);
+        while !rest.0.is_empty() {
+            // Most messages are for the inbox, so each is unpacked there.
+            let (_, message) = self.lane.inbox.push_mut((from, Message::Alive));
+            if wire::take(&mut rest, message).is_none() || !message.fits(groups) {
+                self.lane.inbox.pop();
                 self.lane.counters.frames_malformed += 1;
                 return;
-            }
-            if self.lane.inbox.len() >= PREFETCH_BATCH {
+            } else if !matches!(message, Message::Ledger { .. } | Message::Answer { .. }) {
+                let (_, message) = self.lane.inbox.pop().expect("it was just pushed");
+                self.take_at_once(from, &header, fresh, message);
+            } else if self.lane.inbox.len() >= INBOX_BATCH {
                 self.empty_inbox();
             }
+        }
+    }
+
+    fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
+        let lane = &mut self.lane;
+        match message {
+            Message::Replica { .. } if !fresh => {
+                lane.counters.frames_fenced += 1;
+                lane.links.greet(from, lane.now);
+            }
+            Message::Hello { challenge } => {
+                lane.send(from, Message::Welcome { challenge });
+                if !fresh {
+                    lane.links.greet(from, lane.now);
+                }
+            }
+            Message::Welcome { challenge } => self.welcomed(from, header, challenge),
+            Message::Replica { group, message } => self.groups.receive(lane, from, group, message),
+            _ => self.deliver(from, &mut message),
         }
     }
 
@@ -202,11 +205,12 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    #[inline]
-    fn deliver(&mut self, from: Endpoint, message: Message) {
+    /// Messages are large, so they are lent and not moved. This one may be left empty.
+    #[inline(always)]
+    fn deliver(&mut self, from: Endpoint, message: &mut Message) {
         let lane = &mut self.lane;
-        match message {
-            Message::Hello { .. } | Message::Welcome { .. } => {
+        match *message {
+            Message::Hello { .. } | Message::Welcome { .. } | Message::Replica { .. } => {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.
@@ -220,29 +224,30 @@ impl<D: Disk> Engine<D> {
             }
             Message::Leading { group, term } => lane.routes.hear_announcement(group, from, term),
             Message::NotLeading { group, heir } => lane.redirect(group, from, heir),
-            Message::Answer { group, call, after, answer } => {
+            Message::Answer { group, call, after, ref mut answer } => {
+                let answer = std::mem::replace(answer, Answer::Again);
                 self.front.answered(lane, from, group, call, after, answer);
             }
-            Message::Ledger { group, message } => {
-                match self.paging.holds(lane, &self.groups, group, &message) {
+            Message::Ledger { group, ref message } => {
+                match self.paging.holds(lane, &self.groups, group, message) {
                     None => self.hand_to_group(from, group, message),
                     Some(hold) => {
-                        self.paging.set_aside(lane, hold, Letter { from, group, message })
+                        let letter = Letter { from, group, message: message.clone() };
+                        self.paging.set_aside(lane, hold, letter);
                     }
                 }
             }
-            Message::Replica { group, message } => self.groups.receive(lane, from, group, message),
         }
     }
 
     #[inline]
-    fn hand_to_group(&mut self, from: Endpoint, id: GroupId, message: LedgerMessage) {
+    fn hand_to_group(&mut self, from: Endpoint, id: GroupId, message: &LedgerMessage) {
         let lane = &mut self.lane;
         self.busy = true;
         lane.linger.count_message();
         match self.groups.stir(id) {
             Some(group) => group.receive(lane, from, message),
-            None => group::turn_away(lane, from, id, None, &message),
+            None => group::turn_away(lane, from, id, None, message),
         }
     }
 
@@ -303,24 +308,37 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// With tens of millions of wallets, most of a look-up is waiting for memory. So messages are
-    /// taken a few at a time, and their cache misses overlap.
+    /// With tens of millions of wallets, most of a look-up is waiting for memory. So the next few
+    /// messages' wallets are fetched meanwhile. Not all at once: a processor walks only a few page
+    /// tables at a time, and a prefetch waits for its turn.
     fn empty_inbox(&mut self) {
-        while let count @ 1.. = self.lane.inbox.len().min(PREFETCH_BATCH) {
-            for step in 0..2 {
-                for (_, message) in self.lane.inbox.range(..count) {
-                    if let Message::Ledger { group, message } = message {
-                        self.groups.get(*group).inspect(|group| group.prefetch(message, step));
+        let mut taken = std::mem::take(&mut self.taken);
+        while !self.lane.inbox.is_empty() {
+            std::mem::swap(&mut taken, &mut self.lane.inbox);
+            for at in 0..taken.len() + 2 * PREFETCH_LEAD {
+                for step in 0..2 {
+                    if let Some((_, message)) = taken.get(at.wrapping_sub(step * PREFETCH_LEAD)) {
+                        self.prefetch(message, step as u8);
                     }
                 }
+                if let Some((from, message)) = taken.get_mut(at.wrapping_sub(2 * PREFETCH_LEAD)) {
+                    self.deliver(*from, message);
+                }
             }
-            for _ in 0..count {
-                let (from, message) = self.lane.inbox.pop_front().expect("it was counted");
-                self.deliver(from, message);
-            }
+            taken.clear();
         }
-        // Back to the start of its buffer, which is still in the cache.
-        self.lane.inbox.clear();
+        self.taken = taken;
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, message: &Message, step: u8) {
+        match message {
+            Message::Ledger { group, message } => {
+                self.groups.get(*group).inspect(|group| group.prefetch(message, step));
+            }
+            Message::Answer { call, .. } if step == 1 => self.front.prefetch(*call),
+            _ => {}
+        }
     }
 
     fn unlock(&mut self, group: GroupId, serial: Serial) {

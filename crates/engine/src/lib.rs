@@ -33,9 +33,7 @@ pub use ports::*;
 #[cfg(feature = "sabotage")]
 pub fn decode_all(bytes: &[u8]) {
     use borsh::BorshDeserialize;
-    if let Some((_, messages)) = wire::Header::split(bytes) {
-        wire::decode_each::<wire::Message>(messages).take_while(Result::is_ok).for_each(drop);
-    }
+    wire::messages_of(bytes);
     ledger::decode_all(bytes);
     drop(<(replica::Base, ledger::State)>::try_from_slice(bytes));
 }
@@ -43,9 +41,5 @@ pub fn decode_all(bytes: &[u8]) {
 /// A frame's messages in words, for the simulator's trace.
 #[cfg(feature = "sabotage")]
 pub fn describe_frame(frame: &[u8]) -> String {
-    let messages = wire::Header::split(frame).map_or(&[][..], |(_, messages)| messages);
-    format!(
-        "{:?}",
-        wire::decode_each::<wire::Message>(messages).map_while(Result::ok).collect::<Vec<_>>()
-    )
+    format!("{:?}", wire::messages_of(frame))
 }

@@ -8,21 +8,45 @@
 
 use crate::{Currency, Few, Identity, Leg, Transfer};
 
-#[inline]
+#[inline(always)]
 pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
     let length = (value | 1).ilog2() as usize / 7 + 1;
     if length > 8 {
-        out.push(0);
-        return out.extend_from_slice(&value.to_le_bytes());
+        return put_whole(out, value);
     }
     let end = out.len() + length;
     out.extend_from_slice(&((value << 1 | 1) << (length - 1)).to_le_bytes());
     out.truncate(end);
 }
 
-#[inline]
+#[cold]
+fn put_whole(out: &mut Vec<u8>, value: u64) {
+    out.push(0);
+    out.extend_from_slice(&value.to_le_bytes());
+}
+
+#[inline(always)]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put_unsigned(out, (value << 1 ^ value >> 63) as u64);
+}
+
+/// Writes what `put` does, behind its length. It leaves one byte for that, which is nearly always enough.
+#[inline(always)]
+pub fn put_sized(out: &mut Vec<u8>, put: impl FnOnce(&mut Vec<u8>)) {
+    let at = out.len();
+    out.push(0);
+    put(out);
+    match out.len() - at - 1 {
+        length @ ..128 => out[at] = (length << 1 | 1) as u8,
+        length => put_long_length(out, at, length),
+    }
+}
+
+#[cold]
+fn put_long_length(out: &mut Vec<u8>, at: usize, length: usize) {
+    let mut spelled = vec![];
+    put_unsigned(&mut spelled, length as u64);
+    out.splice(at..=at, spelled);
 }
 
 /// All of a transfer but its identity. It runs to the end of the bytes, so it must come last.
@@ -88,6 +112,13 @@ impl<'a> Unpacker<'a> {
     #[inline(always)]
     pub fn small(&mut self) -> Option<u32> {
         self.unsigned()?.try_into().ok()
+    }
+
+    /// Reads what [`put_sized`] wrote.
+    #[inline(always)]
+    pub fn sized(&mut self) -> Option<&'a [u8]> {
+        let length = self.small()?;
+        self.bytes(length as usize)
     }
 
     /// Reads what [`put_content`] wrote.

@@ -1,6 +1,6 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
-use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding};
+use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding, prefetch_beyond};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Sent;
@@ -155,6 +155,13 @@ impl Calls {
     #[inline]
     pub fn get(&mut self, id: CallId) -> Option<&mut Call> {
         self.slots.get_mut(id as usize % CALLS_MAX)?.as_mut().filter(|call| call.id == id)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, id: CallId) {
+        if let Some(slot) = self.slots.get(id as usize % CALLS_MAX) {
+            (0..size_of_val(slot)).step_by(64).for_each(|offset| prefetch_beyond(slot, offset));
+        }
     }
 
     #[inline]

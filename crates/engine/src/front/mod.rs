@@ -65,6 +65,12 @@ impl Front {
         self.calls.len() + self.queue.len()
     }
 
+    /// Hints that this call is about to be answered.
+    #[inline]
+    pub fn prefetch(&self, id: CallId) {
+        self.calls.prefetch(id);
+    }
+
     pub fn topology_changed(&mut self, lane: &Lane) {
         self.witnesses.choose(lane);
     }

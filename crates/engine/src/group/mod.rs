@@ -54,13 +54,14 @@ impl<B: Book> Group<B> {
         Some(Leader { tenure: self.tenure.as_mut()?, ledger: &mut self.ledger, lane })
     }
 
-    pub fn receive(&mut self, lane: &mut Lane, from: Endpoint, message: LedgerMessage) {
-        if let LedgerMessage::Ask { call, stamp, query } = &message
+    #[inline]
+    pub fn receive(&mut self, lane: &mut Lane, from: Endpoint, message: &LedgerMessage) {
+        if let LedgerMessage::Ask { call, stamp, query } = message
             && let Some(answer) = self.read_settled(lane, *stamp, query)
         {
             return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
         }
-        self.effort.count(&message);
+        self.effort.count(message);
         let group = self.id();
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
@@ -71,7 +72,7 @@ impl<B: Book> Group<B> {
                 self.askers.push(from);
             }
         } else if starts_work && lane.clock.is_err() {
-            turn_away(lane, from, group, None, &message);
+            turn_away(lane, from, group, None, message);
         } else if let Some(mut leader) = self.leader(lane) {
             leader.receive(from, message);
             if self.tenure.as_ref().is_some_and(|tenure| tenure.batch_is_full()) {
@@ -80,9 +81,9 @@ impl<B: Book> Group<B> {
         } else if self.replica.is_taking_over(lane) && self.kept.len() < lane.config.limits.requests
         {
             lane.counters.messages_kept += 1;
-            self.kept.push((from, message));
+            self.kept.push((from, message.clone()));
         } else {
-            turn_away(lane, from, group, self.replica.heir(), &message);
+            turn_away(lane, from, group, self.replica.heir(), message);
         }
     }
 

@@ -61,8 +61,12 @@ impl Links {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
+        wire::put(self.frame_for(to, message.is_urgent()), message);
+    }
+
+    fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_SOFT {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -72,8 +76,8 @@ impl Links {
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
         }
-        link.urgent |= message.is_urgent();
-        wire::encode(message, &mut link.frame);
+        link.urgent |= is_urgent;
+        &mut link.frame
     }
 
     pub fn recycle(&mut self, mut frame: Vec<u8>) {

@@ -8,8 +8,6 @@ mod linger;
 mod links;
 mod routes;
 
-use std::collections::VecDeque;
-
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
@@ -70,7 +68,7 @@ pub struct Lane {
     pub linger: Linger,
     pub balance: Balance,
     /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
-    pub inbox: VecDeque<(Endpoint, Message)>,
+    pub inbox: Vec<(Endpoint, Message)>,
     pub batch: LogBatch,
     pub effects: Vec<Effect>,
     pub counters: Counters,
@@ -97,7 +95,7 @@ impl Lane {
             gate: Gate::default(),
             linger: Linger::default(),
             balance: Balance::new(config.limits.shed_above),
-            inbox: VecDeque::new(),
+            inbox: Vec::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
             counters: Counters::default(),
@@ -185,21 +183,21 @@ impl Lane {
         nodes.get(usize::from(node)).is_some_and(|info| info.region == ours)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
-            self.inbox.push_back((to, message));
+            self.inbox.push((to, message));
         } else {
             self.links.send(to, &message);
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn tell(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) {
         self.send(to, Message::Ledger { group, message });
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn answer(&mut self, caller: Caller, group: GroupId, after: Timestamp, answer: Answer) {
         self.send(caller.front, Message::Answer { group, call: caller.call, after, answer });
     }

@@ -102,13 +102,13 @@ impl Lane {
     }
 
     /// Sends a question to the group's leader, if one is known.
-    #[inline]
+    #[inline(always)]
     pub fn ask_leader(&mut self, group: GroupId, message: LedgerMessage) -> Option<Sent> {
         let leader = self.route(group)?;
         Some(self.ask(leader, group, message))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn ask(&mut self, to: Endpoint, group: GroupId, message: LedgerMessage) -> Sent {
         self.tell(to, group, message);
         self.sent_now(group)

@@ -260,19 +260,23 @@ impl<B: Book> Leader<'_, B> {
         self.sweep(true);
     }
 
-    pub fn receive(&mut self, from: Endpoint, message: LedgerMessage) {
-        match message {
+    pub fn receive(&mut self, from: Endpoint, message: &LedgerMessage) {
+        match *message {
             LedgerMessage::WhoLeads => unreachable!("the group answers this itself"),
-            LedgerMessage::Ask { call, stamp, query } => {
+            LedgerMessage::Ask { call, stamp, ref query } => {
                 let caller = Caller { front: from, call };
                 match query {
-                    Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
-                    Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
-                    Query::Open { terms, wallets } => self.open(caller, stamp, terms, wallets),
+                    Query::Transfer(transfer) => self.transfer(caller, stamp, transfer.clone()),
+                    Query::HastyTransfer(transfer) => {
+                        self.hasty_transfer(caller, stamp, transfer.clone())
+                    }
+                    Query::Open { terms, wallets } => {
+                        self.open(caller, stamp, *terms, wallets.clone())
+                    }
                     read => self.read(caller, stamp, read),
                 }
             }
-            LedgerMessage::Prepare(prepare) => self.prepare(from, prepare),
+            LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
             LedgerMessage::Fence { attempt } => self.fence(from, attempt),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::Vote { serial, participant, vote } => {

@@ -76,7 +76,7 @@ impl<B: Book> Leader<'_, B> {
         false
     }
 
-    pub(super) fn prepare(&mut self, from: Endpoint, prepare: Prepare) {
+    pub(super) fn prepare(&mut self, from: Endpoint, prepare: &Prepare) {
         let attempt = prepare.attempt;
         if !self.is_unseen(from, attempt) || self.tenure.guests.contains_key(&attempt) {
             return;
@@ -85,7 +85,7 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
-            Ok(postings) => self.admit_guest(from, prepare, postings),
+            Ok(ref postings) => self.admit_guest(from, prepare, postings),
             Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
             Err(Unfit::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
@@ -107,10 +107,10 @@ impl<B: Book> Leader<'_, B> {
         self.lane.second_stamp(prepare.stamp).filter(|_| self.lane.is_other_machine(from.node))
     }
 
-    fn admit_guest(&mut self, from: Endpoint, prepare: Prepare, postings: Few<Posting>) {
-        let Prepare { attempt, watermark, identity, is_funded, .. } = prepare;
-        let bid = bid(&prepare, &postings);
-        let Some(stamp) = self.witnessed_stamp(from, &prepare) else {
+    fn admit_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
+        let Prepare { attempt, watermark, identity, is_funded, .. } = *prepare;
+        let bid = bid(prepare, postings);
+        let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.counters.hasty_refused += 1;
             return self.vote(from, attempt, Vote::Busy);
         };
@@ -120,8 +120,8 @@ impl<B: Book> Leader<'_, B> {
             Ruling::Admit => {
                 let prepare = self.tenure.next_prepare;
                 let claimant = Claimant { prepare, stamp, age: bid.age, is_funded };
-                let place = self.tenure.holds.claim(&postings, claimant);
-                self.tenure.batch.prepare(attempt, watermark, stamp, &postings, identity);
+                let place = self.tenure.holds.claim(postings, claimant);
+                self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
@@ -129,7 +129,8 @@ impl<B: Book> Leader<'_, B> {
             Ruling::Wait if self.tenure.holds.may_park(bid) => {
                 self.lane.counters.legs_parked += 1;
                 self.park(bid, Waiter::Guest(attempt));
-                let stage = Stage::Parked(Box::new((prepare, postings)));
+                let stage =
+                    Stage::Parked(Box::new((prepare.clone(), postings.iter().copied().collect())));
                 self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
             }
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
@@ -155,7 +156,7 @@ impl<B: Book> Leader<'_, B> {
             && self.rule(bid(&parked.0, &parked.1)) != Ruling::Wait
             && let Some((from, prepare, postings)) = self.unpark_guest(attempt)
         {
-            self.admit_guest(from, prepare, postings);
+            self.admit_guest(from, &prepare, &postings);
         }
     }
 

@@ -93,20 +93,20 @@ impl Served {
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: Query) {
+    pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
         self.tenure.floor = self.tenure.floor.max(at);
         if matches!(query, Query::Scan { .. }) {
             self.close(at);
         } else if at + timing::LEASE_RENEWAL > self.tenure.lease_asked {
             self.renew_lease(at);
         }
-        match self.try_read(at, &query) {
+        match self.try_read(at, query) {
             Ok((after, answer)) => self.answer(caller, after, answer),
             Err(_) if self.tenure.reads.len() >= self.lane.config.limits.requests => {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
-                let read = BlockedRead { query: Box::new(query), since: self.lane.now };
+                let read = BlockedRead { query: Box::new(query.clone()), since: self.lane.now };
                 let is_new = self.tenure.reads.insert(obstacle, (at, caller), read);
                 self.lane.counters.reads_blocked += u64::from(is_new);
             }

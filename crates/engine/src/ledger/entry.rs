@@ -7,7 +7,7 @@
 //! This is on disk: a change needs a new `FORMAT` in the store.
 
 use borsh::BorshDeserialize;
-use meridian_model::packing::{Unpacker, put_signed, put_unsigned};
+use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
 use meridian_model::{Identity, Transfer};
 use meridian_time::Timestamp;
 
@@ -90,7 +90,7 @@ impl Draft {
         put_unsigned(bytes, serial.term);
         put_step(bytes, &mut latest.sequence, serial.sequence);
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
-        self.put_sized(|out| body::pack_with_transfer(out, own, all));
+        put_sized(&mut self.bytes, |out| body::pack_with_transfer(out, own, all));
     }
 
     #[inline]
@@ -110,7 +110,7 @@ impl Draft {
         put_step(bytes, &mut serial.term, watermark.term);
         put_step(bytes, &mut serial.sequence, watermark.sequence);
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
-        self.put_sized(|out| body::pack(out, postings, identity));
+        put_sized(&mut self.bytes, |out| body::pack(out, postings, identity));
     }
 
     #[inline]
@@ -123,24 +123,7 @@ impl Draft {
 
     pub fn other(&mut self, record: &Record) {
         self.bytes.push(OTHER);
-        self.put_sized(|out| wire::encode(record, out));
-    }
-
-    /// Leaves one byte for the length, which is nearly always enough.
-    #[inline]
-    fn put_sized(&mut self, put: impl FnOnce(&mut Vec<u8>)) {
-        let at = self.bytes.len();
-        self.bytes.push(0);
-        put(&mut self.bytes);
-        let end = self.bytes.len();
-        put_unsigned(&mut self.bytes, (end - at - 1) as u64);
-        if let [length] = self.bytes[end..] {
-            self.bytes[at] = length;
-            self.bytes.truncate(end);
-        } else {
-            let length = self.bytes.split_off(end);
-            self.bytes.splice(at..=at, length);
-        }
+        put_sized(&mut self.bytes, |out| wire::encode(record, out));
     }
 }
 
@@ -163,10 +146,6 @@ impl<'a> Items<'a> {
     pub fn next(&mut self) -> Option<Item<'a>> {
         let Self { input, latest } = self;
         let time = |nanos: u64| Timestamp::from_nanos(nanos as i64);
-        let sized = |input: &mut Unpacker<'a>| {
-            let length = input.small()?;
-            input.bytes(length as usize)
-        };
         Some(match input.array()? {
             [BEGIN] => Item::Begin {
                 serial: Serial {
@@ -174,7 +153,7 @@ impl<'a> Items<'a> {
                     sequence: step(input, &mut latest.sequence)?,
                 },
                 stamp: time(step(input, &mut latest.stamp)?),
-                body: sized(input)?,
+                body: input.sized()?,
             },
             [PREPARE] => {
                 let owner = input.small()?;
@@ -184,13 +163,13 @@ impl<'a> Items<'a> {
                 step(input, &mut watermark.sequence)?;
                 let (attempt, stamp) =
                     (AttemptId { owner, serial }, time(step(input, &mut latest.stamp)?));
-                Item::Prepare { attempt, watermark, stamp, body: sized(input)? }
+                Item::Prepare { attempt, watermark, stamp, body: input.sized()? }
             }
             [COMMIT] => Item::Commit {
                 prepare: step(input, &mut latest.prepare)?,
                 timestamp: time(step(input, &mut latest.timestamp)?),
             },
-            [OTHER] => Item::Other(sized(input)?),
+            [OTHER] => Item::Other(input.sized()?),
             _ => return None,
         })
     }

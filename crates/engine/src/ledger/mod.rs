@@ -19,7 +19,6 @@ mod visitors;
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, Position, Verdict};
 use meridian_time::{Span, Timestamp};
-use smallvec::SmallVec;
 
 use crate::ports::{Book, PackedDecision, Serial};
 use crate::wire::AttemptId;
@@ -36,7 +35,8 @@ use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
 
-const COMMITS_AT_ONCE: usize = 64;
+/// By how many Commits the fetching of their wallets is ahead of the posting.
+const PREFETCH_LEAD: usize = 6;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Prepared {
@@ -67,11 +67,13 @@ pub struct Ledger<B> {
     pub book: B,
     pub state: State,
     pub records_applied: u64,
+    /// Empty between entries.
+    commits: Vec<(PrepareNumber, Timestamp)>,
 }
 
 impl<B: Book> Ledger<B> {
     pub fn new(group: GroupId, book: B, state: State) -> Self {
-        Self { group, book, state, records_applied: 0 }
+        Self { group, book, state, records_applied: 0, commits: vec![] }
     }
 
     pub fn own(&self, serial: Serial) -> AttemptId {
@@ -82,7 +84,7 @@ impl<B: Book> Ledger<B> {
     pub fn apply(&mut self, entry: &[u8]) -> u64 {
         const INTACT: &str = "a committed entry passed its checksum, so it decodes";
         let (mut items, before) = (Items::of(entry), self.records_applied);
-        let mut commits = SmallVec::<[_; COMMITS_AT_ONCE]>::new();
+        let mut commits = std::mem::take(&mut self.commits);
         while items.are_left() {
             let closes = match items.next().expect(INTACT) {
                 Item::Begin { serial, stamp, body } => {
@@ -108,22 +110,25 @@ impl<B: Book> Ledger<B> {
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
-        commits.chunks(COMMITS_AT_ONCE).for_each(|commits| self.commit(commits));
+        self.commit(&commits);
+        commits.clear();
+        self.commits = commits;
         self.state.prepared.tidy();
         self.records_applied - before
     }
 
     /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
-    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
+    /// and then each is posted while the wallets of the next few are on their way from memory.
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) {
-        for &(prepare, _) in commits {
-            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
+        for at in 0..commits.len() + PREFETCH_LEAD {
+            let ahead = commits.get(at).and_then(|&(prepare, _)| self.state.prepared.get(prepare));
+            if let Some(Prepared { body, committed: None, .. }) = ahead {
                 body.for_each_posting(|posting| self.book.prefetch(posting.slot));
             }
-        }
-        for &(prepare, timestamp) in commits {
-            self.post(prepare, timestamp);
-            self.state.prepared.remove(prepare);
+            if let Some(&(prepare, timestamp)) = commits.get(at.wrapping_sub(PREFETCH_LEAD)) {
+                self.post(prepare, timestamp);
+                self.state.prepared.remove(prepare);
+            }
         }
     }
 

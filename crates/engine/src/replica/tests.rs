@@ -89,7 +89,7 @@ impl Scene {
         self.lane.end_turn(&mut effects);
         for effect in effects {
             if let Effect::Send { frame, .. } = effect {
-                messages.extend(wire::decode_each(&frame[Header::BYTES..]).map(Result::unwrap));
+                messages.extend(wire::messages_of(&frame));
             }
         }
         messages

@@ -3,9 +3,8 @@
 //! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
+mod packed;
 mod replication;
-
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{
@@ -15,6 +14,7 @@ use meridian_model::{
 use meridian_time::{Interval, Timestamp};
 
 use crate::ports::{Percent, Serial};
+pub use packed::{put, take};
 pub use replication::*;
 
 /// Random, and new each time a lane starts. Never zero.
@@ -69,8 +69,16 @@ pub fn encode(value: &impl BorshSerialize, into: &mut Vec<u8>) {
     value.serialize(into).expect("every list that is encoded has a checked length");
 }
 
-pub fn decode_each<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = io::Result<T>> {
-    std::iter::from_fn(move || (!bytes.is_empty()).then(|| T::deserialize(&mut bytes)))
+/// A frame's messages, up to the first that is malformed.
+#[cfg(any(test, feature = "sabotage"))]
+pub fn messages_of(frame: &[u8]) -> Vec<Message> {
+    let bytes = Header::split(frame).map_or(&[][..], |(_, messages)| messages);
+    let mut input = meridian_model::packing::Unpacker(bytes);
+    let next = || {
+        let mut message = Message::Alive;
+        take(&mut input, &mut message).map(|()| message)
+    };
+    std::iter::from_fn(next).collect()
 }
 
 /// One try at committing a transfer, named by the group that coordinates it.
@@ -132,7 +140,7 @@ pub enum Message {
 }
 
 /// For a group's leader, though any replica may answer a read of the settled past.
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum LedgerMessage {
     WhoLeads,
     /// For a write, `stamp` is at or a little above a witnessed stamp. For a read it is the
@@ -165,7 +173,7 @@ pub enum LedgerMessage {
     },
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     Transfer(Transfer),
     /// Its stamp is from the front's clock alone, and a participant is to add the second.

@@ -1,0 +1,278 @@
+//! How a frame spells its messages.
+//!
+//! A transfer and its read take about ten, nearly always of the same seven shapes. Those are packed
+//! by hand and unpacked in the place where they will be used. The derived encoding, which the rest
+//! keep, checks for room at every field and moves a message once for each enum that it is inside.
+//!
+//! Numbers have fixed widths. A message is read once, so shorter ones would cost more than they save.
+
+use borsh::BorshDeserialize;
+use meridian_model::packing::{Unpacker, put_content, put_sized};
+use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome, Verdict};
+use meridian_time::Timestamp;
+
+use super::{Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, Vote, encode};
+use crate::ports::Serial;
+
+const OTHER: u8 = 0;
+const TRANSFER: u8 = 1;
+const PREPARE: u8 = 2;
+const PREPARED: u8 = 3;
+const COMMITTED: u8 = 4;
+const CONFIRMED: u8 = 5;
+const READ: u8 = 6;
+const BALANCES: u8 = 7;
+
+/// Always inlined, because the caller nearly always knows the shape.
+#[inline(always)]
+pub fn put(out: &mut Vec<u8>, message: &Message) {
+    let is_packed = match message {
+        Message::Ledger { group, message } => put_for_ledger(out, *group, message),
+        Message::Answer { group, call, after, answer } => {
+            put_answer(out, *group, *call, *after, answer)
+        }
+        _ => false,
+    };
+    if !is_packed {
+        put_other(out, message);
+    }
+}
+
+#[inline(never)]
+fn put_other(out: &mut Vec<u8>, message: &Message) {
+    out.push(OTHER);
+    encode(message, out);
+}
+
+/// Appends the bytes of these numbers in one step.
+macro_rules! put {
+    ($out:expr, $($number:expr),+) => {{
+        let (mut bytes, mut end) = ([0; 64], 0);
+        $(
+            let field = $number.to_le_bytes();
+            bytes[end..][..field.len()].copy_from_slice(&field);
+            end += field.len();
+        )+
+        $out.extend_from_slice(&bytes[..end]);
+    }};
+}
+
+macro_rules! take {
+    ($input:expr, $number:ty) => {
+        <$number>::from_le_bytes($input.array()?)
+    };
+}
+
+/// Each shape starts with its tag, a group and a time.
+#[inline(always)]
+fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) -> bool {
+    match *message {
+        LedgerMessage::Ask { call, stamp, query: Query::Transfer(ref transfer) } => {
+            let Identity { owner, id } = transfer.identity;
+            put!(out, TRANSFER, group, stamp.as_nanos(), call, owner, id);
+            put_sized(out, |out| put_content(out, transfer));
+        }
+        LedgerMessage::Ask { call, stamp, query: Query::Balances { ref wallets, wait } } => {
+            put!(out, READ, group, stamp.as_nanos(), call, u8::from(wait), count(wallets));
+            wallets.iter().for_each(|wallet| put!(out, wallet));
+        }
+        LedgerMessage::Prepare(ref prepare) => put_prepare(out, group, prepare),
+        LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(stamp) } => {
+            put!(out, PREPARED, group, stamp.as_nanos(), participant, serial.term, serial.sequence);
+        }
+        LedgerMessage::Resolve { attempt: AttemptId { owner, serial }, committed: Some(at) } => {
+            put!(out, COMMITTED, group, at.as_nanos(), owner, serial.term, serial.sequence);
+        }
+        _ => return false,
+    }
+    true
+}
+
+#[inline(always)]
+fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
+    let Prepare {
+        attempt,
+        watermark,
+        identity,
+        stamp,
+        since,
+        currency,
+        is_funded,
+        needs_clock,
+        legs,
+    } = prepare;
+    let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
+    put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
+    put!(out, watermark.term, watermark.sequence, since.as_nanos(), identity.owner, identity.id);
+    put!(out, a, b, c, u8::from(*is_funded), u8::from(*needs_clock), count(legs));
+    legs.iter().for_each(|leg| put!(out, leg.wallet, leg.change));
+}
+
+#[inline(always)]
+fn put_answer(
+    out: &mut Vec<u8>,
+    group: GroupId,
+    call: CallId,
+    after: Timestamp,
+    answer: &Answer,
+) -> bool {
+    match answer {
+        Answer::Outcome(outcome) if *outcome == confirmed(after) => {
+            put!(out, CONFIRMED, group, after.as_nanos(), call);
+        }
+        Answer::Balances(balances) => {
+            put!(out, BALANCES, group, after.as_nanos(), call, count(balances));
+            balances.iter().for_each(|balance| put!(out, balance));
+        }
+        _ => return false,
+    }
+    true
+}
+
+#[inline(always)]
+fn count<T>(list: &[T]) -> u16 {
+    list.len().try_into().expect("every list that is encoded has a checked length")
+}
+
+fn confirmed(timestamp: Timestamp) -> Outcome {
+    Outcome { verdict: Verdict::Confirmed, timestamp }
+}
+
+/// Reads the next message into `place`. None if it is malformed, and no input makes it panic.
+#[inline(always)]
+pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
+    let [shape] = input.array()?;
+    if shape == OTHER {
+        let mut rest = input.0;
+        *place = Message::deserialize(&mut rest).ok()?;
+        input.0 = rest;
+        return Some(());
+    }
+    let (group, time) = (take!(input, u32), Timestamp::from_nanos(take!(input, i64)));
+    let tell = |message| Message::Ledger { group, message };
+    let ask = |call, query| tell(LedgerMessage::Ask { call, stamp: time, query });
+    let answer = |call, answer| Message::Answer { group, call, after: time, answer };
+    match shape {
+        TRANSFER => {
+            let (call, identity) = (take!(input, u64), take_identity(input)?);
+            *place = ask(call, Query::Transfer(Unpacker(input.sized()?).transfer(identity)?));
+        }
+        READ => {
+            let (call, wait) = (take!(input, u64), take!(input, u8) != 0);
+            let wallets = take_list(input, |input| Some(take!(input, u64)))?;
+            *place = ask(call, Query::Balances { wallets, wait });
+        }
+        PREPARE => *place = tell(LedgerMessage::Prepare(take_prepare(input, time)?)),
+        PREPARED => {
+            let (participant, serial) = (take!(input, u32), take_serial(input)?);
+            *place = tell(LedgerMessage::Vote { serial, participant, vote: Vote::Prepared(time) });
+        }
+        COMMITTED => {
+            let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
+            *place = tell(LedgerMessage::Resolve { attempt, committed: Some(time) });
+        }
+        CONFIRMED => *place = answer(take!(input, u64), Answer::Outcome(confirmed(time))),
+        BALANCES => {
+            let call = take!(input, u64);
+            let balances = take_list(input, |input| Some(take!(input, i64)))?;
+            *place = answer(call, Answer::Balances(balances));
+        }
+        _ => return None,
+    }
+    Some(())
+}
+
+#[inline(always)]
+fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
+    Some(Prepare {
+        stamp,
+        attempt: AttemptId { owner: take!(input, u32), serial: take_serial(input)? },
+        watermark: take_serial(input)?,
+        since: Timestamp::from_nanos(take!(input, i64)),
+        identity: take_identity(input)?,
+        currency: Currency(input.array()?),
+        is_funded: take!(input, u8) != 0,
+        needs_clock: take!(input, u8) != 0,
+        legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
+    })
+}
+
+#[inline(always)]
+fn take_serial(input: &mut Unpacker) -> Option<Serial> {
+    Some(Serial { term: take!(input, u64), sequence: take!(input, u64) })
+}
+
+#[inline(always)]
+fn take_identity(input: &mut Unpacker) -> Option<Identity> {
+    Some(Identity { owner: take!(input, u64), id: take!(input, u128) })
+}
+
+#[inline(always)]
+fn take_list<T>(input: &mut Unpacker, item: impl Fn(&mut Unpacker) -> Option<T>) -> Option<Few<T>> {
+    let mut list = Few::default();
+    for _ in 0..take!(input, u16) {
+        list.push(item(input)?);
+    }
+    Some(list)
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::Transfer;
+
+    use super::*;
+
+    /// One of each packed shape, and then some that come close to one.
+    fn messages(n: u64) -> Vec<Message> {
+        let (group, call, time) = (n as u32, n ^ 1, Timestamp::from_nanos(n as i64));
+        let (serial, other) =
+            (Serial { term: n ^ 2, sequence: n ^ 3 }, Timestamp::from_nanos(!n as i64));
+        let attempt = AttemptId { owner: group ^ 1, serial };
+        let legs = [Leg { wallet: n, change: -i64::MAX }, Leg { wallet: !n, change: i64::MAX }];
+        let (legs, currency) = (Few::from_iter(legs), Currency(*b"EUR"));
+        let transfer = Transfer::new(!0, None, legs.clone(), Some(currency), "é".repeat(70).into());
+        let transfer = transfer.unwrap();
+        let prepare = Prepare {
+            attempt,
+            watermark: Serial { term: !n, sequence: 7 },
+            identity: transfer.identity,
+            stamp: time,
+            since: other,
+            currency,
+            is_funded: n & 1 == 1,
+            needs_clock: n & 4 == 4,
+            legs,
+        };
+        let tell = |message| Message::Ledger { group, message };
+        let ask = |query| tell(LedgerMessage::Ask { call, stamp: time, query });
+        let vote = |vote| tell(LedgerMessage::Vote { serial, participant: group ^ 2, vote });
+        let answer = |answer| Message::Answer { group, call, after: time, answer };
+        vec![
+            ask(Query::Transfer(transfer)),
+            tell(LedgerMessage::Prepare(prepare)),
+            vote(Vote::Prepared(other)),
+            tell(LedgerMessage::Resolve { attempt, committed: Some(time) }),
+            answer(Answer::Outcome(confirmed(time))),
+            ask(Query::Balances { wallets: (0..5).map(|at| n >> at).collect(), wait: n & 1 == 0 }),
+            answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
+            answer(Answer::Outcome(confirmed(other))),
+            tell(LedgerMessage::Resolve { attempt, committed: None }),
+            vote(Vote::Fenced),
+        ]
+    }
+
+    #[test]
+    fn every_shape_comes_back_whole_unless_cut_short() {
+        for message in [0, 1, 300, 1 << 40, 1 << 63, u64::MAX].into_iter().flat_map(messages) {
+            let (mut bytes, mut taken) = (vec![], Message::Alive);
+            put(&mut bytes, &message);
+            assert!(
+                (0..bytes.len())
+                    .all(|end| take(&mut Unpacker(&bytes[..end]), &mut taken).is_none())
+            );
+            let mut input = Unpacker(&bytes);
+            take(&mut input, &mut taken).unwrap();
+            assert_eq!((format!("{taken:?}"), input.0), (format!("{message:?}"), &[][..]));
+        }
+    }
+}
