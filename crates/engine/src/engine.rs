@@ -13,10 +13,7 @@ use crate::replica::FOUNDING;
 use crate::timing;
 use crate::wire::{self, Answer, Header, LedgerMessage, Message, ReplicaId};
 
-/// Messages that are unpacked before any is acted on.
-const INBOX_BATCH: usize = 64;
-/// By how many messages each step of a prefetch is ahead of the next.
-const PREFETCH_LEAD: usize = 4;
+const PREFETCH_BATCH: usize = 32;
 
 /// One lane of a node.
 pub struct Engine<D: Disk> {
@@ -167,7 +164,7 @@ impl<D: Disk> Engine<D> {
             } else if !matches!(message, Message::Ledger { .. } | Message::Answer { .. }) {
                 let (_, message) = self.lane.inbox.pop().expect("it was just pushed");
                 self.take_at_once(from, &header, fresh, message);
-            } else if self.lane.inbox.len() >= INBOX_BATCH {
+            } else if self.lane.inbox.len() >= PREFETCH_BATCH {
                 self.empty_inbox();
             }
         }
@@ -308,22 +305,17 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    /// With tens of millions of wallets, most of a look-up is waiting for memory. So the next few
-    /// messages' wallets are fetched meanwhile. Not all at once: a processor walks only a few page
-    /// tables at a time, and a prefetch waits for its turn.
+    /// With tens of millions of wallets, most of a look-up is waiting for memory. So messages are
+    /// taken a few at a time, and their cache misses overlap.
     fn empty_inbox(&mut self) {
         let mut taken = std::mem::take(&mut self.taken);
         while !self.lane.inbox.is_empty() {
             std::mem::swap(&mut taken, &mut self.lane.inbox);
-            for at in 0..taken.len() + 2 * PREFETCH_LEAD {
+            for batch in taken.chunks_mut(PREFETCH_BATCH) {
                 for step in 0..2 {
-                    if let Some((_, message)) = taken.get(at.wrapping_sub(step * PREFETCH_LEAD)) {
-                        self.prefetch(message, step as u8);
-                    }
+                    batch.iter().for_each(|(_, message)| self.prefetch(message, step));
                 }
-                if let Some((from, message)) = taken.get_mut(at.wrapping_sub(2 * PREFETCH_LEAD)) {
-                    self.deliver(*from, message);
-                }
+                batch.iter_mut().for_each(|(from, message)| self.deliver(*from, message));
             }
             taken.clear();
         }

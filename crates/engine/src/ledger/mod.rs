@@ -35,8 +35,7 @@ use ring::Ring;
 pub use visitors::Memory;
 use visitors::Visitors;
 
-/// By how many Commits the fetching of their wallets is ahead of the posting.
-const PREFETCH_LEAD: usize = 6;
+const COMMITS_AT_ONCE: usize = 64;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Prepared {
@@ -110,7 +109,7 @@ impl<B: Book> Ledger<B> {
             self.state.closed = self.state.closed.max(closes);
             self.records_applied += 1;
         }
-        self.commit(&commits);
+        commits.chunks(COMMITS_AT_ONCE).for_each(|commits| self.commit(commits));
         commits.clear();
         self.commits = commits;
         self.state.prepared.tidy();
@@ -118,17 +117,16 @@ impl<B: Book> Ledger<B> {
     }
 
     /// No other record reads what a Commit writes. So an entry's Commits are left until its end,
-    /// and then each is posted while the wallets of the next few are on their way from memory.
+    /// and then wait for memory side by side: first for their Prepares, and then for their wallets.
     fn commit(&mut self, commits: &[(PrepareNumber, Timestamp)]) {
-        for at in 0..commits.len() + PREFETCH_LEAD {
-            let ahead = commits.get(at).and_then(|&(prepare, _)| self.state.prepared.get(prepare));
-            if let Some(Prepared { body, committed: None, .. }) = ahead {
+        for &(prepare, _) in commits {
+            if let Some(Prepared { body, committed: None, .. }) = self.state.prepared.get(prepare) {
                 body.for_each_posting(|posting| self.book.prefetch(posting.slot));
             }
-            if let Some(&(prepare, timestamp)) = commits.get(at.wrapping_sub(PREFETCH_LEAD)) {
-                self.post(prepare, timestamp);
-                self.state.prepared.remove(prepare);
-            }
+        }
+        for &(prepare, timestamp) in commits {
+            self.post(prepare, timestamp);
+            self.state.prepared.remove(prepare);
         }
     }
 
