@@ -58,12 +58,14 @@ pub const STEADY: Span = ms(2_000);
 pub const HANDBACK_SPREAD: Span = ms(2_500);
 /// Loads and work are smoothed over about this long.
 pub const LOAD_MEMORY: Span = ms(600);
-/// A lane lends groups once its load has been high for this long...
-pub const LOADED: Span = ms(700);
+/// A lane lends groups once it has had cause for this long...
+pub const LOADED: Span = ms(800);
 /// ...at a pace that would give away all its work in about this long.
 pub const SHEDDING: Span = ms(2_500);
 /// It then takes none back for this long, unless its load has become light.
 pub const WARY: Span = ms(10_000);
+/// Under load, a group goes back once its owner has had room for this long.
+pub const ROOMY: Span = ms(2_000);
 /// A leader whose clock has refused this long hands over. Resynchronising usually takes less.
 pub const CLOCK_GRACE: Span = ms(300);
 /// A replica with no leader for this long asks whether it has been removed.

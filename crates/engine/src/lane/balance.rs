@@ -23,9 +23,14 @@ const LEADING_PER_RECORD: f64 = 3.0;
 /// Each second, for holding a group and again for leading it, even if it is idle.
 const UPKEEP: f64 = 100.0;
 
-/// The most that a peer's load may become, as a part of ours: if it borrows, and if it takes back.
-const TO_LEND: f64 = 0.8;
-const TO_RETURN: f64 = 1.0;
+/// The most that a peer's load may become by borrowing, as a part of ours. Lending goes on past the
+/// point at which it begins, or it would end on the very edge, where any noise starts it again.
+const TO_BEGIN_LENDING: f64 = 0.78;
+const TO_GO_ON_LENDING: f64 = 0.85;
+/// A forecast runs high, since part of a load comes with any work at all. So a lane that could take
+/// back all its groups and be only this much fuller than a borrower is taken for its equal.
+const EQUAL: f64 = 1.15;
+const _: () = assert!(EQUAL * TO_BEGIN_LENDING < 1.0);
 /// As parts of the load at which a lane sheds: what it can surely keep, and what does not count.
 const COMFORTABLE: f64 = 0.8;
 const LIGHT: f64 = 0.5;
@@ -37,6 +42,8 @@ pub struct Effort {
     asked: u32,
     holding: f64,
     leading: f64,
+    /// When the first in line last had no room for it.
+    pub on_loan_at: Monotonic,
 }
 
 impl Effort {
@@ -59,11 +66,12 @@ pub struct Weighing {
     newest: f64,
     done: f64,
     expected: f64,
+    at_home: f64,
 }
 
 impl Weighing {
     /// `records` is a running total.
-    pub fn add(&mut self, effort: &mut Effort, records: u64, leads: bool) {
+    pub fn add(&mut self, effort: &mut Effort, records: u64, leads: bool, is_ours: bool) {
         let before = std::mem::replace(&mut effort.records_seen, records);
         let holding = records.saturating_sub(before) as f64 / self.seconds;
         let asked = f64::from(std::mem::take(&mut effort.asked)) / self.seconds;
@@ -71,7 +79,9 @@ impl Weighing {
         effort.holding += (holding - effort.holding) * self.newest;
         effort.leading += (leading - effort.leading) * self.newest;
         self.done += holding + UPKEEP + if leads { leading + UPKEEP } else { 0.0 };
-        self.expected += effort.holding + UPKEEP + if leads { effort.of_leading() } else { 0.0 };
+        let work = |leads| effort.holding + UPKEEP + if leads { effort.of_leading() } else { 0.0 };
+        self.expected += work(leads);
+        self.at_home += work(is_ours);
     }
 }
 
@@ -88,6 +98,7 @@ pub struct Balance {
     burden: Burden,
     content_at: Monotonic,
     rest_until: Monotonic,
+    lending_until: Monotonic,
     wary_until: Monotonic,
 }
 
@@ -104,38 +115,50 @@ impl Balance {
         let period = (now - std::mem::replace(&mut self.weighed_at, now)).max(timing::TICK);
         let seconds = seconds(period);
         let newest = seconds / (seconds + self::seconds(timing::LOAD_MEMORY));
-        Weighing { seconds, newest, done: 0.0, expected: 0.0 }
+        Weighing { seconds, newest, done: 0.0, expected: 0.0, at_home: 0.0 }
     }
 
-    pub fn end_weighing(&mut self, Weighing { newest, done, expected, .. }: Weighing) {
+    pub fn end_weighing(&mut self, Weighing { newest, done, expected, at_home, .. }: Weighing) {
         self.load += (f64::from(self.measured) - self.load) * newest;
         self.work += (done - self.work) * newest;
         // A group that has just come or gone counts at once, long before the smoothed load shows it.
         // Otherwise every leader would pick the same peer, and go on until it was the fullest.
-        let load = self.load * expected / self.work.max(UPKEEP);
+        let forecast = |work: f64| (self.load * work / self.work.max(UPKEEP)).round() as Percent;
         self.burden = Burden {
-            load: load.round() as Percent,
+            load: forecast(expected),
             work: if self.shed_above.is_some() { expected as u32 } else { 0 },
+            load_at_home: forecast(at_home),
             is_wary: self.weighed_at < self.wary_until,
         };
-        if self.shed_above.is_none_or(|limit| load <= limit) {
-            self.content_at = self.weighed_at;
-        }
     }
 
     pub fn is_rested(&self, now: Monotonic) -> bool {
         now >= self.rest_until
     }
 
-    pub fn wants_to_shed(&self, now: Monotonic) -> bool {
-        now - self.content_at > timing::LOADED && self.is_rested(now)
+    pub fn is_loaded(&self) -> bool {
+        self.shed_above.is_some_and(|limit| f64::from(self.burden.load) > limit)
+    }
+
+    /// Told at every tick whether there is a move to make. Noise offers one now and then, but not for long.
+    pub fn should_lend(&mut self, now: Monotonic, has_move: bool) -> bool {
+        if !has_move {
+            self.content_at = now;
+        }
+        let is_due = self.is_lending() || now - self.content_at > timing::LOADED;
+        has_move && is_due && self.is_rested(now)
+    }
+
+    fn is_lending(&self) -> bool {
+        self.weighed_at < self.lending_until
     }
 
     /// The greater of our load and the peer's if it led the group, or `None` if that is no relief.
     pub fn after_lending(&self, effort: &Effort, peer: Burden) -> Option<f64> {
         let theirs = peer.with(effort.of_leading())?;
         let ours = self.burden.with(-effort.of_leading())?;
-        (theirs < f64::from(self.burden.load) * TO_LEND).then_some(ours.max(theirs))
+        let part = if self.is_lending() { TO_GO_ON_LENDING } else { TO_BEGIN_LENDING };
+        (theirs < f64::from(self.burden.load) * part).then_some(ours.max(theirs))
     }
 
     /// Whether load is no reason to think twice before giving the group to the peer.
@@ -146,10 +169,15 @@ impl Balance {
 
     /// Whether the peer, if it got the group back, would have no cause to lend it again.
     pub fn has_room_for(&self, effort: &Effort, peer: Burden) -> bool {
+        let ours = f64::from(self.burden.load);
         let comfortable = self.shed_above.unwrap_or_default() * COMFORTABLE;
-        let most = comfortable.max(f64::from(self.burden.load) * TO_RETURN);
+        let Some(theirs) = peer.with(effort.of_leading()) else { return true };
+        let at_home = f64::from(peer.load_at_home);
+        // One that has borrowed more than it has lent must give those back first.
+        let has_borrowed = peer.with(-effort.of_leading() / 2.0).is_some_and(|it| it > at_home);
+        let is_equal = !has_borrowed && at_home < ours * EQUAL;
         self.is_light_for(effort, peer)
-            || !peer.is_wary && peer.with(effort.of_leading()).is_some_and(|theirs| theirs < most)
+            || !peer.is_wary && (is_equal || theirs < comfortable.max(ours))
     }
 
     /// How long to wait after giving up this group's lead. A large step is followed by a long look.
@@ -162,8 +190,9 @@ impl Balance {
         self.rest_until = then;
     }
 
-    /// Near saturation a load falls by more than the work did, and so hides why the group was lent.
     pub fn note_lending(&mut self, now: Monotonic) {
+        self.lending_until = self.rest_until + timing::LOADED;
+        // Near saturation a load falls by more than the work did, and so hides why the group was lent.
         self.wary_until = now + timing::WARY;
     }
 }

@@ -81,6 +81,7 @@ impl Replica {
                     || balance.is_light_for(effort, burden)
                     || voter.node() == line[0]
                         && balance.is_rested(lane.now)
+                        && lane.now - effort.on_loan_at > timing::ROOMY
                         && balance.has_room_for(effort, burden)
             };
             let ahead = line.iter().take_while(|&&node| node != me);

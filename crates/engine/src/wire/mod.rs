@@ -39,6 +39,8 @@ pub struct Burden {
     pub load: Percent,
     /// What brings that load, for each second. Zero from a lane that neither lends nor borrows.
     pub work: u32,
+    /// What the load would be if it led just the groups that placement gave it.
+    pub load_at_home: Percent,
     /// It has lately had to lend a group.
     pub is_wary: bool,
 }
@@ -57,7 +59,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 40;
+    pub const BYTES: usize = 42;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
