@@ -94,6 +94,8 @@ pub const RESEND: Span = ms(600);
 /// A participant asks after a Prepare this old. A commit across regions takes less.
 pub const INQUIRY: Span = ms(300);
 const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());
+/// How long a group takes care with other groups' debits after one of them has lost.
+pub const CAREFUL: Span = ms(2_000);
 /// An attempt is aborted at this age if a participant has no known leader, or a credit that it rides
 /// on is undecided, to unblock readers...
 pub const ATTEMPT_STRANDED: Span = ms(250);

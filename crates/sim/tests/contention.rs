@@ -36,17 +36,23 @@ fn found(wallets: u64, opening_balance: i64) -> Result<World, Violation> {
 
 /// `parties` draws a payee and then its payers, who each pay up to 100.
 fn trade(
-    mut world: World,
+    world: World,
     parties: impl Fn(&mut SmallRng) -> Vec<WalletId>,
 ) -> Result<Figures, Violation> {
-    let (random, before) = (&mut SmallRng::seed_from_u64(1), world.calls().len());
-    for id in 0..TRANSFERS {
+    play(world, |random| {
         let parties = parties(random);
         let debit = |&wallet| Leg { wallet, change: -random.random_range(1..=100) };
         let mut legs: Few<Leg> = parties[1..].iter().map(debit).collect();
         let change = -legs.iter().map(|leg| leg.change).sum::<i64>();
         legs.push(Leg { wallet: parties[0], change });
-        let transfer = Transfer::new(id as u128, None, legs, None, "".into()).unwrap();
+        legs
+    })
+}
+
+fn play(mut world: World, draw: impl Fn(&mut SmallRng) -> Few<Leg>) -> Result<Figures, Violation> {
+    let (random, before) = (&mut SmallRng::seed_from_u64(1), world.calls().len());
+    for id in 0..TRANSFERS {
+        let transfer = Transfer::new(id as u128, None, draw(random), None, "".into()).unwrap();
         let group = world.topology().sharding.group_of(transfer.identity.owner);
         let to =
             world.topology().endpoint(world.topology().placement[group as usize].wanted[0], group);
@@ -114,5 +120,18 @@ fn ten_wallets_keep_their_money_moving() -> Result<(), Violation> {
 fn two_wallets_pay_each_other_more_than_they_can() -> Result<(), Violation> {
     let figures = trade(found(2, 1_000)?, |random| evenly(random, 2))?;
     assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 60);
+    Ok(())
+}
+
+#[test]
+fn a_dealer_with_two_thin_wallets_owns_none_of_its_trades() -> Result<(), Violation> {
+    let figures = play(found(10_002, 2_000)?, |random| {
+        let (customer, amount) = (2 * random.random_range(0..5_000), random.random_range(1..=100));
+        let (sold, bought) = if random.random() { (1, 2) } else { (2, 1) };
+        let wallets = [customer + sold, 10_000 + sold, 10_000 + bought, customer + bought];
+        let changes = [-amount, amount, -amount, amount];
+        wallets.into_iter().zip(changes).map(|(wallet, change)| Leg { wallet, change }).collect()
+    })?;
+    assert!(figures.p99 < Span::from_millis(25) && figures.confirmed_percent >= 80);
     Ok(())
 }

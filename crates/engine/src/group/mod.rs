@@ -13,7 +13,7 @@ use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
 use crate::lane::{Books, Caller, Effort, Lane};
 use crate::leader::{Leader, Tenure};
-use crate::ledger::{Ledger, PrepareNumber, Prepared};
+use crate::ledger::{Ledger, Memory, PrepareNumber, Prepared};
 use crate::ports::{Book, GroupStatus, PagingIn, Read, Role, Safeguard, Serial};
 use crate::replica::{self, Replica};
 use crate::timing;
@@ -251,9 +251,11 @@ impl<B: Book> Group<B> {
     fn vote_for_leader(&self, lane: &mut Lane, first: PrepareNumber) {
         let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
         let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
-        for &Prepared { attempt, stamp, .. } in open.filter(|it| it.attempt.owner != participant) {
+        for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {
             let coordinator = lane.routes.leader(attempt.owner);
-            if let Some(to) = coordinator.filter(|to| lane.is_in_our_region(to.node)) {
+            if let Some(to) = coordinator.filter(|to| lane.is_in_our_region(to.node))
+                && let Memory::Prepared(stamp) = self.ledger.state.visitors.recall(attempt)
+            {
                 lane.counters.votes_from_followers += 1;
                 let (serial, vote) = (attempt.serial, Vote::Prepared(stamp));
                 lane.tell(to, attempt.owner, LedgerMessage::Vote { serial, participant, vote });

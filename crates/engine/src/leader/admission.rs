@@ -8,7 +8,7 @@ use meridian_model::{
 };
 use meridian_time::{Span, Timestamp};
 
-use super::holds::{Age, Bid, Loan, Place, Ruling, Waiter};
+use super::holds::{Age, Bid, Place, Ruling, Waiter};
 use super::{Leader, Rare, Unfit};
 use crate::lane::Caller;
 use crate::ledger::{Posting, Record};
@@ -39,7 +39,6 @@ pub struct Underway {
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     pub place: Place,
-    pub loans: Vec<Loan>,
     /// Later requests with this identity. Their content is judged only against a final outcome.
     joiners: Vec<(Caller, Timestamp, Transfer)>,
 }
@@ -67,23 +66,23 @@ impl Underway {
             currency: None,
             postings,
             place: Place::default(),
-            loans: vec![],
             joiners: vec![],
         })
     }
 
     #[inline]
     pub fn bid(&self) -> Bid<'_> {
-        let (age, may_ride) =
-            (Age::new(self.since, self.transfer.identity), self.losses < RIDING_LOSSES_MAX);
-        Bid { postings: &self.postings, age, stamp: self.stamp, may_ride }
+        let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
+        Bid { postings: &self.postings, age, stamp: self.stamp, may_ride, is_watched: false }
     }
 
-    /// Whether all its debits are in the owner's group.
     #[inline]
-    pub fn is_funded(&self) -> bool {
-        let debits = self.transfer.legs.iter().filter(|leg| leg.change < 0).count();
-        debits == self.postings.iter().filter(|posting| posting.change < 0).count()
+    pub fn may_ride(&self) -> bool {
+        self.losses < RIDING_LOSSES_MAX
+    }
+
+    pub fn has_lost(&self) -> bool {
+        self.losses > 0
     }
 
     pub fn is_inherited(&self) -> bool {
@@ -185,7 +184,7 @@ impl<B: Book> Leader<'_, B> {
         let may_hope = std::mem::take(&mut underway.may_hope);
         match self.rule(underway.bid()) {
             ruling @ (Ruling::Admit | Ruling::Ride) => {
-                if !self.begin(&mut underway, stamp, ruling == Ruling::Ride) {
+                if !self.begin(&mut underway, stamp, ruling) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
             }

@@ -15,7 +15,7 @@ use meridian_model::{
 use meridian_time::{Monotonic, Timestamp};
 
 use super::admission::Underway;
-use super::holds::Claimant;
+use super::holds::{Claimant, Ruling};
 use super::{Leader, Rare, Then};
 use crate::lane::{Lane, Passenger, Sent};
 use crate::ledger::{PrepareNumber, Record, Standing};
@@ -35,12 +35,16 @@ pub struct Attempt {
     /// Sorted by group.
     participants: Few<Participant>,
     votes_missing: usize,
+    /// The participants that are yet to admit a debit. A careful attempt sends to no others meanwhile.
+    payers_missing: usize,
+    is_careful: bool,
     ending: Option<Ending>,
 }
 
 struct Participant {
     group: GroupId,
     sent: Option<Sent>,
+    is_payer_missing: bool,
     prepared: bool,
 }
 
@@ -62,16 +66,29 @@ impl<B: Book> Leader<'_, B> {
 
     fn participants(&self, transfer: &Transfer) -> Few<Participant> {
         let sharding = self.lane.config.topology.sharding;
-        let groups = transfer.legs.iter().map(|leg| sharding.group_of(leg.wallet));
-        let mut groups: Few<GroupId> = groups.filter(|&group| group != self.group()).collect();
-        groups.sort_unstable();
-        groups.dedup();
-        groups.iter().map(|&group| Participant { group, sent: None, prepared: false }).collect()
+        let mut participants = Few::<Participant>::default();
+        for leg in transfer.legs.iter() {
+            let (group, pays) = (sharding.group_of(leg.wallet), leg.change < 0);
+            match participants.binary_search_by_key(&group, |other| other.group) {
+                _ if group == self.group() => {}
+                Ok(at) => participants[at].is_payer_missing |= pays,
+                Err(at) => participants.insert(
+                    at,
+                    Participant { group, sent: None, is_payer_missing: pays, prepared: false },
+                ),
+            }
+        }
+        participants
     }
 
     /// Returns false if a participant has no known leader: an attempt that cannot finish would only
     /// block readers of its other wallets.
-    pub(super) fn begin(&mut self, underway: &mut Underway, stamp: Timestamp, rides: bool) -> bool {
+    pub(super) fn begin(
+        &mut self,
+        underway: &mut Underway,
+        stamp: Timestamp,
+        ruling: Ruling,
+    ) -> bool {
         let participants = self.participants(&underway.transfer);
         if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
             return false;
@@ -79,20 +96,16 @@ impl<B: Book> Leader<'_, B> {
         let (serial, identity) = (self.next_serial(), underway.transfer.identity);
         self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
         let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
-        if rides {
-            self.lane.counters.rides += 1;
-            underway.loans = self.tenure.holds.borrow(&self.ledger.book, &underway.postings);
-            let credits = underway.loans.iter().map(|loan| loan.credit).collect();
-            self.tenure.log(&Record::Ride { rider: prepare, credits });
-        }
-        let claimant =
-            Claimant { prepare, stamp, age: underway.bid().age, is_funded: underway.is_funded() };
-        underway.place = self.tenure.holds.claim(&underway.postings, claimant);
         let mut attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
-        let (id, watermark) = (self.ledger.own(serial), self.tenure.watermark);
-        for participant in attempt.participants.iter_mut() {
-            participant.sent = send_prepare(self.lane, underway, id, watermark, participant.group);
-        }
+        let (age, is_funded) = (underway.bid().age, attempt.payers_missing == 0);
+        underway.place =
+            self.claim(&underway.postings, Claimant { prepare, stamp, age, is_funded }, ruling);
+        // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
+        // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
+        attempt.is_careful =
+            !is_funded && (underway.has_lost() || self.lane.now < self.tenure.careful_until);
+        self.lane.counters.careful_attempts += u64::from(attempt.is_careful);
+        attempt.send_prepares(self.lane, underway, self.ledger.own(serial), self.tenure.watermark);
         self.tenure.attempts.insert(serial, attempt);
         true
     }
@@ -128,15 +141,9 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn ride_ended(&mut self, rider: PrepareNumber) {
-        if let Some(prepared) = self.ledger.state.prepared.get(rider) {
-            self.conclude(prepared.attempt.serial);
-        }
-    }
-
     /// Ends the attempt if its result is known.
     #[inline]
-    fn conclude(&mut self, serial: Serial) {
+    pub(super) fn conclude(&mut self, serial: Serial) {
         let Some(attempt) = self.tenure.attempts.get_mut(&serial) else { return };
         match self.ledger.state.rides.standing(attempt.prepare) {
             Standing::Covered(earliest) if attempt.has_all_votes() => {
@@ -161,7 +168,22 @@ impl<B: Book> Leader<'_, B> {
         if attempt.ending.is_some() || attempt.participants[at].prepared {
             return;
         }
+        if matches!(vote, Vote::Prepared(_) | Vote::Admitted)
+            && std::mem::take(&mut attempt.participants[at].is_payer_missing)
+        {
+            attempt.payers_missing -= 1;
+            if attempt.is_careful && attempt.payers_missing == 0 {
+                let underway = &self.tenure.transfers[&attempt.identity];
+                attempt.send_prepares(
+                    self.lane,
+                    underway,
+                    self.ledger.own(serial),
+                    self.tenure.watermark,
+                );
+            }
+        }
         match vote {
+            Vote::Admitted => {}
             Vote::Prepared(stamp) => {
                 attempt.participants[at].prepared = true;
                 attempt.votes_missing -= 1;
@@ -170,14 +192,17 @@ impl<B: Book> Leader<'_, B> {
                     self.conclude(serial);
                 }
             }
-            Vote::Fenced => self.abort(serial, Ending::Retry),
+            Vote::Fenced if attempt.inherited => self.abort(serial, Ending::Retry),
             _ if attempt.inherited => {}
+            // What it rode on there was aborted.
+            Vote::Fenced => self.abort(serial, Ending::Lost),
             Vote::Busy => {
                 self.lane.counters.busy_votes += 1;
                 self.abort(serial, Ending::Retry);
             }
             Vote::Contended => {
                 self.lane.counters.contended_votes += 1;
+                self.tenure.careful_until = self.lane.now + timing::CAREFUL;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Declined { wallet, at } => {
@@ -265,11 +290,7 @@ impl<B: Book> Leader<'_, B> {
         attempt: &Attempt,
         committed: Option<Timestamp>,
     ) -> Box<Underway> {
-        let mut underway =
-            self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
-        if committed.is_none() {
-            self.tenure.holds.call_off(&std::mem::take(&mut underway.loans));
-        }
+        let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
         self.tenure.holds.release(&underway.postings, attempt.stamp, underway.place, committed);
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
@@ -314,16 +335,18 @@ impl<B: Book> Leader<'_, B> {
             let id = self.ledger.own(serial);
             let mut stranded =
                 self.ledger.state.rides.standing(attempt.prepare) == Standing::Waiting;
-            for Participant { group, sent, .. } in
-                attempt.participants.iter_mut().filter(|p| !p.prepared)
-            {
-                if !self.lane.should_resend(*group, *sent, timing::RESEND) {
-                    stranded |= self.lane.routes.leader(*group).is_none();
+            for at in 0..attempt.participants.len() {
+                let Participant { group, sent, .. } = attempt.participants[at];
+                if !attempt.awaits(at) {
+                    continue;
+                } else if !self.lane.should_resend(group, sent, timing::RESEND) {
+                    stranded |= self.lane.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    *sent = self.lane.ask_leader(*group, LedgerMessage::Fence { attempt: id });
+                    let fence = LedgerMessage::Fence { attempt: id };
+                    attempt.participants[at].sent = self.lane.ask_leader(group, fence);
                 } else {
                     let underway = &self.tenure.transfers[&attempt.identity];
-                    *sent = send_prepare(self.lane, underway, id, self.tenure.watermark, *group);
+                    attempt.send_prepare(self.lane, underway, id, self.tenure.watermark, at);
                 }
             }
             let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
@@ -356,6 +379,8 @@ impl Attempt {
             inherited: false,
             begun: false,
             votes_missing: participants.len(),
+            payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
+            is_careful: false,
             participants,
             ending: None,
         })
@@ -364,27 +389,53 @@ impl Attempt {
     fn has_all_votes(&self) -> bool {
         self.begun && self.votes_missing == 0 && self.ending.is_none()
     }
-}
 
-fn send_prepare(
-    lane: &mut Lane,
-    underway: &Underway,
-    attempt: AttemptId,
-    watermark: Serial,
-    to: GroupId,
-) -> Option<Sent> {
-    let sharding = lane.config.topology.sharding;
-    let legs = underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to);
-    let prepare = Prepare {
-        attempt,
-        watermark,
-        identity: underway.transfer.identity,
-        stamp: underway.stamp,
-        since: underway.since,
-        currency: underway.currency.expect("the owner's own leg has set it"),
-        is_funded: underway.is_funded(),
-        needs_clock: underway.second_clock == Some(to),
-        legs: legs.copied().collect(),
-    };
-    lane.ask_leader(to, LedgerMessage::Prepare(prepare))
+    /// Whether it is this participant's turn to vote.
+    #[inline]
+    fn awaits(&self, at: usize) -> bool {
+        let Participant { is_payer_missing, prepared, .. } = self.participants[at];
+        !prepared && (!self.is_careful || is_payer_missing || self.payers_missing == 0)
+    }
+
+    #[inline]
+    fn send_prepares(
+        &mut self,
+        lane: &mut Lane,
+        underway: &Underway,
+        id: AttemptId,
+        watermark: Serial,
+    ) {
+        for at in 0..self.participants.len() {
+            if self.awaits(at) && self.participants[at].sent.is_none() {
+                self.send_prepare(lane, underway, id, watermark, at);
+            }
+        }
+    }
+
+    fn send_prepare(
+        &mut self,
+        lane: &mut Lane,
+        underway: &Underway,
+        id: AttemptId,
+        watermark: Serial,
+        at: usize,
+    ) {
+        let (sharding, to) = (lane.config.topology.sharding, &mut self.participants[at]);
+        let legs =
+            underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
+        let prepare = Prepare {
+            attempt: id,
+            watermark,
+            identity: underway.transfer.identity,
+            stamp: underway.stamp,
+            since: underway.since,
+            currency: underway.currency.expect("the owner's own leg has set it"),
+            is_funded: self.payers_missing == usize::from(to.is_payer_missing),
+            is_careful: self.is_careful && to.is_payer_missing,
+            may_ride: underway.may_ride(),
+            needs_clock: underway.second_clock == Some(to.group),
+            legs: legs.copied().collect(),
+        };
+        to.sent = lane.ask_leader(to.group, LedgerMessage::Prepare(prepare));
+    }
 }

@@ -17,7 +17,7 @@ mod tables;
 use std::collections::VecDeque;
 
 use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg, NodeId};
-use meridian_time::{Span, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::lane::{Caller, Lane};
@@ -26,7 +26,7 @@ use crate::ports::{Book, Safeguard, Serial, Slot};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use admission::Underway;
 use coordinator::Attempt;
-use holds::{Age, Bid, Claimant, Holds, Ruling, Seniority, Waiter};
+use holds::{Age, Bid, Claimant, Holds, Place, Ruling, Seniority, Waiter};
 use opening::Openings;
 use participant::Guest;
 use reads::{BlockedReads, Served};
@@ -87,7 +87,11 @@ pub struct Tenure {
     /// Transfers that will be declined when the lane has lingered, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
     attempts: FxHashMap<Serial, Box<Attempt>>,
+    /// Until then, attempts send their credits only once other groups have admitted their debits.
+    careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
+    /// The careful guests that were parked, and when each is next held to wait-die.
+    patient: VecDeque<(Monotonic, AttemptId)>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -134,7 +138,9 @@ impl Tenure {
             transfers: FxHashMap::default(),
             hopes: vec![],
             attempts: FxHashMap::default(),
+            careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
+            patient: VecDeque::new(),
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
@@ -358,6 +364,7 @@ impl<B: Book> Leader<'_, B> {
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
         self.tenure.watermark = self.ledger.watermark();
+        self.end_patience();
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
@@ -407,6 +414,25 @@ impl<B: Book> Leader<'_, B> {
     #[inline]
     fn rule(&self, bid: Bid) -> Ruling {
         self.tenure.holds.rule(&self.ledger.book, bid, self.tenure.floor)
+    }
+
+    /// For a Begin or a Prepare just put in the batch.
+    #[inline]
+    fn claim(&mut self, postings: &[Posting], by: Claimant, ruling: Ruling) -> Place {
+        if ruling == Ruling::Ride {
+            self.lane.counters.rides += 1;
+            let credits = self.tenure.holds.borrow(&self.ledger.book, postings, by.stamp);
+            self.tenure.log(&Record::Ride { rider: by.prepare, credits });
+        }
+        self.tenure.holds.claim(postings, by)
+    }
+
+    fn ride_ended(&mut self, rider: PrepareNumber) {
+        match self.ledger.state.prepared.get(rider).map(|prepared| prepared.attempt) {
+            Some(attempt) if attempt.owner == self.group() => self.conclude(attempt.serial),
+            Some(attempt) => self.give_vote(attempt),
+            None => {}
+        }
     }
 
     fn park(&mut self, bid: Bid, waiter: Waiter) {

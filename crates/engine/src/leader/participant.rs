@@ -1,7 +1,8 @@
 //! The part that a group plays in other groups' attempts, its *guests*.
 //!
 //! A participant never decides. Once it has proposed a Prepare it keeps the claim until the
-//! owner's group tells it the result, and it asks if that takes long.
+//! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
+//! its vote only once the credits that it spends are committed.
 
 use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::Timestamp;
@@ -9,7 +10,7 @@ use meridian_time::Timestamp;
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
 use super::{Leader, Rare, Then, Unfit};
 use crate::lane::Sent;
-use crate::ledger::{Memory, Posting, PrepareNumber, Record};
+use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
@@ -32,6 +33,8 @@ enum Stage {
     Prepared {
         prepare: PrepareNumber,
         asked: Option<Sent>,
+        /// An earlier leader may have voted for a rider whose credits we have yet to hear of.
+        committed: Option<Timestamp>,
     },
 }
 
@@ -41,7 +44,7 @@ impl Guest {
     }
 
     pub fn inherited(prepare: PrepareNumber) -> Self {
-        Self::new(None, Stage::Prepared { prepare, asked: None })
+        Self::new(None, Stage::Prepared { prepare, asked: None, committed: None })
     }
 
     pub fn coordinator(&self) -> Option<Endpoint> {
@@ -49,10 +52,15 @@ impl Guest {
     }
 }
 
-/// A guest never rides: two that each paid the other's debit would wait for each other.
 fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
     let age = Age::new(prepare.since, prepare.identity);
-    Bid { postings, age, stamp: prepare.stamp, may_ride: false }
+    Bid {
+        postings,
+        age,
+        stamp: prepare.stamp,
+        may_ride: prepare.may_ride,
+        is_watched: !prepare.is_careful,
+    }
 }
 
 impl<B: Book> Leader<'_, B> {
@@ -67,6 +75,9 @@ impl<B: Book> Leader<'_, B> {
         match self.ledger.state.visitors.recall(attempt) {
             Memory::Unseen => return true,
             Memory::Past => self.lane.counters.late_prepares += 1,
+            Memory::Riding => {
+                self.tenure.guests.entry(attempt).and_modify(|it| it.coordinator = Some(from));
+            }
             Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
             Memory::Prepared(stamp) => {
                 self.lane.counters.repeated_prepares += 1;
@@ -108,7 +119,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, is_funded, .. } = *prepare;
+        let Prepare { attempt, watermark, identity, is_funded, is_careful, .. } = *prepare;
         let bid = bid(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.counters.hasty_refused += 1;
@@ -117,16 +128,21 @@ impl<B: Book> Leader<'_, B> {
         let stamp = self.tenure.stamp_above_floor(stamp);
         let coordinator = Some(from);
         match self.rule(bid) {
-            Ruling::Admit => {
-                let prepare = self.tenure.next_prepare;
-                let claimant = Claimant { prepare, stamp, age: bid.age, is_funded };
-                let place = self.tenure.holds.claim(postings, claimant);
+            ruling @ (Ruling::Admit | Ruling::Ride) => {
                 self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
+                let claimant = Claimant { prepare, stamp, age: bid.age, is_funded };
+                let place = self.claim(postings, claimant, ruling);
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
+                if is_careful {
+                    self.vote(from, attempt, Vote::Admitted);
+                }
             }
-            Ruling::Wait if self.tenure.holds.may_park(bid) => {
+            Ruling::Wait if is_careful || self.tenure.holds.may_park(bid) => {
+                if is_careful {
+                    self.be_patient(attempt);
+                }
                 self.lane.counters.legs_parked += 1;
                 self.park(bid, Waiter::Guest(attempt));
                 let stage =
@@ -143,7 +159,6 @@ impl<B: Book> Leader<'_, B> {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(at, from, attempt, Vote::Declined { wallet, at });
             }
-            Ruling::Ride => unreachable!("a guest does not ask to"),
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 self.vote_as_of(stamp, from, attempt, Vote::Invalid(Invalid::Overflow { wallet }));
@@ -163,6 +178,26 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn evict_guest(&mut self, attempt: AttemptId) {
         let (from, ..) = self.unpark_guest(attempt).expect("only parked guests are queued");
         self.vote(from, attempt, Vote::Contended);
+    }
+
+    /// A careful guest has claimed little elsewhere, so it is seldom part of a deadlock, and is
+    /// held to wait-die only once it has waited for long.
+    pub(super) fn end_patience(&mut self) {
+        let now = self.lane.now;
+        while let Some((_, attempt)) = self.tenure.patient.pop_front_if(|first| first.0 <= now) {
+            let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
+            let Some(Stage::Parked(parked)) = stage else { continue };
+            if self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
+                self.be_patient(attempt);
+            } else {
+                self.lane.counters.patience_lost += 1;
+                self.evict_guest(attempt);
+            }
+        }
+    }
+
+    fn be_patient(&mut self, attempt: AttemptId) {
+        self.tenure.patient.push_back((self.lane.now + self.lane.profile.starving * 2, attempt));
     }
 
     /// Does nothing to a guest that is not parked.
@@ -185,16 +220,35 @@ impl<B: Book> Leader<'_, B> {
         let Stage::Proposed { prepare, result } = guest.stage else {
             unreachable!("a guest is proposed once");
         };
-        let (prepared, coordinator) = (self.ledger.prepared(prepare), guest.coordinator.take());
+        let prepared = self.ledger.prepared(prepare);
         let stamp = prepared.stamp;
         // Its Resolve is a hop away, and posts at once.
         prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
-        guest.stage = Stage::Prepared { prepare, asked: Some(self.lane.sent_now(attempt.owner)) };
+        let asked = Some(self.lane.sent_now(attempt.owner));
+        guest.stage = Stage::Prepared { prepare, asked, committed: None };
         if let Some(committed) = result {
             self.lane.counters.results_ahead += u64::from(committed.is_some());
             self.resolve(attempt, committed);
-        } else if let Some(to) = coordinator {
+        } else if self.ledger.state.rides.standing(prepare) != Standing::Covered(Timestamp::ZERO) {
+            self.give_vote(attempt);
+        } else if let Some(to) = guest.coordinator.take() {
             self.vote(to, attempt, Vote::Prepared(stamp));
+        }
+    }
+
+    /// For a rider, if its credits are decided.
+    pub(super) fn give_vote(&mut self, attempt: AttemptId) {
+        let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
+        if let Stage::Prepared { committed: committed @ Some(_), .. } = guest.stage {
+            return self.resolve(attempt, committed);
+        }
+        let vote = match self.ledger.state.visitors.recall(attempt) {
+            Memory::Prepared(stamp) => Vote::Prepared(stamp),
+            Memory::Fenced => Vote::Fenced,
+            Memory::Riding | Memory::Past | Memory::Unseen => return,
+        };
+        if let Some(to) = guest.coordinator.take() {
+            self.vote(to, attempt, vote);
         }
     }
 
@@ -221,6 +275,12 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn resolve(&mut self, attempt: AttemptId, committed: Option<Timestamp>) {
         let Some(guest) = self.tenure.guests.get_mut(&attempt) else { return };
         match &mut guest.stage {
+            Stage::Prepared { prepare, committed: kept, .. }
+                if committed.is_some()
+                    && self.ledger.state.rides.standing(*prepare) == Standing::Waiting =>
+            {
+                *kept = committed
+            }
             &mut Stage::Prepared { prepare, .. } => {
                 let place = guest.place;
                 self.tenure.guests.remove(&attempt);
@@ -228,7 +288,8 @@ impl<B: Book> Leader<'_, B> {
                     Some(timestamp) => self.post(prepare, timestamp),
                     None => {
                         self.tenure.log(&Record::Abort { prepare });
-                        self.tenure.batch_awaited |= self.ledger.state.rides.is_ridden(prepare);
+                        self.tenure.batch_awaited |=
+                            self.ledger.state.rides.first_rider(prepare).is_some();
                     }
                 }
                 let prepared = self.ledger.prepared(prepare);
@@ -249,7 +310,7 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn sweep_guests(&mut self) {
         let participant = self.group();
         for (attempt, guest) in &mut self.tenure.guests {
-            if let Stage::Prepared { prepare, asked } = &mut guest.stage
+            if let Stage::Prepared { prepare, asked, .. } = &mut guest.stage
                 && self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY)
             {
                 self.lane.counters.inquiries += 1;

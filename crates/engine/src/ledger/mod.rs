@@ -92,7 +92,7 @@ impl<B: Book> Ledger<B> {
                     self.prepare(self.own(serial), stamp, body)
                 }
                 Item::Prepare { attempt, watermark, stamp, body } => {
-                    self.state.visitors.remember(attempt, Some(stamp), watermark);
+                    self.state.visitors.remember(attempt, Memory::Prepared(stamp), watermark);
                     self.prepare(attempt, stamp, body)
                 }
                 Item::Commit { prepare, timestamp } => {
@@ -136,18 +136,9 @@ impl<B: Book> Ledger<B> {
                 let Prepared { attempt, committed, .. } = self.prepared(prepare);
                 assert!(committed.is_none(), "P5: {attempt:?} both committed and aborted");
                 self.state.prepared.remove(prepare);
-                self.state.rides.decided(prepare, None);
+                self.state.decided(self.group, prepare, None);
             }
-            Record::Ride { rider, credits } => {
-                credits.iter().for_each(|&credit| self.state.rides.add(rider, credit));
-                // An Abort may be earlier in the log, and a leader may have posted ahead of it.
-                for credit in credits {
-                    match self.state.prepared.get(credit).map(|prepared| prepared.committed) {
-                        Some(None) => {}
-                        ended => self.state.rides.tell_riders(credit, ended.flatten()),
-                    }
-                }
-            }
+            Record::Ride { rider, credits } => self.state.ride(self.group, rider, &credits),
             Record::Decline(decision) => {
                 self.pass(decision.attempt);
                 self.book.decide(&decision);
@@ -157,7 +148,7 @@ impl<B: Book> Ledger<B> {
                 self.state.rejections.remember(stamp, call, why);
             }
             Record::Fence { attempt } => {
-                self.state.visitors.remember(attempt, None, Serial::default())
+                self.state.visitors.remember(attempt, Memory::Fenced, Serial::default())
             }
             Record::Open { stamp, terms, wallets } => {
                 assert!(stamp > self.state.closed, "P3: wallets opened in the settled past");
@@ -196,7 +187,6 @@ impl<B: Book> Ledger<B> {
             return;
         }
         assert!(timestamp >= prepared.stamp, "P3: {attempt:?} committed below its Prepare");
-        self.state.rides.decided(number, Some(timestamp));
         let book = &mut self.book;
         let (identity, content) = prepared.body.unpack(|identity, posting| {
             book.post(posting.slot, Position { timestamp, identity }, posting.change);
@@ -210,6 +200,7 @@ impl<B: Book> Ledger<B> {
                 content,
             });
         }
+        self.state.decided(self.group, number, Some(timestamp));
     }
 
     /// The newest timestamp whose snapshot this replica holds whole, and which can never change.

@@ -46,7 +46,7 @@ pub enum Record {
         call: CallId,
         why: Invalid,
     },
-    /// The Begin just before it spends what these earlier Prepares will pay.
+    /// The Begin or Prepare just before it spends what these earlier Prepares will pay.
     Ride {
         rider: PrepareNumber,
         credits: Vec<PrepareNumber>,

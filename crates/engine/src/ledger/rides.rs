@@ -1,15 +1,16 @@
-//! The group's own attempts that spend credits which were still undecided when they began.
+//! The Prepares that spend credits which were still undecided when they were admitted.
 //!
 //! **A rider commits only if all those credits do, and at a timestamp above theirs.** What it rides
-//! on is logged with its Begin, and how the credits ended is kept here after they have left the
+//! on is logged with it, and how the credits ended is kept here after they have left the
 //! ledger. So every leader of the group comes to the same result.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_model::GroupId;
 use meridian_time::{Span, Timestamp};
 
-use super::PrepareNumber;
+use super::{Memory, PrepareNumber, State};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Rides {
@@ -37,7 +38,7 @@ pub enum Standing {
 }
 
 impl Rides {
-    pub fn add(&mut self, rider: PrepareNumber, credit: PrepareNumber) {
+    fn add(&mut self, rider: PrepareNumber, credit: PrepareNumber) {
         let is_new = self.waits.insert((credit, rider));
         self.riders.entry(rider).or_default().undecided += u32::from(is_new);
     }
@@ -52,37 +53,77 @@ impl Rides {
         }
     }
 
-    pub fn is_ridden(&self, credit: PrepareNumber) -> bool {
-        self.waits.range((credit, 0)..(credit + 1, 0)).next().is_some()
+    pub fn first_rider(&self, credit: PrepareNumber) -> Option<PrepareNumber> {
+        self.waits.range((credit, 0)..(credit + 1, 0)).next().map(|wait| wait.1)
     }
 
-    /// Any Prepare has been decided, whether it rides, is ridden or neither.
     #[inline]
-    pub fn decided(&mut self, prepare: PrepareNumber, committed: Option<Timestamp>) {
-        if !self.riders.is_empty() || !self.waits.is_empty() {
-            self.end_ride(prepare, committed);
-            self.tell_riders(prepare, committed);
-        }
+    fn is_empty(&self) -> bool {
+        self.riders.is_empty() && self.waits.is_empty()
     }
 
-    fn end_ride(&mut self, rider: PrepareNumber, committed: Option<Timestamp>) {
+    fn end(&mut self, rider: PrepareNumber, committed: Option<Timestamp>) {
         let standing = self.standing(rider);
         let is_covered = |at| matches!(standing, Standing::Covered(earliest) if earliest <= at);
         assert!(committed.is_none_or(is_covered), "P5: a commit at {committed:?} is {standing:?}");
         self.riders.remove(&rider);
     }
+}
 
-    pub fn tell_riders(&mut self, credit: PrepareNumber, committed: Option<Timestamp>) {
-        while let Some(&wait) = self.waits.range((credit, 0)..(credit + 1, 0)).next() {
-            self.waits.remove(&wait);
+impl State {
+    pub(super) fn ride(&mut self, group: GroupId, rider: PrepareNumber, credits: &[PrepareNumber]) {
+        credits.iter().for_each(|&credit| self.rides.add(rider, credit));
+        self.revise_vote(group, rider);
+        // An Abort may be earlier in the log, and a leader may have posted ahead of it.
+        for &credit in credits {
+            match self.prepared.get(credit).map(|prepared| prepared.committed) {
+                Some(None) => {}
+                ended => self.tell_riders(group, credit, ended.flatten()),
+            }
+        }
+    }
+
+    /// Any Prepare has been decided, whether it rides, is ridden or neither.
+    #[inline]
+    pub(super) fn decided(
+        &mut self,
+        group: GroupId,
+        prepare: PrepareNumber,
+        committed: Option<Timestamp>,
+    ) {
+        if !self.rides.is_empty() {
+            self.rides.end(prepare, committed);
+            self.tell_riders(group, prepare, committed);
+        }
+    }
+
+    fn tell_riders(&mut self, group: GroupId, credit: PrepareNumber, committed: Option<Timestamp>) {
+        while let Some(rider) = self.rides.first_rider(credit) {
+            self.rides.waits.remove(&(credit, rider));
             // It may have been aborted meanwhile.
-            let Some(ride) = self.riders.get_mut(&wait.1) else { continue };
+            let Some(ride) = self.rides.riders.get_mut(&rider) else { continue };
             ride.undecided -= 1;
             match committed {
                 Some(at) => ride.earliest = ride.earliest.max(at + Span::NANOSECOND),
                 None => ride.is_void = true,
             }
-            self.news.extend((ride.undecided == 0 || ride.is_void).then_some(wait.1));
+            if ride.undecided == 0 || ride.is_void {
+                self.rides.news.push(rider);
+                self.revise_vote(group, rider);
+            }
+        }
+    }
+
+    /// A guest's vote outlives its Prepare, so it is the visitors that keep it.
+    fn revise_vote(&mut self, group: GroupId, rider: PrepareNumber) {
+        let prepared = self.prepared.get(rider).expect("a ride ends with its Prepare");
+        let memory = match self.rides.standing(rider) {
+            Standing::Covered(earliest) => Memory::Prepared(prepared.stamp.max(earliest)),
+            Standing::Waiting => Memory::Riding,
+            Standing::Void => Memory::Fenced,
+        };
+        if prepared.attempt.owner != group {
+            self.visitors.revise(prepared.attempt, memory);
         }
     }
 }

@@ -12,9 +12,13 @@ use rustc_hash::FxHashMap;
 use crate::ports::Serial;
 use crate::wire::AttemptId;
 
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Memory {
     Unseen,
+    /// Prepared, but with no vote until the credits that it rides on are decided.
+    Riding,
     Prepared(Timestamp),
+    /// It never has had a vote for it, and never will.
     Fenced,
     /// Its owner has finished with it.
     Past,
@@ -25,8 +29,8 @@ struct Visitor {
     watermark: Serial,
     /// No attempt is above this. They nearly always come in order, so the list is seldom looked at.
     newest: Serial,
-    /// Sorted. Each has its stamp, or none if it was fenced.
-    attempts: VecDeque<(Serial, Option<Timestamp>)>,
+    /// Sorted.
+    attempts: VecDeque<(Serial, Memory)>,
 }
 
 impl Visitor {
@@ -48,20 +52,28 @@ impl Visitors {
             return Memory::Past;
         }
         match visitor.position(attempt.serial) {
-            Ok(at) => visitor.attempts[at].1.map_or(Memory::Fenced, Memory::Prepared),
+            Ok(at) => visitor.attempts[at].1,
             Err(_) => Memory::Unseen,
         }
     }
 
-    pub fn remember(&mut self, attempt: AttemptId, stamp: Option<Timestamp>, watermark: Serial) {
+    /// Only for a rider, and before its vote has been given.
+    pub fn revise(&mut self, attempt: AttemptId, memory: Memory) {
+        let visitor = self.0.get_mut(&attempt.owner).expect("it was prepared");
+        if let Ok(at) = visitor.position(attempt.serial) {
+            visitor.attempts[at].1 = memory;
+        }
+    }
+
+    pub fn remember(&mut self, attempt: AttemptId, memory: Memory, watermark: Serial) {
         let visitor = self.0.entry(attempt.owner).or_default();
         let Err(at) = visitor.position(attempt.serial) else {
             panic!("P5: {attempt:?} was prepared or fenced twice");
         };
         if at == visitor.attempts.len() {
-            visitor.attempts.push_back((attempt.serial, stamp));
+            visitor.attempts.push_back((attempt.serial, memory));
         } else {
-            visitor.attempts.insert(at, (attempt.serial, stamp));
+            visitor.attempts.insert(at, (attempt.serial, memory));
         }
         visitor.newest = visitor.newest.max(attempt.serial);
         if watermark > visitor.watermark {

@@ -226,10 +226,13 @@ pub struct Prepare {
     pub stamp: Timestamp,
     pub since: Timestamp,
     pub currency: Currency,
-    /// Whether all the transfer's debits are in the owner's group, which has admitted them.
+    /// Whether the transfer's debits in all other groups have been admitted.
     pub is_funded: bool,
     /// Whether `stamp` lacks its second clock, which this participant must add.
     pub needs_clock: bool,
+    /// Its credits are being held back until [`Vote::Admitted`] comes.
+    pub is_careful: bool,
+    pub may_ride: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
 }
@@ -238,10 +241,12 @@ pub struct Prepare {
 pub enum Vote {
     /// Durable: the Prepare is committed with this stamp.
     Prepared(Timestamp),
-    /// Durable: the attempt will never be prepared here.
+    /// Durable: the attempt will never get our vote.
     Fenced,
     /// The rest bind no one, so only the leader that opened the attempt may act on them.
     Busy,
+    /// The Prepare has been proposed.
+    Admitted,
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,
     Declined {

@@ -99,12 +99,16 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         currency,
         is_funded,
         needs_clock,
+        is_careful,
+        may_ride,
         legs,
     } = prepare;
     let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
     put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
     put!(out, watermark.term, watermark.sequence, since.as_nanos(), identity.owner, identity.id);
-    put!(out, a, b, c, u8::from(*is_funded), u8::from(*needs_clock), count(legs));
+    let flags = [is_funded, needs_clock, is_careful, may_ride];
+    let flags = flags.iter().rfold(0, |flags, &&flag| flags << 1 | u8::from(flag));
+    put!(out, a, b, c, flags, count(legs));
     legs.iter().for_each(|leg| put!(out, leg.wallet, leg.change));
 }
 
@@ -184,15 +188,22 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
 
 #[inline(always)]
 fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
+    let attempt = AttemptId { owner: take!(input, u32), serial: take_serial(input)? };
+    let (watermark, since) = (take_serial(input)?, Timestamp::from_nanos(take!(input, i64)));
+    let (identity, currency) = (take_identity(input)?, Currency(input.array()?));
+    let flags = take!(input, u8);
+    let [is_funded, needs_clock, is_careful, may_ride] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
     Some(Prepare {
+        attempt,
+        watermark,
+        identity,
         stamp,
-        attempt: AttemptId { owner: take!(input, u32), serial: take_serial(input)? },
-        watermark: take_serial(input)?,
-        since: Timestamp::from_nanos(take!(input, i64)),
-        identity: take_identity(input)?,
-        currency: Currency(input.array()?),
-        is_funded: take!(input, u8) != 0,
-        needs_clock: take!(input, u8) != 0,
+        since,
+        currency,
+        is_funded,
+        needs_clock,
+        is_careful,
+        may_ride,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
     })
 }
@@ -241,6 +252,8 @@ mod tests {
             currency,
             is_funded: n & 1 == 1,
             needs_clock: n & 4 == 4,
+            is_careful: n >= 300,
+            may_ride: n > 300,
             legs,
         };
         let tell = |message| Message::Ledger { group, message };

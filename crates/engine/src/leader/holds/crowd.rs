@@ -26,6 +26,7 @@ pub struct Queued {
     /// Its request's stamp, and what it would do to this wallet.
     pub stamp: Timestamp,
     pub change: i64,
+    pub is_watched: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +54,7 @@ pub struct Crowd {
     /// No claim below this has anything spare.
     spare_from: Timestamp,
     pub queue: BTreeMap<(Age, Waiter), Queued>,
-    pub guests_queued: usize,
+    pub watched: usize,
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
     pub lows: Option<Box<Lows>>,
@@ -98,7 +99,7 @@ impl Crowd {
     }
 
     /// Takes `amount`, which must be spare, from the credits that will be decided soonest.
-    pub fn lend(&mut self, slot: Slot, mut amount: i128, loans: &mut Vec<Loan>) {
+    pub(super) fn lend(&mut self, slot: Slot, mut amount: i128, loans: &mut Vec<Loan>) {
         (self.spare, self.lent) = (self.spare - amount, self.lent + amount);
         let first = self.claims.partition_point(|claim| claim.stamp < self.spare_from);
         let mut lenders = self.claims.range_mut(first..).filter(|claim| claim.spare > 0);
@@ -113,7 +114,7 @@ impl Crowd {
     }
 
     /// The money is not lent again, so it can be spent once its credit is decided.
-    pub fn call_off(&mut self, loan: &Loan) {
+    pub(super) fn call_off(&mut self, loan: &Loan) {
         if let Some(lent) = self.loans.get_mut(&loan.stamp) {
             *lent -= loan.amount;
             self.lent -= i128::from(loan.amount);

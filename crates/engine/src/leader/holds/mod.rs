@@ -45,6 +45,8 @@ pub struct Bid<'a> {
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
     pub may_ride: bool,
+    /// Whether it must leave its queues as soon as wait-die is against it.
+    pub is_watched: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -73,8 +75,8 @@ pub struct Claimant {
 }
 
 /// Money that a rider has taken from an undecided credit.
-pub struct Loan {
-    pub credit: PrepareNumber,
+struct Loan {
+    credit: PrepareNumber,
     slot: Slot,
     stamp: Timestamp,
     amount: i64,
@@ -106,6 +108,8 @@ pub struct Holds {
     /// Emptied ones. A popular wallet's crowd comes and goes with every wave.
     #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
     spare: Vec<Box<Crowd>>,
+    /// By the rider's stamp.
+    loans: FxHashMap<Timestamp, Vec<Loan>>,
     /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
     /// Wallets that may have a new low.
@@ -115,12 +119,21 @@ pub struct Holds {
 impl Holds {
     pub fn new(admission: Admission, starving: Span) -> Self {
         let holds = FxHashMap::default();
-        Self { admission, starving, holds, spare: vec![], woken: vec![], unsurveyed: vec![] }
+        Self {
+            admission,
+            starving,
+            holds,
+            spare: vec![],
+            loans: FxHashMap::default(),
+            woken: vec![],
+            unsurveyed: vec![],
+        }
     }
 
     /// `needed` is about the most claims that there have lately been.
     pub fn shrink(&mut self, needed: usize) {
         super::tables::shrink_after_burst(&mut self.holds, needed);
+        super::tables::shrink_after_burst(&mut self.loans, needed);
         self.spare.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
         self.spare.truncate(needed);
     }
@@ -181,8 +194,14 @@ impl Holds {
         most + i128::from(change) < 0
     }
 
-    /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim must follow at once.
-    pub fn borrow(&mut self, book: &impl Book, postings: &[Posting]) -> Vec<Loan> {
+    /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim, with this stamp, must follow
+    /// at once. Returns the credits that it rides on.
+    pub fn borrow(
+        &mut self,
+        book: &impl Book,
+        postings: &[Posting],
+        stamp: Timestamp,
+    ) -> Vec<PrepareNumber> {
         let mut loans = vec![];
         for &Posting { slot, change } in postings.iter().filter(|posting| posting.change < 0) {
             let Some(hold) = self.holds.get_mut(&slot) else { continue };
@@ -195,12 +214,14 @@ impl Holds {
                 hold.crowded(&mut self.spare).lend(slot, lacking, &mut loans);
             }
         }
-        loans
+        let credits = loans.iter().map(|loan| loan.credit).collect();
+        self.loans.insert(stamp, loans);
+        credits
     }
 
-    /// For a rider that was aborted, before its claims are released.
-    pub fn call_off(&mut self, loans: &[Loan]) {
-        for loan in loans {
+    /// Only a rider that was aborted has any still open.
+    fn end_loans(&mut self, stamp: Timestamp) {
+        for loan in &self.loans.remove(&stamp).unwrap_or_default() {
             let hold = self.holds.get_mut(&loan.slot).expect("the rider has a claim on it");
             hold.crowded(&mut self.spare).call_off(loan);
         }
@@ -219,7 +240,7 @@ impl Holds {
                 Entry::Occupied(entry) => {
                     let crowd = entry.into_mut().crowded(&mut self.spare);
                     place = crowd.add(claim);
-                    if crowd.guests_queued > 0 || (spare > 0 && !crowd.queue.is_empty()) {
+                    if crowd.watched > 0 || (spare > 0 && !crowd.queue.is_empty()) {
                         self.woken.push(slot);
                     }
                 }
@@ -237,6 +258,9 @@ impl Holds {
         place: Place,
         committed: Option<Timestamp>,
     ) {
+        if !self.loans.is_empty() {
+            self.end_loans(stamp);
+        }
         for &Posting { slot, .. } in postings {
             let Entry::Occupied(mut entry) = self.holds.entry(slot) else {
                 panic!("released a claim that was never made");
@@ -284,11 +308,14 @@ impl Holds {
         for Posting { slot, change } in self.contested(bid.postings) {
             let empty = || Hold::Crowded(Box::default());
             let crowd = self.holds.entry(slot).or_insert_with(empty).crowded(&mut self.spare);
-            if crowd.guests_queued > 0 {
+            if crowd.watched > 0 {
                 self.woken.push(slot);
             }
-            crowd.queue.insert((bid.age, waiter), Queued { came: now, stamp: bid.stamp, change });
-            crowd.guests_queued += usize::from(matches!(waiter, Waiter::Guest(_)));
+            crowd.queue.insert(
+                (bid.age, waiter),
+                Queued { came: now, stamp: bid.stamp, change, is_watched: bid.is_watched },
+            );
+            crowd.watched += usize::from(bid.is_watched);
             if self.admission == Admission::Escrow {
                 crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor)));
             }
@@ -298,8 +325,8 @@ impl Holds {
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
         for Posting { slot, .. } in self.contested(postings) {
             let crowd = self.holds.get_mut(&slot).expect("it was parked").crowded(&mut self.spare);
-            crowd.queue.remove(&(age, waiter));
-            crowd.guests_queued -= usize::from(matches!(waiter, Waiter::Guest(_)));
+            let queued = crowd.queue.remove(&(age, waiter)).expect("it was parked");
+            crowd.watched -= usize::from(queued.is_watched);
             if !crowd.queue.is_empty() {
                 self.woken.push(slot);
             } else if crowd.is_empty() {
@@ -348,14 +375,14 @@ impl Holds {
         self.crowd(slot)?.first().map(|first| first.1)
     }
 
-    /// A parked guest that an older attempt has since got in front of.
+    /// A watched guest that an older attempt has since got in front of.
     pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
         let crowd = self.crowd(slot)?;
-        let guests = crowd.queue.keys().filter_map(|&(age, waiter)| match waiter {
-            Waiter::Guest(attempt) => Some((age, attempt)),
+        let guests = crowd.queue.iter().filter_map(|(&(age, waiter), queued)| match waiter {
+            Waiter::Guest(attempt) => queued.is_watched.then_some((age, attempt)),
             Waiter::Own(_) => None,
         });
-        guests.take(crowd.guests_queued).find(|it| !crowd.lets_wait(it.0)).map(|guest| guest.1)
+        guests.take(crowd.watched).find(|it| !crowd.lets_wait(it.0)).map(|guest| guest.1)
     }
 }
 
