@@ -105,7 +105,7 @@ fn several_busy_payers_share_a_transfer() -> Result<(), Violation> {
         skewed(random, count)
     };
     let figures = trade(found(50_000, 100)?, parties)?;
-    assert!(figures.p99 < Span::from_millis(60) && figures.confirmed_percent >= 50);
+    assert!(figures.p99 < Span::from_millis(30) && figures.confirmed_percent >= 50);
     Ok(())
 }
 

@@ -5,7 +5,7 @@
 //! replication, and a successor can work out the same result by asking the participants. An attempt
 //! that [rides](crate::ledger::Standing) also needs the credits that it spends to commit, and lands above them.
 //!
-//! Two rules keep the two from disagreeing. An Abort has no effect until it is committed, and its
+//! Two rules keep the two from disagreeing. Nobody hears of an Abort until it is committed, and its
 //! proposer never commits that attempt. A successor aborts only on a participant's durable word
 //! that it will never prepare.
 
@@ -255,6 +255,7 @@ impl<B: Book> Leader<'_, B> {
             ending => ending,
         };
         attempt.ending = Some(ending);
+        self.tenure.holds.forgo(&underway.postings, attempt.stamp);
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();

@@ -5,7 +5,7 @@
 //! its vote only once the credits that it spends are committed.
 
 use meridian_model::{Endpoint, Few, Invalid};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
 use super::{Leader, Rare, Then, Unfit};
@@ -181,7 +181,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// A careful guest has claimed little elsewhere, so it is seldom part of a deadlock, and is
-    /// held to wait-die only once it has waited for long.
+    /// held to wait-die only once it has waited for a round or two.
     pub(super) fn end_patience(&mut self) {
         let now = self.lane.now;
         while let Some((_, attempt)) = self.tenure.patient.pop_front_if(|first| first.0 <= now) {
@@ -197,7 +197,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn be_patient(&mut self, attempt: AttemptId) {
-        self.tenure.patient.push_back((self.lane.now + self.lane.profile.starving * 2, attempt));
+        let patience = Span::from_nanos(self.lane.profile.starving.as_nanos() / 2);
+        self.tenure.patient.push_back((self.lane.now + patience, attempt));
     }
 
     /// Does nothing to a guest that is not parked.

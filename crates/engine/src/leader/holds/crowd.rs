@@ -98,6 +98,15 @@ impl Crowd {
         }
     }
 
+    pub fn forgo(&mut self, stamp: Timestamp) {
+        let at = self.claims.binary_search_by_key(&stamp, |it| it.stamp).expect("it was claimed");
+        let claim = &mut self.claims[at];
+        let (change, spare) = (std::mem::take(&mut claim.change), std::mem::take(&mut claim.spare));
+        *self.side(change) -= i128::from(change).abs();
+        self.spare -= i128::from(spare);
+        self.lent -= i128::from(self.loans.remove(&stamp).unwrap_or(0));
+    }
+
     /// Takes `amount`, which must be spare, from the credits that will be decided soonest.
     pub(super) fn lend(&mut self, slot: Slot, mut amount: i128, loans: &mut Vec<Loan>) {
         (self.spare, self.lent) = (self.spare - amount, self.lent + amount);

@@ -159,7 +159,8 @@ impl Holds {
             let Some(hold) = hold else { continue };
             let behind_older = crowd.and_then(Crowd::first).is_some_and(|first| first.0 < bid.age);
             // A claim that is stuck would hold up its riders, and theirs, in wallet after wallet.
-            let is_moving = || hold.oldest().is_some_and(|oldest| floor - oldest < self.starving);
+            let is_moving =
+                || hold.oldest().is_some_and(|oldest| floor - oldest < self.starving * 2);
             ruling = ruling.max(match self.admission {
                 Admission::Locks if behind_older || hold.oldest().is_some() => Ruling::Wait,
                 Admission::Locks => Ruling::Admit,
@@ -247,6 +248,19 @@ impl Holds {
             }
         }
         place
+    }
+
+    /// Frees the money of a claim whose Abort is in the batch. Whatever is ruled from now on is logged
+    /// behind that, and stands or falls with it. Reads are not logged, so for them the claim stays.
+    pub fn forgo(&mut self, postings: &[Posting], stamp: Timestamp) {
+        self.end_loans(stamp);
+        for &Posting { slot, .. } in postings {
+            let crowd = self.holds.get_mut(&slot).expect("it was claimed").crowded(&mut self.spare);
+            crowd.forgo(stamp);
+            if !crowd.queue.is_empty() {
+                self.woken.push(slot);
+            }
+        }
     }
 
     /// A commit must have been posted to the book.
