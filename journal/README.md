@@ -7,6 +7,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
+- [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [hot-path](hot-path.md): where a lane's time goes.
@@ -40,6 +41,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 
 **Clients**
 - [stream-shape](stream-shape.md): why the stream carries batches of columns.
+- [backlog](backlog.md): why new requests stayed slow after a surge.
 - [client-retries](client-retries.md): when a client sends again, and what it may then say.
 
 **Checking**

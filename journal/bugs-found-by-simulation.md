@@ -60,6 +60,13 @@ pass, so those two rest on their arguments and on the traces above. I did not tr
 
 **Followers that pushed back too readily (50089, 57814)** starved transfers again later. See [review.md](review.md).
 
+## Riders
+Both were found before [riding](riding.md) landed.
+- **A leg of zero waited for ever (42).** The rule for credits had been rewritten as `change > 0`, and a leg of zero joins no queue.
+- **A rider borrowed for another (1502, 2247, 3481).** A rider whose credit has aborted still claims its debit, so the wallet looks
+  overdrawn. The next rider borrowed that deficit too, and when the first was gone the surplus looked like free money. A third debit
+  spent it without riding, and overdrew. *Fix:* a rider borrows at most its own amount. `models/ride.pml` now has this fault planted.
+
 ## Mistakes of the simulator itself
 - It held `Now` to 40 ms of width (seeds 0, 55, 71). The design returns the lower of two `earliest`, and a
   witness's is as old as its message. It now checks the upper end, and `docs/promises.md` says so.

@@ -45,4 +45,4 @@ queue (both `6d72a7a`). The last two together took several payers from 54 to 47 
 Money turns over once a commit, and no rule of admission changes that. With a 5 ms sync in place of 1 ms, the ten
 wallets confirm 15%. The cure would be to prepare every transfer at once, and work its verdict out from those with
 lower timestamps, so that a chain costs a message a link and not a round of replication. That changes the commit
-rule, its recovery and its model, and was not built.
+rule, its recovery and its model, and was not built. [riding](riding.md) later found a smaller cure.

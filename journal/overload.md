@@ -29,4 +29,4 @@ The window falls slowly, by a sixteenth a period, so that a failover does not le
 
 ## What is still poor
 After a surge the client's own backlog drains first in, first out, so latency stays high for about as long as
-the backlog takes. A shorter client deadline shortens that.
+the backlog takes. A shorter client deadline shortens that. See [backlog](backlog.md) for what was done about it.

@@ -73,4 +73,4 @@ p99 16 and 17 ms against 182 and 34 at 700,000/s, and 19 and 46 against 23 and 1
 
 ## What it costs
 A slow turn now stalls a whole node and not one lane, until the next weighing spreads them. So nothing on a lane may wait for a cold disk.
-A payment that comes in the same wave as the money for it is decided first, and declined.
+A payment that comes in the same wave as the money for it is decided first, and declined. [riding](riding.md) mends that.

@@ -1,0 +1,141 @@
+/*
+ * Debits that ride on undecided credits, on one wallet.
+ *
+ * commit.pml shows that an attempt has one ending, which every leader finds. That is taken as given
+ * here: an attempt may end either way at any time, and commit well above its stamp. What is left is
+ * the money. The log says which credits a rider rides on, and only its leader knows for how much.
+ *
+ * Left out: declines, and waiting, which here is simply a step that is not enabled yet.
+ */
+
+#define CREDITS 2
+#define DEBITS 3
+#define OPENING 1
+#define LATE 3
+
+mtype = { open, committed, aborted };
+typedef Credit { mtype state; byte amount; byte at; byte spare }
+typedef Debit { mtype state; byte amount; byte at; bool rides[CREDITS]; byte loan[CREDITS] }
+Credit credit[CREDITS];
+Debit debit[DEBITS];
+short balance = OPENING;
+byte floor, admitted;
+
+hidden byte i, j;
+hidden short unclaimed, lendable, lacking, sum;
+
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#define min(a, b) ((a) < (b) -> (a) : (b))
+#ifdef COMMIT_BEFORE_CREDIT
+#define covered(d, c) (credit[c].state != aborted || !debit[d].rides[c])
+#else
+#define covered(d, c) (credit[c].state == committed || !debit[d].rides[c])
+#endif
+
+/* P5: no debit overdraws, even if it is the last debit at its timestamp and ahead of every credit. */
+inline replay() {
+    for (i : 0 .. DEBITS - 1) {
+        sum = OPENING;
+        for (j : 0 .. CREDITS - 1) {
+            sum = sum + (credit[j].state == committed && credit[j].at < debit[i].at -> credit[j].amount : 0)
+        }
+        for (j : 0 .. DEBITS - 1) {
+            sum = sum - (debit[j].state == committed && debit[j].at <= debit[i].at -> debit[j].amount : 0)
+        }
+        assert(debit[i].state != committed || sum >= 0)
+    }
+    skip /* Spin allows no jump out of a d_step, and the end of a loop is one. */
+}
+
+inline end_loans_of_credit(which) {
+    credit[which].spare = 0;
+    for (i : 0 .. DEBITS - 1) { debit[i].loan[which] = 0 }
+    skip
+}
+
+inline admit(wanted) {
+    unclaimed = balance; lendable = 0;
+    for (i : 0 .. DEBITS - 1) {
+        unclaimed = unclaimed - (debit[i].state == open -> debit[i].amount : 0);
+        for (j : 0 .. CREDITS - 1) { unclaimed = unclaimed + debit[i].loan[j] }
+    }
+    for (j : 0 .. CREDITS - 1) { lendable = lendable + credit[j].spare }
+    if
+    :: unclaimed + lendable >= wanted ->
+#ifdef BORROW_FOR_OTHERS
+        lacking = max(0, wanted - unclaimed);
+#else
+        sum = max(0, unclaimed);
+        lacking = max(0, wanted - sum);
+#endif
+        for (j : 0 .. CREDITS - 1) {
+            sum = min(lacking, credit[j].spare);
+            debit[admitted].loan[j] = sum; debit[admitted].rides[j] = sum > 0;
+            credit[j].spare = credit[j].spare - sum; lacking = lacking - sum
+        }
+        floor++;
+        debit[admitted].state = open; debit[admitted].amount = wanted; debit[admitted].at = floor;
+        admitted++
+    :: else
+    fi
+}
+
+inline commit_credit(it, delay) {
+    credit[it].state = committed; credit[it].at = credit[it].at + delay;
+    floor = max(floor, credit[it].at); balance = balance + credit[it].amount;
+    end_loans_of_credit(it)
+}
+
+inline commit_debit(it, delay) {
+    debit[it].at = debit[it].at + delay;
+#ifndef RIDER_KEEPS_ITS_STAMP
+    for (j : 0 .. CREDITS - 1) { sum = (debit[it].rides[j] -> credit[j].at + 1 : 0); debit[it].at = max(debit[it].at, sum) }
+#endif
+    debit[it].state = committed; floor = max(floor, debit[it].at); balance = balance - debit[it].amount;
+    replay()
+}
+
+proctype life_of_credit(byte c) {
+    d_step { floor++; credit[c].state = open; credit[c].amount = 2 + c; credit[c].spare = 2 + c; credit[c].at = floor }
+    if
+    :: d_step { commit_credit(c, 0) }
+    :: d_step { commit_credit(c, LATE) }
+    :: d_step { credit[c].state = aborted; end_loans_of_credit(c) }
+    fi
+}
+
+proctype life_of_debit(byte d) {
+end:
+    if
+    :: d_step { debit[d].state == open && covered(d, 0) && covered(d, 1) -> commit_debit(d, 0) }
+    :: d_step { debit[d].state == open && covered(d, 0) && covered(d, 1) -> commit_debit(d, LATE) }
+    :: d_step { debit[d].state == open ->
+#ifndef LOANS_OUTLIVE_RIDER
+            debit[d].loan[0] = 0; debit[d].loan[1] = 0;
+#endif
+            debit[d].state = aborted }
+    fi
+}
+
+proctype leader() {
+end:
+    do
+    :: d_step { admitted < DEBITS -> admit(1) }
+    :: d_step { admitted < DEBITS -> admit(2) }
+    /* A new leader, any number of times. It lends nothing of the credits that it inherits. */
+    :: d_step { end_loans_of_credit(0); end_loans_of_credit(1);
+#ifdef RIDES_NOT_LOGGED
+            for (i : 0 .. DEBITS - 1) { debit[i].rides[0] = false; debit[i].rides[1] = false }
+#endif
+            skip }
+    od
+}
+
+init {
+    byte n;
+    atomic {
+        for (n : 0 .. CREDITS - 1) { run life_of_credit(n) }
+        for (n : 0 .. DEBITS - 1) { run life_of_debit(n) }
+        run leader()
+    }
+}
