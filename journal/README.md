@@ -36,6 +36,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
 - [region-cut-at-600](region-cut-at-600.md): why losing a region at the full size melted down, and the bounds that stop it.
 - [hot-group-at-48](hot-group-at-48.md): what holds 48 nodes back: packets, hot groups and overload.
+- [lending](lending.md): leaders that move off slow and hot nodes by themselves, and how they are kept still.
+- [spreading-the-file](spreading-the-file.md): new epochs that reach every node, and a watcher that writes them.
 - [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 
