@@ -5,6 +5,15 @@ pub fn prefetch<T>(value: &T) {
     prefetch_beyond(value, 0);
 }
 
+/// For a value of several cache lines.
+#[inline]
+pub fn prefetch_whole<T>(value: &T) {
+    for line in 0..size_of::<T>().div_ceil(64) {
+        prefetch_beyond(value, 64 * line);
+    }
+    prefetch_beyond(value, size_of::<T>().saturating_sub(1));
+}
+
 /// For what is about to be appended behind `value`. A store that misses the cache holds up every
 /// copy that follows it, and a node appends in more places than the processor can keep track of.
 #[inline]

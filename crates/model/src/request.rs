@@ -123,7 +123,7 @@ pub enum Reply {
         timestamp: Timestamp,
         balances: Few<i64>,
     },
-    Page(Page),
+    Page(Box<Page>),
     Failed(Failure),
 }
 

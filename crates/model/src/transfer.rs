@@ -63,12 +63,18 @@ pub struct Leg {
 }
 
 /// What makes two requests the same transfer.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshDeserialize)]
+// The id's own alignment would add padding to every message and table that holds one.
+#[repr(Rust, packed(8))]
 pub struct Identity {
     pub owner: WalletId,
     pub id: TransferId,
+}
+
+impl BorshSerialize for Identity {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        (self.owner, self.id).serialize(writer)
+    }
 }
 
 /// Build one with [`Transfer::new`], which checks it and puts it in canonical form.

@@ -1,6 +1,6 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
-use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding, prefetch_beyond};
+use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding, Transfer, prefetch_whole};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Sent;
@@ -36,6 +36,7 @@ pub enum Stage {
     },
 }
 
+#[derive(Default)]
 pub struct Asking {
     /// Sorted by group.
     pub parts: Few<Part>,
@@ -56,48 +57,60 @@ pub struct Part {
     pub tries: u8,
 }
 
-impl Asking {
-    pub fn new(request: &Request, sharding: Sharding) -> Self {
-        let mut places = Few::default();
-        let mut groups = Few::default();
-        let mut nearby = false;
-        match request {
+impl Call {
+    /// Returns how many groups there are to ask.
+    #[inline]
+    pub fn begin_asking(&mut self, stamp: Timestamp, sharding: Sharding) -> usize {
+        // Filled in place, because it is large and mostly stays blank.
+        (self.stamp, self.stage) = (stamp, Stage::Asking(Asking::default()));
+        let Stage::Asking(asking) = &mut self.stage else { unreachable!("it was just made so") };
+        match &self.request {
             Request::Now => {}
             Request::Open { wallets, .. } => {
-                groups.extend(wallets.first().map(|&w| sharding.group_of(w)))
+                wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
             }
-            Request::Transfer(transfer) => groups.push(sharding.group_of(transfer.identity.owner)),
-            Request::Lookup(identity) => groups.push(sharding.group_of(identity.owner)),
-            Request::Scan { group, .. } => {
-                nearby = true;
-                groups.push(*group);
+            Request::Transfer(Transfer { identity, .. }) | Request::Lookup(identity) => {
+                asking.add(sharding.group_of(identity.owner), false);
             }
+            Request::Scan { group, .. } => asking.add(*group, true),
             Request::Balances { wallets, at } => {
-                nearby = matches!(at, ReadAt::Timestamp(_) | ReadAt::Stale(_));
-                places.extend(
-                    wallets.iter().zip(0..).map(|(&w, place)| (sharding.group_of(w), place)),
-                );
-                places.sort_unstable();
-                groups.extend(places.iter().map(|place| place.0));
-                groups.dedup();
+                for (&wallet, place) in wallets.iter().zip(0..) {
+                    asking.places.push((sharding.group_of(wallet), place));
+                    asking.balances.push(0);
+                }
+                asking.places.sort_unstable();
+                let nearby = matches!(at, ReadAt::Timestamp(_) | ReadAt::Stale(_));
+                (0..wallets.len()).for_each(|at| asking.add(asking.places[at].0, nearby));
             }
         }
-        let not_before = Monotonic::ZERO;
-        let part =
-            |&group| Part { group, answered: false, nearby, sent: None, not_before, tries: 0 };
-        let balances = places.iter().map(|_| 0).collect();
-        Self {
-            parts: groups.iter().map(part).collect(),
-            unanswered: groups.len(),
-            places,
-            balances,
+        asking.unanswered
+    }
+}
+
+impl Asking {
+    /// Groups come in order, and perhaps several times.
+    #[inline]
+    fn add(&mut self, group: GroupId, nearby: bool) {
+        if self.parts.last().is_none_or(|last| last.group != group) {
+            let not_before = Monotonic::ZERO;
+            self.parts.push(Part {
+                group,
+                answered: false,
+                nearby,
+                sent: None,
+                not_before,
+                tries: 0,
+            });
+            self.unanswered += 1;
         }
     }
 
+    #[inline]
     fn places_in(&self, group: GroupId) -> std::ops::Range<usize> {
         self.places.partition_point(|p| p.0 < group)..self.places.partition_point(|p| p.0 <= group)
     }
 
+    #[inline(always)]
     pub fn query(&self, request: &Request, is_hasty: bool, group: GroupId) -> Query {
         match request {
             Request::Now => unreachable!("it has no parts"),
@@ -141,14 +154,18 @@ impl Calls {
         self.slots.len() - self.free.len()
     }
 
+    #[inline(always)]
     pub fn insert(&mut self, call: impl FnOnce(CallId) -> Call) -> CallId {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() as u32 - 1
         });
+        if let [.., soon, _] = self.free[..] {
+            self.prefetch(soon.into());
+        }
         self.count = self.count.wrapping_add(1);
         let id = self.count << SLOT_BITS | u64::from(slot);
-        self.slots[slot as usize] = Some(call(id));
+        self.slots[slot as usize].get_or_insert_with(|| call(id));
         id
     }
 
@@ -159,12 +176,19 @@ impl Calls {
 
     #[inline]
     pub fn prefetch(&self, id: CallId) {
-        if let Some(slot) = self.slots.get(id as usize % CALLS_MAX) {
-            (0..size_of_val(slot)).step_by(64).for_each(|offset| prefetch_beyond(slot, offset));
-        }
+        self.slots.get(id as usize % CALLS_MAX).inspect(|slot| prefetch_whole(*slot));
     }
 
+    /// Drops the call where it lies, and returns its ticket and when it arrived.
     #[inline]
+    pub fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
+        let &mut Call { ticket, arrived, .. } = self.get(id).expect("a call ends once");
+        let slot = id as usize % CALLS_MAX;
+        self.slots[slot] = None;
+        self.free.push(slot as u32);
+        (ticket, arrived)
+    }
+
     pub fn remove(&mut self, id: CallId) -> Option<Call> {
         let slot = id as usize % CALLS_MAX;
         let call = self.slots.get_mut(slot)?.take_if(|call| call.id == id)?;

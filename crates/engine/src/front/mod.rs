@@ -22,7 +22,7 @@ use crate::lane::{Lane, Passenger};
 use crate::ports::{Effect, Safeguard, Serial, Ticket};
 use crate::timing;
 use crate::wire::{Answer, CallId, LedgerMessage};
-use calls::{Asking, CALLS_MAX, Call, Calls, Stage};
+use calls::{CALLS_MAX, Call, Calls, Stage};
 use lead::Lead;
 use window::Window;
 use witness::Witnesses;
@@ -75,6 +75,7 @@ impl Front {
         self.witnesses.choose(lane);
     }
 
+    #[inline]
     pub fn accept(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
         if let Err(invalid) = check(&request, lane.config.topology.sharding) {
             reply(lane, ticket, Reply::Failed(invalid.into()));
@@ -103,6 +104,7 @@ impl Front {
         self.window.has_room(self.calls.len().saturating_sub(lane.gate.waiting()))
     }
 
+    #[inline(always)]
     fn admit(&mut self, lane: &mut Lane, ticket: Ticket, request: Request) {
         let own = match lane.clock {
             Ok(own) => own,
@@ -143,6 +145,7 @@ impl Front {
     ) {
         if let Some(stamp) = self.witnesses.hear(lane, from, round, asked, theirs) {
             while let Some(id) = self.witnesses.next_stamped(round) {
+                self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
                 self.stamp(lane, id, stamp);
             }
         }
@@ -173,9 +176,7 @@ impl Front {
 
     fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
         let Some(call) = self.calls.get(id) else { return };
-        let asking = Asking::new(&call.request, lane.config.topology.sharding);
-        let parts = asking.parts.len();
-        (call.stamp, call.stage) = (stamp, Stage::Asking(asking));
+        let parts = call.begin_asking(stamp, lane.config.topology.sharding);
         if parts == 0 {
             let reply = match call.request {
                 Request::Now => None,
@@ -248,9 +249,15 @@ impl Front {
             Answer::Conflict => Reply::Conflict,
             Answer::Opened { created } => Reply::Opened { timestamp: after, created },
             Answer::Found(found) => Reply::Lookup(found),
-            Answer::Page(page) => Reply::Page(*page),
+            Answer::Page(page) => Reply::Page(page),
         };
-        to_gate(lane, call, after, Some(reply));
+        // Commit-wait is usually over by now, and then the queue at the gate is a detour.
+        let frontier = lane.frontier();
+        if lane.clock.is_ok() && wait_ends(lane, after) < frontier {
+            self.send_off(lane, id, reply, frontier);
+        } else {
+            to_gate(lane, call, after, Some(reply));
+        }
     }
 
     /// Starts a read again at an earlier timestamp, under a new id that disowns the old answers.
@@ -285,15 +292,22 @@ impl Front {
             return self.start(lane, id, at);
         };
         let answer = answer.take().unwrap_or(Reply::Now(now));
-        if let Reply::Transfer(outcome) = &answer {
-            let waited = outcome.timestamp < now.earliest || !lane.keeps(Safeguard::CommitWait);
-            assert!(waited, "P2: {outcome:?} left during commit-wait");
+        if matches!(answer, Reply::Transfer(_)) {
             lane.counters.commit_wait_nanos += (lane.now - *since).as_nanos() as u64;
-            lane.counters.transfer_nanos += (lane.now - call.arrived).as_nanos() as u64;
         }
-        reply(lane, call.ticket, answer);
-        self.window.finish(lane.now - call.arrived);
-        self.calls.remove(id);
+        self.send_off(lane, id, answer, now.earliest);
+    }
+
+    #[inline(always)]
+    fn send_off(&mut self, lane: &mut Lane, id: CallId, answer: Reply, frontier: Timestamp) {
+        let (ticket, arrived) = self.calls.finish(id);
+        if let Reply::Transfer(outcome) = &answer {
+            let waited = outcome.timestamp < frontier || !lane.keeps(Safeguard::CommitWait);
+            assert!(waited, "P2: {outcome:?} left during commit-wait");
+            lane.counters.transfer_nanos += (lane.now - arrived).as_nanos() as u64;
+        }
+        reply(lane, ticket, answer);
+        self.window.finish(lane.now - arrived);
     }
 
     /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
@@ -347,8 +361,7 @@ impl Front {
     }
 
     fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
-        let call = self.calls.remove(id).expect("a call fails once");
-        reply(lane, call.ticket, Reply::Failed(failure));
+        reply(lane, self.calls.finish(id).0, Reply::Failed(failure));
     }
 }
 
@@ -433,16 +446,22 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
     }
 }
 
-fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
-    let until = match lane.config.commit_wait {
+/// When a reply that depends on `after` may leave.
+#[inline]
+fn wait_ends(lane: &Lane, after: Timestamp) -> Timestamp {
+    match lane.config.commit_wait {
         _ if !lane.keeps(Safeguard::CommitWait) => Timestamp::ZERO,
         CommitWait::TwoClocks => after,
         CommitWait::EveryNode => after + ERROR_BOUND_MAX * 2,
-    };
-    call.stage = Stage::Leaving { reply, since: lane.now };
-    lane.gate.hold(until, Passenger::Call(call.id));
+    }
 }
 
+fn to_gate(lane: &mut Lane, call: &mut Call, after: Timestamp, reply: Option<Reply>) {
+    call.stage = Stage::Leaving { reply, since: lane.now };
+    lane.gate.hold(wait_ends(lane, after), Passenger::Call(call.id));
+}
+
+#[inline(always)]
 fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
     let counters = &mut lane.counters;
     *match &reply {

@@ -161,6 +161,11 @@ impl Witnesses {
         Some(asked.latest.max(theirs.latest))
     }
 
+    /// One that is a few places behind the next.
+    pub fn soon_stamped(&self) -> Option<CallId> {
+        self.waiting.get(3).map(|&(_, call)| call)
+    }
+
     pub fn next_stamped(&mut self, round: u64) -> Option<CallId> {
         self.waiting.pop_front_if(|(first, _)| *first <= round).map(|(_, call)| call)
     }

@@ -151,7 +151,7 @@ impl LongRead {
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
         match ask_patiently(&self.lanes, Request::Scan { group, at: self.at, scan, limit }).await {
-            Reply::Page(page) => Ok(page),
+            Reply::Page(page) => Ok(*page),
             other => Err(failure(other)),
         }
     }

@@ -94,10 +94,9 @@ impl Clients {
                     return;
                 }
             }
-            (
-                &Reply::Page(Page { next: Some(scan), .. }),
-                &Request::Scan { group, at, limit, .. },
-            ) => {
+            (Reply::Page(page), &Request::Scan { group, at, limit, .. })
+                if let Some(scan) = page.next =>
+            {
                 let (request, insist) = (Request::Scan { group, at, scan, limit }, job.insist);
                 self.submit(world.now(), request, None, insist);
             }
