@@ -114,6 +114,12 @@ impl<B: Book> Group<B> {
                     book.prefetch_decision(transfer.identity);
                 }
             }
+            &LedgerMessage::Vote { serial, .. } if let Some(tenure) = &self.tenure => {
+                tenure.prefetch_attempt(&self.ledger, serial, step);
+            }
+            &LedgerMessage::Resolve { attempt, .. } if let Some(tenure) = &self.tenure => {
+                tenure.prefetch_guest(&self.ledger, attempt, step);
+            }
             _ => {}
         }
     }

@@ -11,14 +11,15 @@
 
 use meridian_model::{
     Admission, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
+    prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
 
 use super::admission::Underway;
 use super::holds::{Claimant, Ruling};
-use super::{Leader, Rare, Then};
+use super::{Leader, Rare, Tenure, Then};
 use crate::lane::{Lane, Passenger, Sent};
-use crate::ledger::{PrepareNumber, Record, Standing};
+use crate::ledger::{Ledger, PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
@@ -56,6 +57,20 @@ enum Ending {
     Lost,
     Declined(Outcome),
     Invalid(Invalid),
+}
+
+impl Tenure {
+    /// Hints that a vote is about to be counted. The last one posts the attempt and answers it.
+    #[inline]
+    pub fn prefetch_attempt(&self, ledger: &Ledger<impl Book>, serial: Serial, step: u8) {
+        let Some(attempt) = self.attempts.get(&serial) else { return };
+        if step == 0 {
+            prefetch_whole(&**attempt);
+        } else if attempt.votes_missing == 1 {
+            self.transfers.get(&attempt.identity).inspect(|underway| prefetch_whole(&***underway));
+            self.prefetch_postings(ledger, attempt.prepare);
+        }
+    }
 }
 
 impl<B: Book> Leader<'_, B> {
@@ -130,10 +145,6 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn begun(&mut self, serial: Serial) {
         let attempt = self.tenure.attempts.get_mut(&serial).expect("nothing ends before its Begin");
         attempt.begun = true;
-        // It is gone if its Abort was in the same entry.
-        if let Some(prepared) = self.ledger.state.prepared.get(attempt.prepare) {
-            prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
-        }
         if attempt.has_all_votes()
             || self.ledger.state.rides.standing(attempt.prepare) == Standing::Void
         {

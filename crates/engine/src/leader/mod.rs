@@ -227,6 +227,15 @@ impl Tenure {
     }
 
     #[inline]
+    fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber) {
+        let Some(prepared) = ledger.state.prepared.get(prepare) else { return };
+        prepared.body.for_each_posting(|posting| {
+            ledger.book.prefetch(posting.slot);
+            self.holds.prefetch(posting.slot);
+        });
+    }
+
+    #[inline]
     fn stamp_above_floor(&self, witnessed: Timestamp) -> Timestamp {
         witnessed.max(self.floor + Span::NANOSECOND)
     }

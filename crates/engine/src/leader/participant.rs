@@ -8,9 +8,9 @@ use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::{Span, Timestamp};
 
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
-use super::{Leader, Rare, Then, Unfit};
+use super::{Leader, Rare, Tenure, Then, Unfit};
 use crate::lane::Sent;
-use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
+use crate::ledger::{Ledger, Memory, Posting, PrepareNumber, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
@@ -60,6 +60,20 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
         is_watched: !prepare.is_careful,
+    }
+}
+
+impl Tenure {
+    /// Hints that a guest is about to be posted.
+    #[inline]
+    pub fn prefetch_guest(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
+        let stage = self.guests.get(&attempt).map(|guest| &guest.stage);
+        let Some(&Stage::Prepared { prepare, .. }) = stage else { return };
+        if step == 0 {
+            ledger.state.prepared.prefetch(prepare);
+        } else {
+            self.prefetch_postings(ledger, prepare);
+        }
     }
 }
 
@@ -221,10 +235,7 @@ impl<B: Book> Leader<'_, B> {
         let Stage::Proposed { prepare, result } = guest.stage else {
             unreachable!("a guest is proposed once");
         };
-        let prepared = self.ledger.prepared(prepare);
-        let stamp = prepared.stamp;
-        // Its Resolve is a hop away, and posts at once.
-        prepared.body.for_each_posting(|posting| self.ledger.book.prefetch(posting.slot));
+        let stamp = self.ledger.prepared(prepare).stamp;
         let asked = Some(self.lane.sent_now(attempt.owner));
         guest.stage = Stage::Prepared { prepare, asked, committed: None };
         if let Some(committed) = result {

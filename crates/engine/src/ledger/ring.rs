@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::prefetch_beyond;
+use meridian_model::{prefetch_beyond, prefetch_whole};
 
 /// An item may hold this many vacant places open before it is moved aside.
 const SLACK: usize = 256;
@@ -52,6 +52,11 @@ impl<T> Ring<T> {
             Some(at) => self.places.get(at as usize)?.as_ref(),
             None => self.stragglers.get(&number),
         }
+    }
+
+    #[inline]
+    pub fn prefetch(&self, number: u64) {
+        self.places.get(number.wrapping_sub(self.first) as usize).inspect(|&it| prefetch_whole(it));
     }
 
     #[inline]

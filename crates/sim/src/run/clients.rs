@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_model::{Endpoint, Failure, NodeId, Page, Reply, Request};
+use meridian_model::{Endpoint, Failure, NodeId, Reply, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, millis, secs};

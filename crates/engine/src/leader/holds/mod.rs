@@ -138,6 +138,11 @@ impl Holds {
         self.spare.truncate(needed);
     }
 
+    #[inline]
+    pub fn prefetch(&self, slot: Slot) {
+        self.holds.get(&slot).inspect(|&hold| meridian_model::prefetch_whole(hold));
+    }
+
     fn crowd(&self, slot: Slot) -> Option<&Crowd> {
         self.holds.get(&slot)?.crowd()
     }
