@@ -74,5 +74,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         filter_bytes: u64::from(args.filter_mib) << 20,
         shed_above: Some(args.shed_above).filter(|&percent| percent > 0),
     };
+    crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
     match meridian_node::run(cluster, &args.name, options)? {}
 }
