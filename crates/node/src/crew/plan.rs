@@ -33,7 +33,6 @@ const NEWEST: f64 = 0.15;
 
 pub struct Planner {
     hands_max: usize,
-    hands: usize,
     workers: Vec<Worker>,
     lanes: Vec<f64>,
     sockets: f64,
@@ -46,7 +45,6 @@ impl Planner {
     pub fn new(lanes: usize, hands_max: usize) -> Self {
         Self {
             hands_max,
-            hands: 0,
             workers: vec![SOCKETS; lanes],
             lanes: vec![0.0; lanes],
             sockets: 0.0,
@@ -62,7 +60,12 @@ impl Planner {
     }
 
     pub fn uses_hands(&self) -> bool {
-        self.hands > 0
+        self.hands() > 0
+    }
+
+    /// Hands are filled from the first, and none is left empty.
+    fn hands(&self) -> usize {
+        self.workers.iter().copied().max().unwrap_or(SOCKETS)
     }
 
     /// Takes the loads of the last `period`, and returns each lane's worker.
@@ -78,7 +81,7 @@ impl Planner {
             *load += (new - *load) * NEWEST;
         }
         let load = fullest(&self.workers, &self.lanes, self.sockets);
-        let fewer = self.fewest_hands().filter(|&hands| hands < self.hands);
+        let fewer = self.fewest_hands().filter(|&hands| hands < self.hands());
         self.room_for = if fewer.is_some() { self.room_for + period } else { Duration::ZERO };
         self.gathered_for = self.gathered_for.map(|so_far| so_far + period);
         if self.gathered_for.take_if(|so_far| *so_far > SOON).is_some() {
@@ -86,9 +89,10 @@ impl Planner {
         }
         let limits = if self.uses_hands() { ON_HANDS } else { BESIDE_SOCKETS };
         if leapt || load > limits.full {
-            let least = if leapt { 2 * self.hands } else { self.hands }.max(2).min(self.hands_max);
+            let least =
+                if leapt { 2 * self.hands() } else { self.hands() }.max(2).min(self.hands_max);
             let hands = self.fewest_hands().unwrap_or(self.hands_max).max(least);
-            if hands > self.hands && self.gathered_for.take().is_some() {
+            if hands > self.hands() && self.gathered_for.take().is_some() {
                 self.patience = (2 * self.patience).min(PATIENCE_MAX);
             }
             self.deal(hands, load);
@@ -115,8 +119,8 @@ impl Planner {
     fn deal(&mut self, hands: usize, load: f64) {
         let workers = self.pack(hands);
         // A move leaves a lane's cache behind, so the same hands are not dealt again for little.
-        if hands != self.hands || fullest(&workers, &self.lanes, self.sockets) < 0.9 * load {
-            (self.hands, self.workers, self.room_for) = (hands, workers, Duration::ZERO);
+        if hands != self.hands() || fullest(&workers, &self.lanes, self.sockets) < 0.9 * load {
+            (self.workers, self.room_for) = (workers, Duration::ZERO);
         }
     }
 
