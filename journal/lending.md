@@ -40,7 +40,7 @@ Its tests in the simulator passed, until an unrelated change made messages short
 | Lending stopped exactly at the point where it starts, so noise moved one more group 10 s later. | It starts at 0.78 and goes on to 0.85. |
 | Noise on two nodes was as large as the gap between lending and returning. | The cause must last: 0.8 s for a loan, 2 s for a return. |
 | A forecast runs high, since some load comes with any work at all. After a restart, equal nodes kept each other's groups. | A lane says what its load would be with just its own groups. If that is within 15% of the borrower's, they go back. |
-| Simply giving returns 12% of slack cured that, and made a hot group's followers take groups back and lend them again, in 11 of 12 runs. | Dropped for the row above. |
+| Simply giving returns 12% of slack cured that, but groups around a hot one then moved late, or to and fro, in 11 of 12 runs. | Dropped for the row above. |
 | A node that had just recovered looked idle, and was lent others' groups before its own came back. | Room is kept for its own, and a borrowed group leaves before a lane's own. |
 
 All 12 runs of all six tests then passed. On real processes a hot wallet's node still lent and took back a few groups, since its load
