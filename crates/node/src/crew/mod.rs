@@ -8,6 +8,7 @@
 //! A lane is turned by one thread at a time, under its seat's lock. A summons is never lost: it
 //! raises the seat's flag and then rings its worker, and a move does the same for the new worker.
 
+mod arrivals;
 mod gauge;
 mod plan;
 mod relief;
@@ -28,6 +29,7 @@ use tokio::sync::Notify;
 
 use crate::cadence::Cadence;
 use crate::pace::Pacer;
+use arrivals::Arrivals;
 use gauge::Gauge;
 use plan::{Planner, SOCKETS, Worker};
 pub use relief::Relief;
@@ -71,6 +73,7 @@ pub struct Crew {
     hands: OnceLock<Vec<Thread>>,
     relief: Mutex<Option<Relief>>,
     pub gauge: Gauge,
+    pub arrivals: Arrivals,
 }
 
 impl Crew {
@@ -87,6 +90,7 @@ impl Crew {
             hands: OnceLock::new(),
             relief: Mutex::new(None),
             gauge: Gauge::new(lanes),
+            arrivals: Arrivals::default(),
         }
     }
 
@@ -204,6 +208,9 @@ impl Crew {
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let mut in_lanes = Duration::ZERO;
         loop {
+            if self.arrivals.are_a_burst() && k("K_SPREAD") {
+                self.follow(planner.spread());
+            }
             let (mut due, took) = self.round(SOCKETS);
             in_lanes += took;
             let now = Instant::now();
@@ -234,18 +241,22 @@ impl Crew {
         let busy = |seat: &Seat| Duration::from_nanos(seat.busy_nanos.swap(0, Relaxed));
         let loads: Vec<_> = self.seats.iter().map(|it| busy(it).div_duration_f64(period)).collect();
         self.gauge.weigh(&loads, period);
-        let plan = planner.weigh(loads.into_iter(), in_sockets.div_duration_f64(period), period);
-        for (seat, &worker) in self.seats.iter().zip(plan) {
-            self.assign(seat, worker);
-        }
+        self.arrivals.weigh(period, WEIGHING);
+        self.follow(planner.weigh(loads.into_iter(), in_sockets.div_duration_f64(period), period));
         let mut relief = self.relief.lock();
         *relief = relief::choose(planner.loads(), *relief);
+    }
+
+    fn follow(&self, plan: &[Worker]) {
+        self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 
     pub fn relief(&self) -> Option<Relief> {
         *self.relief.lock()
     }
 }
+
+pub fn k(name: &str) -> bool { std::env::var(name).is_ok() }
 
 fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")

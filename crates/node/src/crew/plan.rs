@@ -99,6 +99,15 @@ impl Planner {
         &self.workers
     }
 
+    /// For a burst, which may be on any lane.
+    pub fn spread(&mut self) -> &[Worker] {
+        if self.hands < self.hands_max {
+            (self.hands, self.workers) = (self.hands_max, self.pack(self.hands_max));
+        }
+        self.room_for = Duration::ZERO;
+        &self.workers
+    }
+
     /// The fewest with which no thread would be more than comfortable, or than one lane makes it.
     fn fewest_hands(&self) -> Option<usize> {
         let lanes: f64 = self.lanes.iter().sum();

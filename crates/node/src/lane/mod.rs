@@ -97,6 +97,16 @@ impl Lanes {
         }
     }
 
+    /// Counts requests that are on their way in. Returns whether they are part of a burst.
+    pub fn announce(&self, submission: &Submission) -> bool {
+        self.crew.arrivals.count(submission.weight);
+        self.crew.arrivals.are_a_burst()
+    }
+
+    pub fn in_burst(&self) -> bool {
+        self.crew.arrivals.are_a_burst()
+    }
+
     /// Every request gets a reply, which is a refusal at once if the lane is full.
     pub fn submit(&self, lane: usize, submission: Submission) {
         self.submit_all([(lane, submission)]);
