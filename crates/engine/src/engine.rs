@@ -91,11 +91,14 @@ impl<D: Disk> Engine<D> {
         front_wait.min(linger).min(self.paging.wait()).min(timer - self.lane.now).max(Span::ZERO)
     }
 
-    /// Changes [`Limits::linger`]. If `always`, the lane lingers however little it has to do.
-    pub fn set_linger(&mut self, linger: Span, always: bool) {
+    /// Changes [`Limits::linger`]. On a host that `is_pressed` for CPU the lane lingers however
+    /// little it has to do, and expects every hop to be slow.
+    pub fn set_cadence(&mut self, linger: Span, is_pressed: bool) {
+        let least = if is_pressed { timing::ADMITTED_WHEN_PRESSED } else { Span::ZERO };
+        self.front.aim_for(self.lane.profile.admitted_latency.max(least));
         let limits = &mut self.lane.config.limits;
         limits.linger = linger;
-        limits.busy_messages = if always { 1 } else { Limits::default().busy_messages };
+        limits.busy_messages = if is_pressed { 1 } else { Limits::default().busy_messages };
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.

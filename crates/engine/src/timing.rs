@@ -34,6 +34,10 @@ impl Profile {
     }
 }
 
+/// The least [`Profile::admitted_latency`] while hops wait for company. Through relays a healthy
+/// request then takes 40 ms.
+pub const ADMITTED_WHEN_PRESSED: Span = ms(100);
+
 /// How often work under way is looked over for what must be sent again.
 pub const SWEEP: Span = ms(10);
 /// How often replicas look at their timers. An idle lane wakes only for this.

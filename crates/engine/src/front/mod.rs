@@ -71,6 +71,10 @@ impl Front {
         self.calls.prefetch(id);
     }
 
+    pub fn aim_for(&mut self, latency: Span) {
+        self.window.target = latency;
+    }
+
     pub fn topology_changed(&mut self, lane: &Lane) {
         self.witnesses.choose(lane);
     }

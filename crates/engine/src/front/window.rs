@@ -27,7 +27,8 @@ const MOVING_PERIODS: usize = 25;
 const STANDING_PERIODS: u32 = 12;
 
 pub struct Window {
-    target: Span,
+    /// It must be well above what a request takes with nothing queued, or the window closes for good.
+    pub target: Span,
     size: usize,
     size_min: usize,
     size_rested: usize,
