@@ -88,11 +88,12 @@ fn with_door<T>(act: impl FnOnce(&mut Door) -> T) -> Option<T> {
 
 /// Gives the requests to their lane, now or with the next wave.
 pub fn submit(lanes: &Lanes, lane: usize, submission: Submission) {
-    let is_burst = lanes.announce(&submission) && crate::crew::k("K_DOOR");
+    let is_burst = lanes.announce(&submission);
     DOOR.with_borrow_mut(|door| match door {
         Some(door) if door.opens_at.is_some() => {
             door.requests += submission.requests();
             door.held.push((lane, submission));
+            // A burst is its own company.
             if is_burst || door.requests >= REQUESTS_MAX {
                 lanes.submit_all(door.held.drain(..));
             }

@@ -52,7 +52,7 @@ impl Window {
         let size_min = (CLUSTER_MIN / groups as usize)
             .clamp(WINDOW_MIN, WINDOW_RESTED / 2)
             .min(requests_max.div_ceil(2));
-        let size_rested = std::env::var("K_WIN").map_or(WINDOW_RESTED, |s| s.parse().unwrap()).min(requests_max.div_ceil(2));
+        let size_rested = WINDOW_RESTED.min(requests_max.div_ceil(2));
         Self {
             target,
             size: size_rested,

@@ -208,7 +208,7 @@ impl Crew {
         let (mut weighed_at, mut weighed_cpu) = (Instant::now(), thread_cpu());
         let mut in_lanes = Duration::ZERO;
         loop {
-            if self.arrivals.are_a_burst() && k("K_SPREAD") {
+            if self.arrivals.are_a_burst() {
                 self.follow(planner.spread());
             }
             let (mut due, took) = self.round(SOCKETS);
@@ -255,8 +255,6 @@ impl Crew {
         *self.relief.lock()
     }
 }
-
-pub fn k(name: &str) -> bool { std::env::var(name).is_ok() }
 
 fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")

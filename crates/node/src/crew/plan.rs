@@ -31,6 +31,16 @@ const SOON: Duration = Duration::from_secs(1);
 /// The share of the newest weighing in a load.
 const NEWEST: f64 = 0.15;
 
+const BURST_MAX: Duration = Duration::from_millis(100);
+
+struct Burst {
+    /// The plan before it.
+    workers: Vec<Worker>,
+    lasted: Duration,
+    /// Whether requests of it came since the last weighing, and so may not show in the next.
+    is_arriving: bool,
+}
+
 pub struct Planner {
     hands_max: usize,
     workers: Vec<Worker>,
@@ -39,6 +49,7 @@ pub struct Planner {
     room_for: Duration,
     patience: Duration,
     gathered_for: Option<Duration>,
+    burst: Option<Burst>,
 }
 
 impl Planner {
@@ -51,6 +62,7 @@ impl Planner {
             room_for: Duration::ZERO,
             patience: PATIENCE_MIN,
             gathered_for: None,
+            burst: None,
         }
     }
 
@@ -76,6 +88,9 @@ impl Planner {
         period: Duration,
     ) -> &[Worker] {
         let newest: Vec<f64> = lanes.collect();
+        if self.burst.take().is_some_and(|burst| self.wait_out(burst, &newest, sockets, period)) {
+            return &self.workers;
+        }
         let leapt = fullest(&self.workers, &newest, sockets) > SATURATED;
         for (load, new) in self.lanes.iter_mut().zip(newest).chain([(&mut self.sockets, sockets)]) {
             *load += (new - *load) * NEWEST;
@@ -105,17 +120,44 @@ impl Planner {
 
     /// For a burst, which may be on any lane.
     pub fn spread(&mut self) -> &[Worker] {
-        if self.hands < self.hands_max {
-            (self.hands, self.workers) = (self.hands_max, self.pack(self.hands_max));
+        if let Some(burst) = &mut self.burst {
+            burst.is_arriving = true;
+        } else if self.hands() < self.hands_max {
+            let spread = self.pack(self.hands_max);
+            let workers = std::mem::replace(&mut self.workers, spread);
+            self.burst = Some(Burst { workers, lasted: Duration::ZERO, is_arriving: true });
         }
-        self.room_for = Duration::ZERO;
         &self.workers
+    }
+
+    /// Goes straight back to the old plan after a burst, which says nothing of the load to come.
+    /// Returns false if it has gone on for so long that it is the new load.
+    fn wait_out(
+        &mut self,
+        mut burst: Burst,
+        lanes: &[f64],
+        sockets: f64,
+        period: Duration,
+    ) -> bool {
+        burst.lasted += period;
+        let would_fit = match burst.workers[0] {
+            SOCKETS => without_hands(lanes, sockets) < BESIDE_SOCKETS.comfortable,
+            _ => fullest(&burst.workers, lanes, sockets) < ON_HANDS.full,
+        };
+        if !std::mem::take(&mut burst.is_arriving) && would_fit {
+            self.workers = burst.workers;
+        } else if burst.lasted < BURST_MAX {
+            self.burst = Some(burst);
+        } else {
+            (self.lanes, self.sockets, self.room_for) = (lanes.to_vec(), sockets, Duration::ZERO);
+            return false;
+        }
+        true
     }
 
     /// The fewest with which no thread would be more than comfortable, or than one lane makes it.
     fn fewest_hands(&self) -> Option<usize> {
-        let lanes: f64 = self.lanes.iter().sum();
-        let alone = lanes * LANES_WITHOUT_HANDS + self.sockets * SOCKETS_WITHOUT_HANDS;
+        let alone = without_hands(&self.lanes, self.sockets);
         if self.uses_hands() && alone < BESIDE_SOCKETS.comfortable {
             return Some(0);
         }
@@ -148,6 +190,11 @@ impl Planner {
         }
         workers
     }
+}
+
+/// What the sockets' thread would have if it took back these loads from the hands.
+fn without_hands(lanes: &[f64], sockets: f64) -> f64 {
+    lanes.iter().sum::<f64>() * LANES_WITHOUT_HANDS + sockets * SOCKETS_WITHOUT_HANDS
 }
 
 /// The load of the fullest thread that has a lane.
@@ -188,6 +235,18 @@ mod tests {
             tries += usize::from(was_spread && !planner.uses_hands());
         }
         assert!((10..20).contains(&tries), "{tries} in a minute");
+    }
+
+    #[test]
+    fn hands_are_lent_for_a_burst_and_kept_only_if_it_goes_on() {
+        let planner = &mut Planner::new(4, 4);
+        for (heavy_weighings, stays_spread) in [(0, false), (2, false), (8, true)] {
+            after(planner, 100, [0.1; 4]);
+            assert!(!planner.spread().contains(&SOCKETS));
+            assert!(!after(planner, 1, [0.1; 4]).contains(&SOCKETS));
+            assert!(!after(planner, heavy_weighings, [0.6; 4]).contains(&SOCKETS));
+            assert_eq!(after(planner, 1, [0.1; 4]) != [SOCKETS; 4], stays_spread);
+        }
     }
 
     #[test]

@@ -103,10 +103,6 @@ impl Lanes {
         self.crew.arrivals.are_a_burst()
     }
 
-    pub fn in_burst(&self) -> bool {
-        self.crew.arrivals.are_a_burst()
-    }
-
     /// Every request gets a reply, which is a refusal at once if the lane is full.
     pub fn submit(&self, lane: usize, submission: Submission) {
         self.submit_all([(lane, submission)]);

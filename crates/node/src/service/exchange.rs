@@ -65,9 +65,7 @@ impl Exchange {
         let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
         let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
         let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
-        let submit = |lane: usize, (tags, requests): (Vec<u64>, _)| {
-            let n = self.lanes.count();
-            let lane = if tags.len() == SUBMISSION_ITEMS_MAX && self.lanes.in_burst() && crate::crew::k("K_FRONT") { (lane + 1 + (tags[0] as usize / 512) % 2) % n } else { lane };
+        let submit = |lane, (tags, requests)| {
             wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
         };
         let (lane_for, mut failed) = (self.lanes.dealer(), Tagged::new());
