@@ -29,22 +29,28 @@ impl<T> DerefMut for Few<T> {
     }
 }
 
-/// `SmallVec`'s own way of collecting is made for long lists, and takes 80 instructions to start.
-impl<T> FromIterator<T> for Few<T> {
+/// Spelled out, so that a short list is put together in registers. One that is pushed to and then
+/// moved makes the processor wait until every earlier store has reached the cache.
+impl<T: Copy> FromIterator<T> for Few<T> {
     #[inline(always)]
     fn from_iter<I: IntoIterator<Item = T>>(items: I) -> Self {
-        let mut few = Self::default();
-        for item in items {
-            few.push(item);
-        }
-        few
+        let mut items = items.into_iter();
+        let short = |three, length| Self(SmallVec::from_buf_and_len(three, length));
+        let Some(a) = items.next() else { return Self::default() };
+        let Some(b) = items.next() else { return short([a, a, a], 1) };
+        let Some(c) = items.next() else { return short([a, b, b], 2) };
+        let Some(d) = items.next() else { return short([a, b, c], 3) };
+        let mut long = Vec::with_capacity(8.max(4 + items.size_hint().0));
+        long.extend([a, b, c, d]);
+        long.extend(items);
+        Self(SmallVec::from_vec(long))
     }
 }
 
-impl<T: Clone> Clone for Few<T> {
-    #[inline]
+impl<T: Copy> Clone for Few<T> {
+    #[inline(always)]
     fn clone(&self) -> Self {
-        self.iter().cloned().collect()
+        self.iter().copied().collect()
     }
 }
 

@@ -98,18 +98,28 @@ impl<B: Book> Group<B> {
     #[inline]
     pub fn prefetch(&self, message: &LedgerMessage, step: u8) {
         let book = &self.ledger.book;
+        let wallet = |wallet| {
+            if let Some(slot) = book.prefetch_wallet(wallet, step)
+                && let Some(tenure) = &self.tenure
+            {
+                tenure.prefetch_hold(slot);
+            }
+        };
         match message {
             LedgerMessage::Prepare(prepare) => {
-                prepare.legs.iter().for_each(|leg| book.prefetch_wallet(leg.wallet, step));
+                prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
+                if step == 0 {
+                    self.ledger.state.visitors.prefetch(prepare.attempt.owner);
+                }
             }
             LedgerMessage::Ask { query: Query::Balances { wallets, .. }, .. } => {
-                wallets.iter().for_each(|&wallet| book.prefetch_wallet(wallet, step));
+                wallets.iter().copied().for_each(wallet);
             }
             LedgerMessage::Ask {
                 query: Query::Transfer(transfer) | Query::HastyTransfer(transfer),
                 ..
             } => {
-                book.prefetch_wallet(transfer.identity.owner, step);
+                wallet(transfer.identity.owner);
                 if step == 0 {
                     book.prefetch_decision(transfer.identity);
                 }
@@ -254,7 +264,7 @@ impl<B: Book> Group<B> {
 
     /// That a Prepare is committed is a fact, whoever tells it. So a follower that knows first tells
     /// the coordinators in its own region, of the Prepares from `first` on.
-    fn vote_for_leader(&self, lane: &mut Lane, first: PrepareNumber) {
+    fn vote_for_leader(&mut self, lane: &mut Lane, first: PrepareNumber) {
         let (participant, prepared) = (self.id(), &self.ledger.state.prepared);
         let open = (first..prepared.next_number()).filter_map(|number| prepared.get(number));
         for &Prepared { attempt, .. } in open.filter(|it| it.attempt.owner != participant) {

@@ -11,15 +11,14 @@
 
 use meridian_model::{
     Admission, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
-    prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
 
 use super::admission::Underway;
 use super::holds::{Claimant, Ruling};
-use super::{Leader, Rare, Tenure, Then};
+use super::{Leader, Rare, Then};
 use crate::lane::{Lane, Passenger, Sent};
-use crate::ledger::{Ledger, PrepareNumber, Record, Standing};
+use crate::ledger::{PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
@@ -57,20 +56,6 @@ enum Ending {
     Lost,
     Declined(Outcome),
     Invalid(Invalid),
-}
-
-impl Tenure {
-    /// Hints that a vote is about to be counted. The last one posts the attempt and answers it.
-    #[inline]
-    pub fn prefetch_attempt(&self, ledger: &Ledger<impl Book>, serial: Serial, step: u8) {
-        let Some(attempt) = self.attempts.get(&serial) else { return };
-        if step == 0 {
-            prefetch_whole(&**attempt);
-        } else if attempt.votes_missing == 1 {
-            self.transfers.get(&attempt.identity).inspect(|underway| prefetch_whole(&***underway));
-            self.prefetch_postings(ledger, attempt.prepare);
-        }
-    }
 }
 
 impl<B: Book> Leader<'_, B> {
@@ -375,6 +360,12 @@ impl<B: Book> Leader<'_, B> {
 }
 
 impl Attempt {
+    /// Its Prepare and its transfer, if the next vote is the last.
+    #[inline]
+    pub fn about_to_end(&self) -> Option<(PrepareNumber, Identity)> {
+        (self.votes_missing == 1).then_some((self.prepare, self.identity))
+    }
+
     fn new(
         prepare: PrepareNumber,
         identity: Identity,

@@ -11,6 +11,7 @@ mod coordinator;
 mod holds;
 mod opening;
 mod participant;
+mod prefetch;
 mod reads;
 mod tables;
 
@@ -227,15 +228,6 @@ impl Tenure {
     }
 
     #[inline]
-    fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber) {
-        let Some(prepared) = ledger.state.prepared.get(prepare) else { return };
-        prepared.body.for_each_posting(|posting| {
-            ledger.book.prefetch(posting.slot);
-            self.holds.prefetch(posting.slot);
-        });
-    }
-
-    #[inline]
     fn stamp_above_floor(&self, witnessed: Timestamp) -> Timestamp {
         witnessed.max(self.floor + Span::NANOSECOND)
     }
@@ -308,6 +300,8 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.batches_applied += 1;
         self.tenure.reads_stirred = true;
         let applied = self.tenure.batches_applied;
+        let due = self.tenure.then.partition_point(|(batch, _)| *batch <= applied);
+        self.tenure.prefetch_then(self.ledger, due);
         while let Some((_, then)) = self.tenure.then.pop_front_if(|(batch, _)| *batch <= applied) {
             match then {
                 Then::Begun(serial) => self.begun(serial),
@@ -470,14 +464,14 @@ impl<B: Book> Leader<'_, B> {
 
     /// Looks the legs up as of the request's stamp, so that every try of it gets the same verdict.
     /// With no `currency`, the first wallet sets it.
+    #[inline(always)]
     fn look_up<'l>(
         &self,
         legs: impl Iterator<Item = &'l Leg>,
         stamp: Timestamp,
         currency: &mut Option<Currency>,
     ) -> Result<Few<Posting>, Unfit> {
-        let mut postings = Few::default();
-        for &Leg { wallet, change } in legs {
+        legs.map(|&Leg { wallet, change }| {
             let (slot, account) = match self.ledger.find_at(wallet, stamp) {
                 Ok(found) => found,
                 Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
@@ -488,8 +482,8 @@ impl<B: Book> Leader<'_, B> {
             if holds != expected {
                 return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
             }
-            postings.push(Posting { slot, change });
-        }
-        Ok(postings)
+            Ok(Posting { slot, change })
+        })
+        .collect()
     }
 }

@@ -8,9 +8,9 @@ use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::{Span, Timestamp};
 
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
-use super::{Leader, Rare, Tenure, Then, Unfit};
+use super::{Leader, Rare, Then, Unfit};
 use crate::lane::Sent;
-use crate::ledger::{Ledger, Memory, Posting, PrepareNumber, Record, Standing};
+use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
@@ -47,6 +47,14 @@ impl Guest {
         Self::new(None, Stage::Prepared { prepare, asked: None, committed: None })
     }
 
+    #[inline]
+    pub fn prepare(&self) -> Option<PrepareNumber> {
+        match self.stage {
+            Stage::Proposed { prepare, .. } | Stage::Prepared { prepare, .. } => Some(prepare),
+            Stage::Parked(_) | Stage::Fencing => None,
+        }
+    }
+
     pub fn coordinator(&self) -> Option<Endpoint> {
         self.coordinator
     }
@@ -60,20 +68,6 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
         is_watched: !prepare.is_careful,
-    }
-}
-
-impl Tenure {
-    /// Hints that a guest is about to be posted.
-    #[inline]
-    pub fn prefetch_guest(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
-        let stage = self.guests.get(&attempt).map(|guest| &guest.stage);
-        let Some(&Stage::Prepared { prepare, .. }) = stage else { return };
-        if step == 0 {
-            ledger.state.prepared.prefetch(prepare);
-        } else {
-            self.prefetch_postings(ledger, prepare);
-        }
     }
 }
 

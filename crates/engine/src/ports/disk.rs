@@ -96,8 +96,10 @@ pub trait Book {
     /// Hints that `slot` is about to be used.
     fn prefetch(&self, _slot: Slot) {}
     /// Hints that [`Book::find`] is about to be called. It takes two cache misses, one after the
-    /// other, so a batch is hinted whole with `step` 0 and then again with 1.
-    fn prefetch_wallet(&self, _wallet: WalletId, _step: u8) {}
+    /// other, so a batch is hinted whole with `step` 0 and then again with 1, which guesses the slot.
+    fn prefetch_wallet(&self, _wallet: WalletId, _step: u8) -> Option<Slot> {
+        None
+    }
     /// Hints that [`Book::decision`] is about to be called.
     fn prefetch_decision(&self, _identity: Identity) {}
     /// If this read would wait for the disk, starts bringing what it needs into memory.

@@ -174,8 +174,8 @@ impl meridian_engine::Book for Book {
     }
 
     #[inline]
-    fn prefetch_wallet(&self, wallet: WalletId, step: u8) {
-        self.wallets.prefetch(wallet, step);
+    fn prefetch_wallet(&self, wallet: WalletId, step: u8) -> Option<Slot> {
+        self.wallets.prefetch(wallet, step)
     }
 
     fn prefetch_decision(&self, identity: Identity) {

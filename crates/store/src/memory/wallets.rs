@@ -84,13 +84,15 @@ impl Wallets {
     }
 
     #[inline]
-    pub fn prefetch(&self, id: WalletId, step: u8) {
+    pub fn prefetch(&self, id: WalletId, step: u8) -> Option<Slot> {
         let hash = self.hasher.hash_one(id);
         if step == 0 {
             self.index.prefetch(hash);
-        } else if let Some(likely) = self.index.find(hash, |_| true) {
-            meridian_model::prefetch(&self.rows[likely]);
+            return None;
         }
+        self.index
+            .find(hash, |_| true)
+            .inspect(|&likely| meridian_model::prefetch(&self.rows[likely]))
     }
 
     #[inline]
