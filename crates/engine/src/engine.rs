@@ -91,14 +91,11 @@ impl<D: Disk> Engine<D> {
         front_wait.min(linger).min(self.paging.wait()).min(timer - self.lane.now).max(Span::ZERO)
     }
 
-    /// Changes [`Limits::linger`]. On a host that `is_pressed` for CPU the lane lingers however
-    /// little it has to do, and expects every hop to be slow.
-    pub fn set_cadence(&mut self, linger: Span, is_pressed: bool) {
-        let least = if is_pressed { timing::ADMITTED_WHEN_PRESSED } else { Span::ZERO };
-        self.front.aim_for(self.lane.profile.admitted_latency.max(least));
+    /// Changes [`Limits::linger`]. If `always`, the lane lingers however little it has to do.
+    pub fn set_linger(&mut self, linger: Span, always: bool) {
         let limits = &mut self.lane.config.limits;
         limits.linger = linger;
-        limits.busy_messages = if is_pressed { 1 } else { Limits::default().busy_messages };
+        limits.busy_messages = if always { 1 } else { Limits::default().busy_messages };
     }
 
     /// Takes back the buffer of an [`Effect::Send`], for a later frame. This is optional.
@@ -126,6 +123,7 @@ impl<D: Disk> Engine<D> {
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
             Input::Topology(topology) if topology.epoch > lane.config.topology.epoch => {
                 assert_eq!(topology.sharding, lane.config.topology.sharding, "sharding is fixed");
+                lane.profile = timing::Profile::of(&topology);
                 lane.config.topology = topology;
                 self.front.topology_changed(lane);
             }
@@ -258,10 +256,11 @@ impl<D: Disk> Engine<D> {
             self.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
         }
-        let thorough = std::mem::take(&mut lane.routes.found) || ticks;
+        let is_rerouted = std::mem::take(&mut lane.routes.found);
+        let thorough = is_rerouted || ticks;
         if thorough || lane.now >= self.sweep_at {
             self.sweep_at = lane.now + timing::SWEEP;
-            self.front.sweep(lane);
+            self.front.sweep(lane, is_rerouted);
             let mut busy = false;
             self.groups.each(|group| {
                 let needed = group.needs_sweeping();

@@ -28,6 +28,7 @@ mod wire;
 
 pub use engine::Engine;
 pub use ports::*;
+pub use timing::FEW_NODES;
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]

@@ -7,6 +7,9 @@ const fn ms(millis: i64) -> Span {
     Span::from_millis(millis)
 }
 
+/// Up to this size the links are so few that it is the transfers that cost, and not the packets.
+pub const FEW_NODES: usize = 5;
+
 /// The timeouts that depend on how far apart the nodes are.
 #[derive(Clone, Copy, Debug)]
 pub struct Profile {
@@ -25,18 +28,20 @@ pub struct Profile {
 impl Profile {
     pub const ONE_REGION: Self =
         Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40) };
+    /// Any host that is short of CPU lets its packets fill, and a healthy request may take 40 ms.
+    pub const MANY_NODES: Self = Self { admitted_latency: ms(100), ..Self::ONE_REGION };
     /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
     pub const ACROSS_REGIONS: Self =
         Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
 
     pub fn of(topology: &Topology) -> Self {
-        if topology.sharding.regions > 1 { Self::ACROSS_REGIONS } else { Self::ONE_REGION }
+        match topology.nodes.iter().filter(|node| !node.retired).count() {
+            _ if topology.sharding.regions > 1 => Self::ACROSS_REGIONS,
+            ..=FEW_NODES => Self::ONE_REGION,
+            _ => Self::MANY_NODES,
+        }
     }
 }
-
-/// The least [`Profile::admitted_latency`] while hops wait for company. Through relays a healthy
-/// request then takes 40 ms.
-pub const ADMITTED_WHEN_PRESSED: Span = ms(100);
 
 /// How often work under way is looked over for what must be sent again.
 pub const SWEEP: Span = ms(10);
@@ -87,6 +92,9 @@ const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos()
 
 /// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
+/// No timeout touches a request that is younger than this.
+pub const YOUNG: Span = ms(100);
+const _: () = assert!(2 * YOUNG.as_nanos() <= SILENCE.as_nanos());
 /// The first gap between two probes for a lost leader. It doubles up to the most.
 pub const PROBE: Span = ms(100);
 pub const PROBE_MAX: Span = ms(800);

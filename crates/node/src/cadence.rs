@@ -9,6 +9,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::{Duration, Instant};
 
+use meridian_engine::FEW_NODES;
+
 use crate::Node;
 
 const fn micros(micros: u64) -> Duration {
@@ -21,8 +23,6 @@ const LINGER: [Duration; 2] = [micros(900), micros(2_000)];
 const PACE: [Duration; 2] = [micros(250), micros(2_000)];
 const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
 
-/// Up to this size the links are so few that it is the transfers that cost, and waiting saves little.
-const BRISK_NODES_MAX: usize = 5;
 const WEIGHING: Duration = Duration::from_millis(200);
 /// Beyond this share of the host's CPU, threads begin to queue for a core.
 const BUSY_WANTED: f32 = 0.6;
@@ -96,7 +96,7 @@ impl Cadence {
 
     /// `busy` is the share of the host's CPU that was not idle, which includes what was stolen.
     fn weigh(&self, busy: f32, nodes: usize) {
-        let excess = if nodes > BRISK_NODES_MAX { busy - BUSY_WANTED } else { -1.0 };
+        let excess = if nodes > FEW_NODES { busy - BUSY_WANTED } else { -1.0 };
         let thrift =
             (self.thrift() + excess * if excess > 0.0 { RISE } else { FALL }).clamp(0., 1.);
         let threshold = if self.is_pressed() { LONG_WAVE_UNTIL } else { LONG_WAVE_FROM };

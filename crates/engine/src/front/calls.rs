@@ -140,6 +140,9 @@ impl Asking {
 
 pub struct Calls {
     slots: Vec<Option<Call>>,
+    /// For each slot, when a sweep must first look at its call. Most have left by then, and a sweep
+    /// that touched them all would spend its time waiting for memory.
+    look_at: Vec<Monotonic>,
     free: Vec<u32>,
     count: u64,
 }
@@ -147,7 +150,7 @@ pub struct Calls {
 impl Calls {
     /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
     pub fn new(count: u64) -> Self {
-        Self { slots: vec![], free: vec![], count }
+        Self { slots: vec![], look_at: vec![], free: vec![], count }
     }
 
     pub fn len(&self) -> usize {
@@ -155,14 +158,16 @@ impl Calls {
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, call: impl FnOnce(CallId) -> Call) -> CallId {
+    pub fn insert(&mut self, look_at: Monotonic, call: impl FnOnce(CallId) -> Call) -> CallId {
         let slot = self.free.pop().unwrap_or_else(|| {
             self.slots.push(None);
+            self.look_at.push(look_at);
             self.slots.len() as u32 - 1
         });
         if let [.., soon, _] = self.free[..] {
             self.prefetch(soon.into());
         }
+        self.look_at[slot as usize] = look_at;
         self.count = self.count.wrapping_add(1);
         let id = self.count << SLOT_BITS | u64::from(slot);
         self.slots[slot as usize].get_or_insert_with(|| call(id));
@@ -184,7 +189,7 @@ impl Calls {
     pub fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
         let &mut Call { ticket, arrived, .. } = self.get(id).expect("a call ends once");
         let slot = id as usize % CALLS_MAX;
-        self.slots[slot] = None;
+        (self.slots[slot], self.look_at[slot]) = (None, Monotonic::MAX);
         self.free.push(slot as u32);
         (ticket, arrived)
     }
@@ -196,8 +201,14 @@ impl Calls {
         Some(call)
     }
 
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Call> {
-        self.slots.iter_mut().flatten()
+    /// From now on every sweep looks at it.
+    pub fn watch(&mut self, id: CallId) {
+        self.look_at[id as usize % CALLS_MAX] = Monotonic::ZERO;
+    }
+
+    pub fn due_by(&mut self, time: Monotonic) -> impl Iterator<Item = &mut Call> {
+        let slots = self.slots.iter_mut().zip(&self.look_at);
+        slots.filter(move |&(_, &look_at)| look_at <= time).filter_map(|(slot, _)| slot.as_mut())
     }
 
     /// After a burst, gathers the calls to come at the front, so that sweeps become short again.
@@ -205,6 +216,7 @@ impl Calls {
         if self.slots.len() > 1_024 && self.len() < self.slots.len() / 8 {
             let used = self.slots.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
             self.slots.truncate(used);
+            self.look_at.truncate(used);
             self.free.retain(|&slot| (slot as usize) < used);
             self.free.sort_unstable_by(|a, b| b.cmp(a));
         }

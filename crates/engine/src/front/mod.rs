@@ -42,6 +42,7 @@ pub struct Front {
     witnesses: Witnesses,
     lead: Lead,
     haste_after: Monotonic,
+    has_more_to_resend: bool,
 }
 
 impl Front {
@@ -58,6 +59,7 @@ impl Front {
             witnesses: Witnesses::new(lane),
             lead: Lead::default(),
             haste_after: Monotonic::ZERO,
+            has_more_to_resend: false,
         }
     }
 
@@ -71,11 +73,8 @@ impl Front {
         self.calls.prefetch(id);
     }
 
-    pub fn aim_for(&mut self, latency: Span) {
-        self.window.target = latency;
-    }
-
     pub fn topology_changed(&mut self, lane: &Lane) {
+        self.window.target = lane.profile.admitted_latency;
         self.witnesses.choose(lane);
     }
 
@@ -118,7 +117,7 @@ impl Front {
         let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
         let call = |id| Call { id, ticket, request, arrived, stamp, is_hasty, stage };
-        let id = self.calls.insert(call);
+        let id = self.calls.insert(arrived + timing::YOUNG, call);
         lane.counters.hasty += u64::from(is_hasty);
         if let Some(at) = past {
             self.start(lane, id, at);
@@ -227,7 +226,7 @@ impl Front {
                 part.tries = part.tries.saturating_add(1);
                 part.not_before = lane.now + lane.jitter(backoff(&call.request, part.tries));
                 part.sent = None;
-                return;
+                return self.calls.watch(id);
             }
             Answer::Blocked(stamp) => return self.move_back(lane, id, stamp - Span::NANOSECOND),
             Answer::Balances(balances) => {
@@ -268,7 +267,7 @@ impl Front {
     fn move_back(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
         lane.counters.reads_moved_back += 1;
         let call = self.calls.remove(id).expect("it was just answered");
-        let id = self.calls.insert(|id| Call { id, ..call });
+        let id = self.calls.insert(call.arrived + timing::YOUNG, |id| Call { id, ..call });
         self.start(lane, id, at);
     }
 
@@ -328,7 +327,7 @@ impl Front {
     }
 
     /// Sends again what is due, and fails what has taken too long.
-    pub fn sweep(&mut self, lane: &mut Lane) {
+    pub fn sweep(&mut self, lane: &mut Lane, is_rerouted: bool) {
         let too_late =
             |queued: &mut (Monotonic, _, _), now| now - queued.0 > timing::QUEUE_DEADLINE;
         while let Some((_, ticket, _)) =
@@ -339,7 +338,8 @@ impl Front {
         self.window.adapt(lane.now, !self.queue.is_empty());
         self.window.stalled = 0;
         let (mut failed, mut resent) = (vec![], 0);
-        for call in self.calls.iter_mut() {
+        let concerns_all = is_rerouted || self.has_more_to_resend || lane.clock.is_err();
+        for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.now }) {
             self.window.stalled +=
                 usize::from(self.window.counts_as_stalled(lane.now - call.arrived));
             if let Some(failure) = overdue(lane, call) {
@@ -351,6 +351,7 @@ impl Front {
                     (0..asking.parts.len()).filter(|&part| resend_if_due(lane, call, part)).count();
             }
         }
+        self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
         for &(id, ref failure) in &failed {
             self.fail(lane, id, failure.clone());
         }

@@ -67,7 +67,7 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         let cadence = &self.node.cadence;
-        self.engine.set_cadence(cadence.linger().into(), cadence.is_pressed());
+        self.engine.set_linger(cadence.linger().into(), cadence.is_pressed());
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();
