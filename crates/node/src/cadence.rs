@@ -18,7 +18,7 @@ const fn micros(micros: u64) -> Duration {
 }
 
 /// Each from brisk to thrifty. The wave only doubles, so that the waves of all nodes still meet.
-const WAVE: Duration = micros(4_500);
+pub const WAVE: Duration = micros(4_500);
 const LINGER: [Duration; 2] = [micros(900), micros(2_000)];
 const PACE: [Duration; 2] = [micros(250), micros(2_000)];
 const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
@@ -75,6 +75,11 @@ impl Cadence {
 
     pub fn wave(&self) -> Duration {
         self.fixed.wave.unwrap_or(if self.is_pressed() { 2 * WAVE } else { WAVE })
+    }
+
+    /// Whether the wave is the usual one, and transfers may skip some.
+    pub fn is_wave_free(&self) -> bool {
+        self.fixed.wave.is_none() && !self.is_pressed()
     }
 
     pub fn linger(&self) -> Duration {

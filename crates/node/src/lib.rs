@@ -20,6 +20,7 @@ mod pace;
 mod peers;
 mod reload;
 mod service;
+mod slack;
 mod socket;
 mod start;
 mod wave;

@@ -32,6 +32,8 @@ const REQUESTS_MAX: usize = 16_384;
 /// takes longer to cross than the period, so the next would run into it.
 const HEAVY_PER_S: f64 = 145_000.0;
 const LIGHTER_PER_S: f64 = 130_000.0;
+/// Up to this many a second, transfers may take only every second wave: see [`crate::slack`].
+const LIGHT_PER_S: f64 = 60_000.0;
 /// The share of the last wave in that rate.
 const NEWEST: f64 = 0.05;
 /// For each client in a period.
@@ -107,6 +109,19 @@ pub fn submit(lanes: &Lanes, lane: usize, submission: Submission) {
 }
 
 impl Door {
+    /// Lets a wave go. Returns whether it was too small for there to be another.
+    fn open(&mut self, lanes: &Lanes, is_even: bool) -> bool {
+        let is_quiet = self.requests < self.tempo.requests_min();
+        let takes_all = is_even || is_quiet || !lanes.slack.is_spent();
+        lanes.submit_all(self.held.extract_if(.., |it| takes_all || !it.1.is_all_transfers()));
+        self.opens_at = None;
+        let last = std::mem::replace(&mut self.counted_from, Instant::now());
+        self.period = self.tempo.count_wave(self.requests, last.elapsed());
+        let is_light = self.tempo.per_s < LIGHT_PER_S && self.tempo.cadence.is_wave_free();
+        lanes.slack.weigh(self.counted_from, is_light);
+        is_quiet
+    }
+
     fn count(&mut self, requests: usize, now: Instant) {
         if now - self.counted_from >= self.period {
             (self.counted_from, self.requests) = (now, 0);
@@ -186,6 +201,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         loop {
             let period = with_door(|door| door.period).expect("it was just set");
             let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
+            let is_even = is_even_wave(clock.read().interval, opens_at, period);
             with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
             // The coarse timer is for a thread that is too busy ever to rest.
             while Instant::now() < opens_at {
@@ -194,14 +210,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
             // Once for the sockets to be polled, and once for what they held to reach the door.
             tokio::task::yield_now().await;
             tokio::task::yield_now().await;
-            let is_quiet = with_door(|door| {
-                lanes.submit_all(door.held.drain(..));
-                door.opens_at = None;
-                let last = std::mem::replace(&mut door.counted_from, Instant::now());
-                door.period = door.tempo.count_wave(door.requests, last.elapsed());
-                door.requests < door.tempo.requests_min()
-            });
-            if is_quiet != Some(false) {
+            if with_door(|door| door.open(&lanes, is_even)) != Some(false) {
                 break;
             }
         }
@@ -216,6 +225,14 @@ fn until_next_wave(now: Result<Interval, ClockRefusal>, period: Duration) -> Dur
     let period = (period.as_nanos() as i64 >> halvings).max(1);
     let elapsed = (now.earliest + now.error_bound()).as_nanos().rem_euclid(period);
     Span::from_nanos(period - elapsed).to_duration()
+}
+
+/// Whether the wave at `opens_at` is at an even multiple of the period. Without a clock all are.
+fn is_even_wave(now: Result<Interval, ClockRefusal>, opens_at: Instant, period: Duration) -> bool {
+    let Ok(now) = now else { return true };
+    let wait = opens_at.saturating_duration_since(Instant::now()) + period / 2;
+    let time = now.earliest + now.error_bound() + Span::from(wait);
+    time.as_nanos().div_euclid((period.as_nanos() as i64).max(1)) % 2 == 0
 }
 
 #[test]

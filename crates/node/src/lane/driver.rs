@@ -71,6 +71,7 @@ impl Work for Driver {
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();
+        self.callers.slow_from = lanes.slack.slow_from(crate::cadence::WAVE);
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         if self.mail.status_wanted || self.turns == 0 {
@@ -94,6 +95,8 @@ impl Work for Driver {
         self.batches.drain(..).for_each(|batch| self.log.persist(batch));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
+            let (transfers, slow) = std::mem::take(&mut self.callers.transfers);
+            self.node.lanes.slack.count(transfers, slow);
             self.node.waves.replies_are_ready();
         }
     }

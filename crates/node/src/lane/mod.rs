@@ -21,6 +21,7 @@ use meridian_time::Span;
 use tokio::sync::watch;
 
 use crate::crew::Crew;
+use crate::slack::Slack;
 use callers::Callers;
 pub use callers::{Outlet, Submission, Tagged};
 pub use driver::{Driver, Surroundings};
@@ -55,12 +56,13 @@ pub struct Lanes {
     crew: Arc<Crew>,
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
+    pub slack: Slack,
 }
 
 impl Lanes {
     pub fn new(me: NodeId, topology: Arc<Topology>, crew: Arc<Crew>) -> Self {
         let lanes = (0..topology.nodes[usize::from(me)].lanes).map(|_| Lane::default()).collect();
-        Self { me, topology, lanes, crew, shed: AtomicU64::new(0) }
+        Self { me, topology, lanes, crew, shed: AtomicU64::new(0), slack: Slack::default() }
     }
 
     pub fn count(&self) -> usize {

@@ -64,8 +64,12 @@ impl Exchange {
         self.pinged |= batch.ping;
         let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
         let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
-        let mut hands: Vec<(Vec<u64>, Vec<Request>)> = vec![Default::default(); self.lanes.count()];
-        let submit = |lane, (tags, requests)| {
+        let mut hands: Vec<(Vec<u64>, Vec<Request>)> =
+            vec![Default::default(); 2 * self.lanes.count()];
+        // Transfers that may wait longer at the door go in a hand of their own.
+        let are_apart = self.lanes.slack.is_spent();
+        let submit = |hand: usize, (tags, requests)| {
+            let lane = hand / 2;
             wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
         };
         let (lane_for, mut failed) = (self.lanes.dealer(), Tagged::new());
@@ -73,8 +77,9 @@ impl Exchange {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
             Ok(request) => {
-                let lane = lane_for(&request);
-                let (tags, requests) = &mut hands[lane];
+                let is_apart = are_apart && matches!(request, Request::Transfer(_));
+                let hand = 2 * lane_for(&request) + usize::from(is_apart);
+                let (tags, requests) = &mut hands[hand];
                 if tags.is_empty() {
                     tags.reserve(share);
                     requests.reserve(share);
@@ -82,13 +87,13 @@ impl Exchange {
                 tags.push(tag);
                 requests.push(request);
                 if tags.len() == SUBMISSION_ITEMS_MAX {
-                    submit(lane, std::mem::take(&mut hands[lane]));
+                    submit(hand, std::mem::take(&mut hands[hand]));
                 }
             }
         })?;
         drop(lane_for);
-        for (lane, hand) in hands.into_iter().enumerate().filter(|(_, hand)| !hand.0.is_empty()) {
-            submit(lane, hand);
+        for (number, hand) in hands.into_iter().enumerate().filter(|(_, hand)| !hand.0.is_empty()) {
+            submit(number, hand);
         }
         self.unanswered += items;
         if full {
