@@ -27,6 +27,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
+- [light-loads](light-loads.md): spending spare latency on CPU.
 - [waves](waves.md): waiting once for company, and turning the lanes on as few threads as will do.
 
 **The cluster**

@@ -11,6 +11,23 @@ blamed the window, and it is one lane's CPU.
 Spreading the lanes over threads at the moment that a burst arrives (`395ce23`) gave nothing clear: `bursts` 27 and
 18 ms against 18 and 19 without, `payroll` 52 and 59 against 60 and 77, mostly for more CPU. It was left out.
 
+## Meeting a burst at the door
+Later we drew each thread's CPU through one burst of `payroll`, in steps of 2 ms. The sockets' thread was full for 40 to 50 ms before the lanes
+spread, and by then the burst was over. So we tried again on a quiet machine, with five changes behind switches (`2890033`).
+Each row adds to the one above. A cell is p99 in ms, as the median of three runs.
+
+| | `payroll` | `renewals` | `bursts` |
+|---|---|---|---|
+| as it was | 60 | 42 | 26 |
+| the lanes spread when requests far exceed the usual | 60 | 37 | 24 |
+| **and those requests skip the wave** | 49 | 31 | 22 |
+| a rested window of 3,072 in place of 8,192 | 46 | 31 | 24 |
+| other lanes are the burst's front | 51 | 39 | 24 |
+| tables do not shrink between bursts | 46 | 29 | 22 |
+
+We kept the first two. They raised `renewals` from 2.1 to 3.9 cores, since the hands stayed for most of each second, so now the old plan
+comes back as soon as one weighing would fit it. What is left of `payroll` is its one lane: 3 µs a transfer, with all its tables cold.
+
 ## A standing queue
 Under three times its capacity a lane kept 32,768 requests waiting, tries timed out and were sent twice, and a new
 request that was refused once then waited behind the client's whole backlog. Three changes:

@@ -71,7 +71,7 @@ impl Default for Limits {
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
             linger: Span::ZERO,
-            busy_messages: 64,
+            busy_messages: 12,
             shed_above: Some(60),
         }
     }
