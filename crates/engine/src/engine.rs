@@ -152,6 +152,7 @@ impl<D: Disk> Engine<D> {
             && lane.is_other_machine(from.node)
         {
             lane.gate.hear(header.earliest, own);
+            lane.time_hop(from.node, header.earliest, own);
         }
         let fresh = lane.links.receive(from, &header, lane.now);
         let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);

@@ -118,6 +118,8 @@ pub const ATTEMPT: Span = ms(2_000);
 pub const QUEUE_DEADLINE: Span = ms(1_000);
 /// After a hasty attempt has failed, which cost it a round, the next use a witness for this long.
 pub const HASTE_PAUSE: Span = ms(1_000);
+/// The same after a slow hop.
+pub const HASTE_WARY: Span = ms(200);
 pub const STAMP_DEADLINE: Span = ms(500);
 pub const REQUEST_DEADLINE: Span = ms(5_000);
 /// A read further ahead than this is a mistake, not something to wait for.

@@ -41,7 +41,6 @@ pub struct Front {
     queue: VecDeque<(Monotonic, Ticket, Request)>,
     witnesses: Witnesses,
     lead: Lead,
-    haste_after: Monotonic,
     has_more_to_resend: bool,
 }
 
@@ -58,7 +57,6 @@ impl Front {
             queue: VecDeque::new(),
             witnesses: Witnesses::new(lane),
             lead: Lead::default(),
-            haste_after: Monotonic::ZERO,
             has_more_to_resend: false,
         }
     }
@@ -131,9 +129,8 @@ impl Front {
     fn may_hasten(&self, lane: &Lane, request: &Request) -> bool {
         let Request::Transfer(transfer) = request else { return false };
         let owner = lane.config.topology.sharding.group_of(transfer.identity.owner);
-        lane.now >= self.haste_after
+        lane.may_hasten()
             && self.witnesses.are_needed(lane)
-            && lane.clock_is_plausible()
             && lane.routes.leader(owner).is_some_and(|it| it.node == lane.config.me.node)
             && lane.second_clock_for(transfer).is_some()
     }
@@ -216,7 +213,7 @@ impl Front {
             }
             Answer::Again | Answer::NeedsWitness if call.is_hasty => {
                 if matches!(answer, Answer::Again) {
-                    self.haste_after = lane.now + timing::HASTE_PAUSE;
+                    lane.pause_haste(timing::HASTE_PAUSE);
                 }
                 lane.counters.hasty_returned += 1;
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);

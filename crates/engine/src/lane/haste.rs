@@ -8,19 +8,35 @@
 //! Each of the two clocks counts only if it is near another's, so one that is far ahead does not
 //! get into a log.
 
-use meridian_model::{GroupId, Transfer};
-use meridian_time::{Span, Timestamp};
+use meridian_model::{GroupId, NodeId, Transfer};
+use meridian_time::{Interval, Span, Timestamp};
 
 use super::Lane;
+use crate::timing;
 
 /// How far a reading may be above another machine's, which is a hop old and may be narrower.
 const AHEAD_MAX: Span = Span::from_millis(25);
+/// A frame that took this long shows that a hasty Prepare might come too late.
+const SLOW_HOP: Span = Span::from_millis(15);
 
 impl Lane {
-    /// Whether another machine has lately told of a time not far below our `latest`.
+    /// Whether hops have been quick, and another machine has told of a time not far below ours.
     #[inline]
-    pub fn clock_is_plausible(&self) -> bool {
-        self.clock.is_ok_and(|own| own.latest <= self.frontier() + AHEAD_MAX)
+    pub fn may_hasten(&self) -> bool {
+        self.now >= self.haste_after
+            && self.clock.is_ok_and(|own| own.latest <= self.frontier() + AHEAD_MAX)
+    }
+
+    pub fn pause_haste(&mut self, pause: Span) {
+        self.haste_after = self.haste_after.max(self.now + pause);
+    }
+
+    /// `sent` is the `earliest` in a frame. A refusal costs a round, and this warning nothing.
+    #[inline]
+    pub fn time_hop(&mut self, from: NodeId, sent: Timestamp, own: Interval) {
+        if own.earliest - sent > SLOW_HOP && self.is_in_our_region(from) {
+            self.pause_haste(timing::HASTE_WARY);
+        }
     }
 
     /// The participant that would give the second reading. A far one would find the first too old.

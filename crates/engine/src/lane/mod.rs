@@ -59,6 +59,7 @@ pub struct Lane {
     pub books: Books,
     /// Until then, one of its replicas counts as far behind its leader.
     catching_up_until: Monotonic,
+    haste_after: Monotonic,
     /// The node is about to stop.
     pub is_leaving: bool,
     pub rng: SmallRng,
@@ -89,6 +90,7 @@ impl Lane {
             unsaved_bytes: 0,
             books: Books::Current,
             catching_up_until: Monotonic::ZERO,
+            haste_after: Monotonic::ZERO,
             is_leaving: false,
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
