@@ -38,6 +38,7 @@ pub struct Attempt {
     /// The participants that are yet to admit a debit. A careful attempt sends to no others meanwhile.
     payers_missing: usize,
     is_careful: bool,
+    has_resent: bool,
     ending: Option<Ending>,
 }
 
@@ -384,6 +385,7 @@ impl Attempt {
             votes_missing: participants.len(),
             payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
             is_careful: false,
+            has_resent: false,
             participants,
             ending: None,
         })
@@ -426,6 +428,10 @@ impl Attempt {
         let (sharding, to) = (lane.config.topology.sharding, &mut self.participants[at]);
         let legs =
             underway.transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
+        // An admission can be lost with its leader. Were the debit then admitted again, after its
+        // credits had been lent, it could ride on their riders, and all would wait for each other.
+        self.has_resent |= to.sent.is_some();
+        let is_in_order = !(self.is_careful && self.has_resent);
         let prepare = Prepare {
             attempt: id,
             watermark,
@@ -433,9 +439,9 @@ impl Attempt {
             stamp: underway.stamp,
             since: underway.since,
             currency: underway.currency.expect("the owner's own leg has set it"),
-            is_funded: self.payers_missing == usize::from(to.is_payer_missing),
+            is_funded: is_in_order && self.payers_missing == usize::from(to.is_payer_missing),
             is_careful: self.is_careful && to.is_payer_missing,
-            may_ride: underway.may_ride(),
+            may_ride: is_in_order && underway.may_ride(),
             needs_clock: underway.second_clock == Some(to.group),
             legs: legs.copied().collect(),
         };

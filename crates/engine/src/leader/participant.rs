@@ -15,6 +15,9 @@ use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
 
+/// A stamp is ahead of true time by an interval's width and the front's lead at most.
+const STAMP_AHEAD_MAX: Span = Span::from_millis(50);
+
 pub struct Guest {
     /// Who waits for our vote.
     coordinator: Option<Endpoint>,
@@ -104,12 +107,21 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
+            // It may be a copy of one that we admitted and lost, whose credits have been lent since.
+            Ok(ref postings) if prepare.is_careful && self.may_predate_tenure(prepare.stamp) => {
+                self.admit_guest(from, &Prepare { may_ride: false, ..prepare.clone() }, postings)
+            }
             Ok(ref postings) => self.admit_guest(from, prepare, postings),
             Err(Unfit::NotYet) => self.vote(from, attempt, Vote::Busy),
             Err(Unfit::Invalid(why)) => {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
             }
         }
+    }
+
+    fn may_predate_tenure(&self, stamp: Timestamp) -> bool {
+        let age = self.lane.now - self.tenure.began_at;
+        self.lane.clock.map_or(true, |own| stamp - STAMP_AHEAD_MAX <= own.latest - age)
     }
 
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
