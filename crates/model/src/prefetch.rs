@@ -14,6 +14,15 @@ pub fn prefetch_whole<T>(value: &T) {
     prefetch_beyond(value, size_of::<T>().saturating_sub(1));
 }
 
+/// For a list that is appended to now and then, between much else.
+#[inline]
+pub fn prefetch_end<T>(list: &[T]) {
+    if let Some(last) = list.last() {
+        prefetch_beyond(last, 128);
+        prefetch_beyond(last, 192);
+    }
+}
+
 /// For what is about to be appended behind `value`. A store that misses the cache holds up every
 /// copy that follows it, and a node appends in more places than the processor can keep track of.
 #[inline]

@@ -480,5 +480,6 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Failed(Failure::Refused(_)) => &mut counters.refused,
         Reply::Failed(Failure::Unknown) => &mut counters.unknown,
     } += 1;
+    meridian_model::prefetch_end(&lane.effects);
     lane.effects.push(Effect::Reply { ticket, reply });
 }

@@ -8,7 +8,7 @@ mod checkpoints;
 mod lending;
 mod set;
 
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
 use crate::lane::{Books, Caller, Effort, Lane};
@@ -98,13 +98,7 @@ impl<B: Book> Group<B> {
     #[inline]
     pub fn prefetch(&self, message: &LedgerMessage, step: u8) {
         let book = &self.ledger.book;
-        let wallet = |wallet| {
-            if let Some(slot) = book.prefetch_wallet(wallet, step)
-                && let Some(tenure) = &self.tenure
-            {
-                tenure.prefetch_hold(slot);
-            }
-        };
+        let wallet = |wallet| self.prefetch_wallet(wallet, step);
         match message {
             LedgerMessage::Prepare(prepare) => {
                 prepare.legs.iter().for_each(|leg| wallet(leg.wallet));
@@ -131,6 +125,15 @@ impl<B: Book> Group<B> {
                 tenure.prefetch_guest(&self.ledger, attempt, step);
             }
             _ => {}
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_wallet(&self, wallet: WalletId, step: u8) {
+        if let Some(slot) = self.ledger.book.prefetch_wallet(wallet, step)
+            && let Some(tenure) = &self.tenure
+        {
+            tenure.prefetch_hold(slot);
         }
     }
 

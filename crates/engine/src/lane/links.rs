@@ -4,7 +4,7 @@
 //! acknowledgement from before a restart could count for data that the peer has since lost. A late
 //! frame looks just like a new boot's, so a boot is believed only when it echoes a fresh challenge.
 
-use meridian_model::Endpoint;
+use meridian_model::{Endpoint, prefetch_end};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -77,6 +77,7 @@ impl Links {
             self.filling.push(to);
         }
         link.urgent |= is_urgent;
+        prefetch_end(&link.frame);
         &mut link.frame
     }
 

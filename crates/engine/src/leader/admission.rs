@@ -45,17 +45,17 @@ pub struct Underway {
 
 impl Underway {
     pub fn inherited(stamp: Timestamp, transfer: Transfer, postings: Few<Posting>) -> Box<Self> {
-        Self::new(None, stamp, transfer, postings)
+        Box::new(Self::new(None, stamp, transfer, postings))
     }
 
-    #[inline]
+    #[inline(always)]
     fn new(
         caller: Option<Caller>,
         stamp: Timestamp,
         transfer: Transfer,
         postings: Few<Posting>,
-    ) -> Box<Self> {
-        Box::new(Self {
+    ) -> Self {
+        Self {
             caller,
             stamp,
             since: stamp,
@@ -67,7 +67,7 @@ impl Underway {
             postings,
             place: Place::default(),
             joiners: vec![],
-        })
+        }
     }
 
     #[inline]
@@ -101,15 +101,15 @@ impl Underway {
 }
 
 impl<B: Book> Leader<'_, B> {
-    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
+    pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
         self.take_transfer(caller, stamp, None, transfer);
     }
 
     /// This may be a late copy of a request that has since been rejected, under a later stamp.
-    pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: Transfer) {
+    pub(super) fn hasty_transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
         let is_sound = caller.front.node == self.lane.config.me.node
             && !self.ledger.state.rejections.any_since(stamp);
-        match self.lane.second_clock_for(&transfer).filter(|_| is_sound) {
+        match self.lane.second_clock_for(transfer).filter(|_| is_sound) {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
             second_clock => self.take_transfer(caller, stamp, second_clock, transfer),
         }
@@ -121,7 +121,7 @@ impl<B: Book> Leader<'_, B> {
         caller: Caller,
         stamp: Timestamp,
         second_clock: Option<GroupId>,
-        transfer: Transfer,
+        transfer: &Transfer,
     ) {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
         if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
@@ -133,11 +133,11 @@ impl<B: Book> Leader<'_, B> {
                 return self.answer(caller, stamp, Answer::Again);
             }
             self.lane.counters.joins += 1;
-            return underway.joiners.push((caller, stamp, transfer));
+            return underway.joiners.push((caller, stamp, transfer.clone()));
         }
         if let Some(decision) = self.ledger.book.decision(identity) {
             self.lane.counters.replays += 1;
-            let same = decision.transfer == transfer;
+            let same = decision.transfer == *transfer;
             let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
             return self.answer(caller, decision.outcome.timestamp, answer);
         }
@@ -153,7 +153,8 @@ impl<B: Book> Leader<'_, B> {
         let mut currency = transfer.currency;
         match self.look_up(own_legs, stamp, &mut currency) {
             Ok(postings) => {
-                let mut underway = Underway::new(Some(caller), stamp, transfer, postings);
+                let underway = Underway::new(Some(caller), stamp, transfer.clone(), postings);
+                let mut underway = self.tenure.spare_transfers.boxed(underway);
                 underway.since = self.tenure.seniority.since(identity, stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
                 self.admit(underway);
@@ -285,15 +286,17 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
-    pub(super) fn reply(&mut self, underway: Box<Underway>, after: Timestamp, answer: Answer) {
+    pub(super) fn reply(&mut self, mut underway: Box<Underway>, after: Timestamp, answer: Answer) {
         if matches!(answer, Answer::Again) {
             self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
         }
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
-        for (caller, stamp, transfer) in underway.joiners {
-            self.transfer(caller, stamp, transfer);
+        let joiners = std::mem::take(&mut underway.joiners);
+        self.tenure.spare_transfers.give_back(underway);
+        for (caller, stamp, transfer) in joiners {
+            self.transfer(caller, stamp, &transfer);
         }
     }
 }

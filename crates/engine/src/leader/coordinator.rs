@@ -97,7 +97,8 @@ impl<B: Book> Leader<'_, B> {
         let (serial, identity) = (self.next_serial(), underway.transfer.identity);
         self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
         let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
-        let mut attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
+        let attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
+        let mut attempt = self.tenure.spare_attempts.boxed(attempt);
         let (age, is_funded) = (underway.bid().age, attempt.payers_missing == 0);
         underway.place =
             self.claim(&underway.postings, Claimant { prepare, stamp, age, is_funded }, ruling);
@@ -121,7 +122,7 @@ impl<B: Book> Leader<'_, B> {
         let mut attempt =
             Attempt::new(prepare, identity, stamp, self.participants(&transfer), self.lane.now);
         attempt.inherited = true;
-        self.tenure.attempts.insert(serial, attempt);
+        self.tenure.attempts.insert(serial, Box::new(attempt));
         let other =
             self.tenure.transfers.insert(identity, Underway::inherited(stamp, transfer, postings));
         assert!(other.is_none(), "P5: two attempts are open for {identity:?}");
@@ -234,6 +235,7 @@ impl<B: Book> Leader<'_, B> {
         self.lane.counters.inherited_commits += u64::from(attempt.inherited);
         self.post(attempt.prepare, timestamp);
         let underway = self.release(id, &attempt, Some(timestamp));
+        self.tenure.spare_attempts.give_back(attempt);
         self.reply(
             underway,
             timestamp,
@@ -367,14 +369,15 @@ impl Attempt {
         (self.votes_missing == 1).then_some((self.prepare, self.identity))
     }
 
+    #[inline(always)]
     fn new(
         prepare: PrepareNumber,
         identity: Identity,
         stamp: Timestamp,
         participants: Few<Participant>,
         now: Monotonic,
-    ) -> Box<Self> {
-        Box::new(Self {
+    ) -> Self {
+        Self {
             prepare,
             identity,
             stamp,
@@ -388,7 +391,7 @@ impl Attempt {
             has_resent: false,
             participants,
             ending: None,
-        })
+        }
     }
 
     fn has_all_votes(&self) -> bool {

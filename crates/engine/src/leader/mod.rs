@@ -9,6 +9,7 @@
 mod admission;
 mod coordinator;
 mod holds;
+mod legs;
 mod opening;
 mod participant;
 mod prefetch;
@@ -17,7 +18,7 @@ mod tables;
 
 use std::collections::VecDeque;
 
-use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg, NodeId};
+use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
@@ -28,10 +29,11 @@ use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use admission::Underway;
 use coordinator::Attempt;
 use holds::{Age, Bid, Claimant, Holds, Place, Ruling, Seniority, Waiter};
+use legs::Unfit;
 use opening::Openings;
 use participant::Guest;
 use reads::{BlockedReads, Served};
-use tables::shrink_after_burst;
+use tables::{Spares, shrink_after_burst};
 
 /// A batch this large is proposed without waiting for the end of the turn.
 const ENTRY_BYTES_SOFT: usize = 256 << 10;
@@ -92,6 +94,8 @@ pub struct Tenure {
     /// Until then, attempts send their credits only once other groups have admitted their debits.
     careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
+    spare_transfers: Spares<Underway>,
+    spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, and when each is next held to wait-die.
     patient: VecDeque<(Monotonic, AttemptId)>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
@@ -143,6 +147,8 @@ impl Tenure {
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
+            spare_transfers: Spares::default(),
+            spare_attempts: Spares::default(),
             patient: VecDeque::new(),
             most_under_way: 0,
             openings: Openings::default(),
@@ -235,13 +241,6 @@ impl Tenure {
     }
 }
 
-/// Why a transfer's legs cannot be looked up.
-enum Unfit {
-    /// A wallet may be among those being opened.
-    NotYet,
-    Invalid(Invalid),
-}
-
 impl<B: Book> Leader<'_, B> {
     fn group(&self) -> GroupId {
         self.ledger.group
@@ -275,10 +274,8 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Ask { call, stamp, ref query } => {
                 let caller = Caller { front: from, call };
                 match query {
-                    Query::Transfer(transfer) => self.transfer(caller, stamp, transfer.clone()),
-                    Query::HastyTransfer(transfer) => {
-                        self.hasty_transfer(caller, stamp, transfer.clone())
-                    }
+                    Query::Transfer(transfer) => self.transfer(caller, stamp, transfer),
+                    Query::HastyTransfer(transfer) => self.hasty_transfer(caller, stamp, transfer),
                     Query::Open { terms, wallets } => {
                         self.open(caller, stamp, *terms, wallets.clone())
                     }
@@ -379,6 +376,8 @@ impl<B: Book> Leader<'_, B> {
             shrink_after_burst(&mut self.tenure.attempts, needed);
             shrink_after_burst(&mut self.tenure.guests, needed);
             self.tenure.holds.shrink(needed);
+            self.tenure.spare_transfers.shrink(needed);
+            self.tenure.spare_attempts.shrink(needed);
         }
         // In a busy group the next entry is about to come anyway.
         let tenure = &mut self.tenure;
@@ -462,30 +461,5 @@ impl<B: Book> Leader<'_, B> {
             || underway as u64 >= times_the_limit * 2 * limits.requests as u64;
         self.lane.counters.congested += u64::from(full);
         full
-    }
-
-    /// Looks the legs up as of the request's stamp, so that every try of it gets the same verdict.
-    /// With no `currency`, the first wallet sets it.
-    #[inline(always)]
-    fn look_up<'l>(
-        &self,
-        legs: impl Iterator<Item = &'l Leg>,
-        stamp: Timestamp,
-        currency: &mut Option<Currency>,
-    ) -> Result<Few<Posting>, Unfit> {
-        legs.map(|&Leg { wallet, change }| {
-            let (slot, account) = match self.ledger.find_at(wallet, stamp) {
-                Ok(found) => found,
-                Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
-                Err(invalid) => return Err(Unfit::Invalid(invalid)),
-            };
-            let holds = account.terms.currency;
-            let expected = *currency.get_or_insert(holds);
-            if holds != expected {
-                return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
-            }
-            Ok(Posting { slot, change })
-        })
-        .collect()
     }
 }

@@ -1,5 +1,8 @@
+//! Memory for the work that is under way, which comes and goes with every wave.
+
 use std::hash::Hash;
 
+use meridian_model::prefetch_whole;
 use rustc_hash::FxHashMap;
 
 /// A table of work under way keeps the size of its worst moment. Its few entries are then spread
@@ -7,5 +10,34 @@ use rustc_hash::FxHashMap;
 pub fn shrink_after_burst<K: Eq + Hash, V>(table: &mut FxHashMap<K, V>, needed: usize) {
     if table.capacity() > 8 * table.len().max(needed).max(16) {
         table.shrink_to(table.capacity() / 4);
+    }
+}
+
+/// Boxes to be used again. Unlike the allocator it can fetch the next into the cache beforehand.
+pub struct Spares<T>(Vec<Box<T>>);
+
+impl<T> Default for Spares<T> {
+    fn default() -> Self {
+        Self(vec![])
+    }
+}
+
+impl<T> Spares<T> {
+    #[inline(always)]
+    pub fn boxed(&mut self, value: T) -> Box<T> {
+        let Some(mut spare) = self.0.pop() else { return Box::new(value) };
+        self.0.last().inspect(|next| prefetch_whole::<T>(next));
+        *spare = value;
+        spare
+    }
+
+    #[inline]
+    pub fn give_back(&mut self, used: Box<T>) {
+        self.0.push(used);
+    }
+
+    pub fn shrink(&mut self, needed: usize) {
+        self.0.truncate(needed);
+        self.0.shrink_to(4 * needed);
     }
 }

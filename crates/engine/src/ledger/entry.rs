@@ -8,7 +8,7 @@
 
 use borsh::BorshDeserialize;
 use meridian_model::packing::{Unpacker, put_signed, put_sized, put_unsigned};
-use meridian_model::{Identity, Transfer};
+use meridian_model::{Identity, Transfer, prefetch_end};
 use meridian_time::Timestamp;
 
 use super::body::{self, Posting};
@@ -86,6 +86,7 @@ impl Draft {
     #[inline]
     pub fn begin(&mut self, serial: Serial, stamp: Timestamp, own: &[Posting], all: &Transfer) {
         let Self { bytes, latest } = self;
+        prefetch_end(bytes);
         bytes.push(BEGIN);
         put_unsigned(bytes, serial.term);
         put_step(bytes, &mut latest.sequence, serial.sequence);
@@ -103,6 +104,7 @@ impl Draft {
         identity: Identity,
     ) {
         let (Self { bytes, latest }, mut serial) = (&mut *self, attempt.serial);
+        prefetch_end(bytes);
         bytes.push(PREPARE);
         put_unsigned(bytes, attempt.owner.into());
         put_unsigned(bytes, serial.term);

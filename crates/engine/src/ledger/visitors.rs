@@ -8,7 +8,7 @@
 use std::collections::VecDeque;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_model::{GroupId, prefetch_beyond, prefetch_whole};
+use meridian_model::{GroupId, prefetch_end, prefetch_whole};
 use meridian_time::Timestamp;
 use rustc_hash::FxHashMap;
 
@@ -85,7 +85,7 @@ impl Visitors {
         range.watermark = range.watermark.max(watermark);
         if attempt.serial > range.newest {
             range.newest = attempt.serial;
-            self.noted.last().inspect(|&last| prefetch_beyond(last, 256));
+            prefetch_end(&self.noted);
             self.noted.push((attempt, memory));
         } else {
             let file = self.file_of(attempt.owner);

@@ -155,6 +155,7 @@ impl Callers {
                 stream.replies.reserve(stream.unanswered.min(64));
                 self.answered.push(*slot);
             }
+            meridian_model::prefetch_end(&stream.replies);
             stream.replies.push((tags[ticket as u32 as usize], reply));
             *unanswered -= 1;
             if *unanswered == 0 {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 /// to the chunks of 40M wallets stay in cache.
 pub const CHUNK_WORDS: usize = 2_048;
 const CHUNK_BYTES: usize = CHUNK_WORDS * 8;
-pub const WRITE_AHEAD_BYTES: usize = 320;
+const WRITE_AHEAD_BYTES: usize = 320;
 const REGION_BYTES: usize = 16 << 20;
 /// With fewer free chunks than this, another region is made ready.
 const RESERVE_CHUNKS: usize = REGION_BYTES / CHUNK_BYTES * 3 / 4;

@@ -9,7 +9,7 @@ use meridian_model::{Commit, Identity, Position};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
-use super::arena::{Arena, WRITE_AHEAD_BYTES};
+use super::arena::Arena;
 use super::index::HashIndex;
 use super::sort;
 use crate::book::Firsts;
@@ -85,7 +85,7 @@ impl Decisions {
         let number = self.pages.len() - 1;
         let page = &mut self.pages[number];
         let start = page.len() as u16;
-        page.last().inspect(|&last| meridian_model::prefetch_beyond(last, WRITE_AHEAD_BYTES));
+        meridian_model::prefetch_end(page);
         codec::put_decision(page, decision);
         let Position { timestamp, identity } = decision.position;
         let row = self.rows.push(Row {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use meridian_model::prefetch_beyond;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::lows::Lows;
@@ -65,7 +66,7 @@ impl Crowd {
     pub fn add(&mut self, claim: Claim) -> Place {
         *self.side(claim.change) += i128::from(claim.change).abs();
         self.spare += i128::from(claim.spare);
-        self.claims.push_back(claim);
+        prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
         self.live_claims += 1;
         Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
     }
