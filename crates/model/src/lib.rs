@@ -10,7 +10,7 @@ mod topology;
 mod transfer;
 
 pub use few::Few;
-pub use prefetch::{prefetch, prefetch_beyond, prefetch_end, prefetch_whole};
+pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;
 pub use settings::*;
 pub use topology::*;

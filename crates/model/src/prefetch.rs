@@ -14,13 +14,31 @@ pub fn prefetch_whole<T>(value: &T) {
     prefetch_beyond(value, size_of::<T>().saturating_sub(1));
 }
 
-/// For a list that is appended to now and then, between much else.
+/// For a list that another thread has just written.
+#[inline]
+pub fn prefetch_all<T>(list: &[T]) {
+    if let Some(first) = list.first() {
+        (0..size_of_val(list)).step_by(64).for_each(|offset| prefetch_beyond(first, offset));
+    }
+}
+
+/// For a list that is appended to now and then, between much else. It asks for the lines to write
+/// to, since another core may have been the last to read them.
 #[inline]
 pub fn prefetch_end<T>(list: &[T]) {
-    if let Some(last) = list.last() {
-        prefetch_beyond(last, 128);
-        prefetch_beyond(last, 192);
+    let end = list.as_ptr_range().end;
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: it neither reads nor faults, at any address, and an x86-64 without it skips it.
+    unsafe {
+        std::arch::asm!(
+            "prefetchw [{0} + 128]",
+            "prefetchw [{0} + 192]",
+            in(reg) end,
+            options(nostack, readonly, preserves_flags),
+        );
     }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = end;
 }
 
 /// For what is about to be appended behind `value`. A store that misses the cache holds up every

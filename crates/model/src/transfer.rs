@@ -90,6 +90,7 @@ pub struct Transfer {
 
 impl Transfer {
     /// Without an `owner`, the lowest-numbered debited wallet owns the transfer.
+    #[inline(always)]
     pub fn new(
         id: TransferId,
         owner: Option<WalletId>,

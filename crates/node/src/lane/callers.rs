@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use meridian_engine::{Input, Ticket};
-use meridian_model::{Reply, Request};
+use meridian_model::{Reply, Request, prefetch_all, prefetch_end};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot};
@@ -121,12 +121,14 @@ struct Stream {
 
 impl Callers {
     pub fn admit<B>(&mut self, submission: Submission) -> impl Iterator<Item = Input<B>> + use<B> {
+        prefetch_all(&submission.requests);
         let reply_to = match submission.caller {
             Caller::One(sender) => ReplyTo::One(sender),
             Caller::Stream { outlet, tags } => {
                 let slot = *self.stream_slots.entry(outlet.id).or_insert_with(|| {
                     self.streams.insert(Stream { outlet, unanswered: 0, replies: Vec::new() })
                 });
+                prefetch_all(&tags);
                 self.streams[slot].unanswered += tags.len();
                 ReplyTo::Stream { slot, unanswered: tags.len(), tags }
             }
@@ -155,7 +157,7 @@ impl Callers {
                 stream.replies.reserve(stream.unanswered.min(64));
                 self.answered.push(*slot);
             }
-            meridian_model::prefetch_end(&stream.replies);
+            prefetch_end(&stream.replies);
             stream.replies.push((tags[ticket as u32 as usize], reply));
             *unanswered -= 1;
             if *unanswered == 0 {

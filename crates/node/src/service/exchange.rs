@@ -84,6 +84,7 @@ impl Exchange {
                     tags.reserve(share);
                     requests.reserve(share);
                 }
+                meridian_model::prefetch_end(requests);
                 tags.push(tag);
                 requests.push(request);
                 if tags.len() == SUBMISSION_ITEMS_MAX {
