@@ -292,6 +292,7 @@ impl<B: Book> Leader<'_, B> {
     ) -> Box<Underway> {
         let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
         self.tenure.holds.release(&underway.postings, attempt.stamp, underway.place, committed);
+        underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
             if let Some(leader) = self.lane.route(group) {

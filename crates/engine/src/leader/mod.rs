@@ -370,6 +370,7 @@ impl<B: Book> Leader<'_, B> {
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
+            self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;
             let needed = std::mem::take(&mut self.tenure.most_under_way);
             shrink_after_burst(&mut self.tenure.transfers, needed);

@@ -8,7 +8,7 @@ use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::{Span, Timestamp};
 
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
-use super::{Leader, Rare, Then, Unfit};
+use super::{Leader, Rare, Tenure, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
 use crate::ports::Book;
@@ -311,9 +311,10 @@ impl<B: Book> Leader<'_, B> {
                     }
                 }
                 let prepared = self.ledger.prepared(prepare);
-                let holds = &mut self.tenure.holds;
+                let Tenure { holds, reads, .. } = &mut *self.tenure;
                 prepared.body.for_each_posting(|posting| {
-                    holds.release(&[posting], prepared.stamp, place, committed)
+                    holds.release(&[posting], prepared.stamp, place, committed);
+                    reads.stir_wallet(posting.slot);
                 });
                 self.tenure.reads_stirred = true;
             }

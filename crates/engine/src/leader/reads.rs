@@ -6,6 +6,7 @@
 //! of timestamp behind their obstacle, and cost nothing until it moves.
 
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_time::{Monotonic, Timestamp};
@@ -38,6 +39,8 @@ struct BlockedRead {
 pub struct BlockedReads {
     queues: FxHashMap<Obstacle, BTreeMap<Place, BlockedRead>>,
     len: usize,
+    /// The obstacles that may have moved. A busy group has hundreds that have not.
+    stirred: Vec<Obstacle>,
 }
 
 impl BlockedReads {
@@ -56,21 +59,47 @@ impl BlockedReads {
         is_new
     }
 
-    /// Takes reads from the front of each queue for as long as they are `due`.
+    /// A claim on this wallet has ended.
+    #[inline]
+    pub fn stir_wallet(&mut self, slot: Slot) {
+        self.stir(Obstacle::Claim(slot));
+    }
+
+    /// For those that wait for the log and not for a wallet.
+    fn stir_others(&mut self) {
+        self.stir(Obstacle::Lease);
+        self.stir(Obstacle::Other);
+    }
+
+    pub fn stir_all(&mut self) {
+        super::tables::shrink_after_burst(&mut self.queues, 0);
+        self.stirred.extend(self.queues.keys());
+    }
+
+    #[inline]
+    fn stir(&mut self, obstacle: Obstacle) {
+        if self.stirred.last() != Some(&obstacle) && self.queues.contains_key(&obstacle) {
+            self.stirred.push(obstacle);
+        }
+    }
+
+    /// Takes reads from the front of each stirred queue for as long as they are `due`.
     fn take_due(
         &mut self,
         due: impl Fn(Obstacle, Timestamp, &BlockedRead) -> bool,
     ) -> Vec<(Place, BlockedRead)> {
         let mut taken = vec![];
-        self.queues.retain(|&obstacle, queue| {
-            while let Some(first) = queue.first_entry()
+        for obstacle in self.stirred.drain(..) {
+            let Entry::Occupied(mut queue) = self.queues.entry(obstacle) else { continue };
+            while let Some(first) = queue.get_mut().first_entry()
                 && due(obstacle, first.key().0, first.get())
             {
                 taken.push(first.remove_entry());
             }
-            !queue.is_empty()
-        });
-        super::tables::shrink_after_burst(&mut self.queues, 0);
+            if queue.get().is_empty() {
+                queue.remove();
+            }
+        }
         self.len -= taken.len();
         taken
     }
@@ -133,6 +162,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn retry_reads(&mut self) {
         let (now, Tenure { reads, holds, lease_end, .. }) = (self.lane.now, &mut *self.tenure);
+        reads.stir_others();
         let expired = |read: &BlockedRead| now - read.since > timing::REQUEST_DEADLINE;
         let due = reads.take_due(|obstacle, at, read| match obstacle {
             _ if expired(read) => true,
