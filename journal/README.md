@@ -40,6 +40,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [lending](lending.md): leaders that move off slow and hot nodes by themselves, and how they are kept still.
 - [spreading-the-file](spreading-the-file.md): new epochs that reach every node, and a watcher that writes them.
 - [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.
+- [one-round-trip](one-round-trip.md): followers that vote for their leader, and a participant as the second clock.
+- [cadence](cadence.md): steps that follow the host's load, and an admission window that closed for good.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 
 **Clients**
