@@ -139,7 +139,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, is_funded, is_careful, .. } = *prepare;
+        let Prepare { attempt, watermark, identity, since, is_funded, is_careful, .. } = *prepare;
         let bid = bid(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.counters.hasty_refused += 1;
@@ -156,7 +156,7 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
                 if is_careful {
-                    self.vote(from, attempt, Vote::Admitted);
+                    self.vote(from, attempt, Vote::Admitted { since });
                 }
             }
             Ruling::Wait if is_careful || self.tenure.holds.may_park(bid) => {
@@ -229,8 +229,12 @@ impl<B: Book> Leader<'_, B> {
         else {
             unreachable!("a parked guest has a coordinator");
         };
-        let (prepare, postings) = *parked;
+        let (mut prepare, postings) = *parked;
         let age = Age::new(prepare.since, prepare.identity);
+        // Its credits are yet to be sent, and must pass younger drains as an owner's would.
+        if prepare.is_careful {
+            prepare.since = self.tenure.holds.lend_age(&postings, prepare.since);
+        }
         self.tenure.holds.unpark(&postings, age, Waiter::Guest(attempt));
         Some((from, prepare, postings))
     }
