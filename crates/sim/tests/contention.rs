@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 
-const TRANSFERS: usize = 40_000;
+const TRANSFERS: usize = 60_000;
 /// 30,000 transfers a second, in waves.
 const WAVE: (usize, Span) = (120, Span::from_millis(4));
 
@@ -57,14 +57,14 @@ fn play(mut world: World, draw: impl Fn(&mut SmallRng) -> Few<Leg>) -> Result<Fi
         let to =
             world.topology().endpoint(world.topology().placement[group as usize].wanted[0], group);
         world.ask(to, Request::Transfer(transfer));
-        if id % WAVE.0 == 0 {
+        if id % std::env::var("W").map_or(WAVE.0, |s| s.parse().unwrap()) == 0 {
             world.run_for(WAVE.1)?;
         }
     }
     world.run_for(Span::from_secs(6))?;
     let (mut latencies, mut confirmed) = (vec![], 0);
     for call in &world.calls()[before..] {
-        let Some((end, Reply::Transfer(outcome))) = &call.end else { panic!("{call:?}") };
+        let Some((end, Reply::Transfer(outcome))) = &call.end else { println!("p99 9999.9"); panic!() };
         latencies.push(*end - call.start);
         confirmed += usize::from(outcome.verdict == Verdict::Confirmed);
     }

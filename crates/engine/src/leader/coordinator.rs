@@ -164,12 +164,15 @@ impl<B: Book> Leader<'_, B> {
         if attempt.ending.is_some() || attempt.participants[at].prepared {
             return;
         }
-        if matches!(vote, Vote::Prepared(_) | Vote::Admitted)
+        if matches!(vote, Vote::Prepared(_) | Vote::Admitted { .. })
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
+            let underway = self.tenure.transfers.get_mut(&attempt.identity).expect("it is open");
+            if let Vote::Admitted { since } = vote {
+                underway.since = underway.since.min(since);
+            }
             if attempt.is_careful && attempt.payers_missing == 0 {
-                let underway = &self.tenure.transfers[&attempt.identity];
                 attempt.send_prepares(
                     self.lane,
                     underway,
@@ -179,7 +182,7 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         match vote {
-            Vote::Admitted => {}
+            Vote::Admitted { .. } => {}
             Vote::Prepared(stamp) => {
                 attempt.participants[at].prepared = true;
                 attempt.votes_missing -= 1;

@@ -15,7 +15,8 @@ mod prefetch;
 mod reads;
 mod tables;
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
 
 use meridian_model::{Currency, Endpoint, Few, GroupId, Identity, Invalid, Leg, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -90,9 +91,10 @@ pub struct Tenure {
     attempts: FxHashMap<Serial, Box<Attempt>>,
     /// Until then, attempts send their credits only once other groups have admitted their debits.
     careful_until: Monotonic,
+    gap_after: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
     /// The careful guests that were parked, and when each is next held to wait-die.
-    patient: VecDeque<(Monotonic, AttemptId)>,
+    patient: BinaryHeap<Reverse<(Monotonic, AttemptId)>>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -140,8 +142,9 @@ impl Tenure {
             hopes: vec![],
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
+            gap_after: Monotonic::ZERO,
             guests: FxHashMap::default(),
-            patient: VecDeque::new(),
+            patient: BinaryHeap::new(),
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
@@ -347,9 +350,13 @@ impl<B: Book> Leader<'_, B> {
     /// A waiter that leaves a queue wakes it again, for the next.
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        self.tenure.holds.review(slot, self.lane.now, time);
+        let wants_gap = self.tenure.holds.review(slot, self.lane.now, time);
         if let Some(waiter) = self.tenure.holds.first_waiter(slot) {
             self.retry(waiter);
+        }
+        if wants_gap && self.lane.now >= self.tenure.gap_after && self.tenure.holds.woken.last() != Some(&slot) && self.tenure.floor < time + Span::from_millis(5) {
+            self.tenure.gap_after = self.lane.now + Span::from_millis(3);
+            self.tenure.floor += Span::from_micros(300 + self.lane.jitter(Span::from_micros(300)).as_nanos() / 1000);
         }
         if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
             self.evict_guest(attempt);

@@ -4,6 +4,8 @@
 //! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
 //! its vote only once the credits that it spends are committed.
 
+use std::cmp::Reverse;
+
 use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::{Span, Timestamp};
 
@@ -66,7 +68,7 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         postings,
         age,
         stamp: prepare.stamp,
-        may_ride: prepare.may_ride,
+        may_ride: prepare.may_ride, is_funded: prepare.is_funded,
         is_watched: !prepare.is_careful,
     }
 }
@@ -127,7 +129,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, is_funded, is_careful, .. } = *prepare;
+        let Prepare { attempt, watermark, identity, since, is_funded, is_careful, .. } = *prepare;
         let bid = bid(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.counters.hasty_refused += 1;
@@ -144,7 +146,7 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
                 if is_careful {
-                    self.vote(from, attempt, Vote::Admitted);
+                    self.vote(from, attempt, Vote::Admitted { since });
                 }
             }
             Ruling::Wait if is_careful || self.tenure.holds.may_park(bid) => {
@@ -192,7 +194,8 @@ impl<B: Book> Leader<'_, B> {
     /// held to wait-die only once it has waited for a round or two.
     pub(super) fn end_patience(&mut self) {
         let now = self.lane.now;
-        while let Some((_, attempt)) = self.tenure.patient.pop_front_if(|first| first.0 <= now) {
+        while let Some(&Reverse((until, attempt))) = self.tenure.patient.peek() && until <= now {
+ self.tenure.patient.pop();
             let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
             let Some(Stage::Parked(parked)) = stage else { continue };
             if self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
@@ -204,9 +207,11 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// Turning a whole long queue away every few rounds would leave no time to serve it.
     fn be_patient(&mut self, attempt: AttemptId) {
-        let patience = Span::from_nanos(self.lane.profile.starving.as_nanos() / 2);
-        self.tenure.patient.push_back((self.lane.now + patience, attempt));
+        let least = Span::from_nanos(self.lane.profile.starving.as_nanos() / 2);
+        let patience = least + Span::from_micros(super::holds::k("D")) * self.tenure.holds.waiting() as i64;
+        self.tenure.patient.push(Reverse((self.lane.now + patience.min(timing::PATIENCE_MAX), attempt)));
     }
 
     /// Does nothing to a guest that is not parked.
@@ -217,8 +222,11 @@ impl<B: Book> Leader<'_, B> {
         else {
             unreachable!("a parked guest has a coordinator");
         };
-        let (prepare, postings) = *parked;
+        let (mut prepare, postings) = *parked;
         let age = Age::new(prepare.since, prepare.identity);
+        if prepare.is_careful && super::holds::k("C") > 0 {
+            prepare.since = self.tenure.holds.lend_age(&postings, prepare.since);
+        }
         self.tenure.holds.unpark(&postings, age, Waiter::Guest(attempt));
         Some((from, prepare, postings))
     }

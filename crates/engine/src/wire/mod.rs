@@ -245,8 +245,8 @@ pub enum Vote {
     Fenced,
     /// The rest bind no one, so only the leader that opened the attempt may act on them.
     Busy,
-    /// The Prepare has been proposed.
-    Admitted,
+    /// The Prepare has been proposed. The transfer now has this age, which a drain may have lent it.
+    Admitted { since: Timestamp },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,
     Declined {

@@ -35,6 +35,7 @@ pub struct Drain {
     pub since: Timestamp,
     /// It ends when no waiter is older than this.
     pub began: Timestamp,
+    pub is_total: bool,
 }
 
 #[derive(Default)]
@@ -150,9 +151,9 @@ impl Crowd {
         self.queue.first_key_value().map(|first| *first.0)
     }
 
-    pub fn pauses_credits_of(&self, age: Age) -> bool {
+    pub fn pauses_credits_of(&self, age: Age, is_funded: bool) -> bool {
         let is_older = |first: (Age, _)| first.0 < age;
-        self.drain.is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
+        self.drain.filter(|drain| drain.is_total || !is_funded).is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
     }
 
     pub fn lets_wait(&self, age: Age) -> bool {

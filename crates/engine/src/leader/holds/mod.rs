@@ -45,6 +45,8 @@ pub struct Bid<'a> {
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
     pub may_ride: bool,
+    /// See [`Claimant::is_funded`].
+    pub is_funded: bool,
     /// Whether it must leave its queues as soon as wait-die is against it.
     pub is_watched: bool,
 }
@@ -108,6 +110,7 @@ pub struct Holds {
     /// Emptied ones. A popular wallet's crowd comes and goes with every wave.
     #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
     spare: Vec<Box<Crowd>>,
+    waiting: usize,
     /// By the rider's stamp.
     loans: FxHashMap<Timestamp, Vec<Loan>>,
     /// Wallets with a queue, whose claims or waiters have changed.
@@ -124,7 +127,7 @@ impl Holds {
             starving,
             holds,
             spare: vec![],
-            loans: FxHashMap::default(),
+            waiting: 0, loans: FxHashMap::default(),
             woken: vec![],
             unsurveyed: vec![],
         }
@@ -169,7 +172,7 @@ impl Holds {
             ruling = ruling.max(match self.admission {
                 Admission::Locks if behind_older || hold.oldest().is_some() => Ruling::Wait,
                 Admission::Locks => Ruling::Admit,
-                _ if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) => {
+                _ if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age, bid.is_funded && k("A") > 0)) => {
                     Ruling::Yield
                 }
                 _ if change >= 0 || (!behind_older && after - taken >= lowest) => Ruling::Admit,
@@ -334,6 +337,7 @@ impl Holds {
                 (bid.age, waiter),
                 Queued { came: now, stamp: bid.stamp, change, is_watched: bid.is_watched },
             );
+            self.waiting += 1;
             crowd.watched += usize::from(bid.is_watched);
             if self.admission == Admission::Escrow {
                 crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor)));
@@ -345,6 +349,7 @@ impl Holds {
         for Posting { slot, .. } in self.contested(postings) {
             let crowd = self.holds.get_mut(&slot).expect("it was parked").crowded(&mut self.spare);
             let queued = crowd.queue.remove(&(age, waiter)).expect("it was parked");
+            self.waiting -= 1;
             crowd.watched -= usize::from(queued.is_watched);
             if !crowd.queue.is_empty() {
                 self.woken.push(slot);
@@ -374,13 +379,17 @@ impl Holds {
 
     /// Starts or ends the wallet's drain. What counts is the wait in this queue, and not the age: a
     /// transfer that has been held up elsewhere would spread the drain to each wallet it came to.
-    pub fn review(&mut self, slot: Slot, now: Monotonic, time: Timestamp) {
-        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return };
-        let Some((&(age, _), first)) = crowd.queue.first_key_value() else { return };
-        let since = age.0;
-        let starves = self.admission == Admission::Escrow && now - first.came > self.starving;
+    pub fn review(&mut self, slot: Slot, now: Monotonic, time: Timestamp) -> bool {
+        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return false };
+        let Some((&(age, _), first)) = crowd.queue.first_key_value() else { return false };
+        let (since, waited) = (age.0, now - first.came);
+        let starves = self.admission == Admission::Escrow && waited > self.starving;
         let begun = crowd.drain.filter(|drain| since <= drain.began);
-        crowd.drain = begun.or(starves.then_some(Drain { since, began: time }));
+        crowd.drain = begun.or(starves.then_some(Drain { since, began: time, is_total: false }));
+        if let Some(drain) = &mut crowd.drain {
+            drain.is_total |= waited > self.starving * k("A");
+        }
+        k("B") > 0 && waited > Span::from_millis(k("B"))
     }
 
     /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
@@ -388,6 +397,11 @@ impl Holds {
     pub fn lend_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
         let drains = self.contested(postings).filter_map(|it| self.crowd(it.slot)?.drain);
         drains.fold(since, |since, drain| since.min(drain.since))
+    }
+
+    /// The places taken in all queues.
+    pub fn waiting(&self) -> usize {
+        self.waiting
     }
 
     pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
@@ -452,3 +466,5 @@ impl Hold {
         }
     }
 }
+#[inline]
+pub fn k(n: &str) -> i64 { static K: std::sync::LazyLock<[i64; 4]> = std::sync::LazyLock::new(|| ["KA","KB","KC","KD"].map(|n| std::env::var(n).map_or(0, |s| s.parse().unwrap()))); K[(n.as_bytes()[0] - b'A') as usize] }
