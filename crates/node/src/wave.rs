@@ -49,6 +49,8 @@ struct Door {
     /// When the next wave leaves, while requests are held for one.
     opens_at: Option<Instant>,
     held: Vec<(usize, Submission)>,
+    /// Whether the last wave left the transfers behind.
+    has_skipped: bool,
     keeper: Arc<Notify>,
 }
 
@@ -112,7 +114,9 @@ impl Door {
     /// Lets a wave go. Returns whether it was too small for there to be another.
     fn open(&mut self, lanes: &Lanes, is_even: bool) -> bool {
         let is_quiet = self.requests < self.tempo.requests_min();
-        let takes_all = is_even || is_quiet || !lanes.slack.is_spent();
+        // Never twice in a row: a thread that runs late, or a clock that stands, may meet no even wave.
+        let takes_all = is_even || is_quiet || self.has_skipped || !lanes.slack.is_spent();
+        self.has_skipped = !takes_all;
         lanes.submit_all(self.held.extract_if(.., |it| takes_all || !it.1.is_all_transfers()));
         self.opens_at = None;
         let last = std::mem::replace(&mut self.counted_from, Instant::now());
@@ -193,6 +197,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         requests: 0,
         opens_at: None,
         held: Vec::new(),
+        has_skipped: false,
         keeper: keeper.clone(),
     }));
     loop {
