@@ -289,3 +289,21 @@ fn a_leader_outlasts_a_tick_in_the_turn_of_its_election() {
     scene.replica.tick(&mut scene.lane);
     assert!(scene.replica.leads());
 }
+
+#[test]
+fn a_follower_commits_ahead_only_with_its_own_copy_saved_in_the_leaders_term() {
+    for has_moved_on in [false, true] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.rejoin();
+        let entry = Entry { term: BASE.term, index: BASE.index + 1, ..Entry::default() };
+        let append = Message { entries: vec![entry].into(), ..at(BASE) };
+        scene.step(B, MessageType::MsgAppend, BASE.term, append);
+        scene.replica.leader_saved(after_base(1));
+        assert!(!scene.replica.is_ahead_at(BASE.index + 1), "its own copy is not saved");
+        if has_moved_on {
+            scene.step(C, MessageType::MsgHeartbeat, BASE.term + 1, Message::default());
+        }
+        scene.sent();
+        assert_eq!(scene.replica.applied, after_base(u64::from(!has_moved_on)));
+    }
+}
