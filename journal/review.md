@@ -61,3 +61,26 @@ No way to lose data or give a wrong answer was found. What was:
   shares a frame with earlier writes. Either could be removed with the log's tests passing. Each has one now.
 - **Left as it is:** damage to the first eight bytes of the newest log file hides all its frames, so by my reading a
   start drops that file as torn. That leaves an old disk, which rule 4 allows for.
+
+## A third review: riding, haste, lending and the file that spreads, from f3cd425 on
+By reading, by planting bugs, and with 8,000 seeds whose bursts were made several times denser (891,173 rides, 771,386 declines
+in the past), which pass. No way to lose data or give a wrong answer was found. What was:
+- **Riders could wait for each other for ever.** A careful attempt lends its credits once a payer has said "admitted", which binds
+  no one. If that leader was deposed, the next admitted the debit again, and it could ride on a payment that rode on its own
+  credit. If both owners then changed leader, nobody could time either out, and reads of their wallets never finished. It takes three
+  changes of leader, so no seed found it; `sim/tests/riders.rs` tells the story. Now a careful attempt that has sent a Prepare twice
+  neither rides nor lends. A copy made by the network is kept from riding by being older than the tenure, which has no test.
+- **Transfers could be held at the door without end**, by my reading, if a thread always ran late or its clock stood, so that it met no even
+  wave. They now never miss two in a row.
+- **Of twelve planted bugs, 2,000 seeds caught eight.** Three more now have a test: a second clock on the first machine, and a
+  follower that commits ahead in a later term or before its own sync. A late hasty copy of a rejected request has none.
+
+| changed test | verdict |
+|---|---|
+| The simulator's slow processors | **An addition**, with its own dice. The oracle and the nemesis are unchanged, and a seed must still end with every leader at home. |
+| `seeds.rs`, `contention.rs` | **Stricter.** Four seeds more, and every limit that changed is tighter. |
+| `Goal::Settled` accepts a group on loan | **Weaker only under load**, as the promise now is. A loan counts only while its owner is fit and would be above 30% load, so at rest it is the old check. |
+| `Surveyor::wait_for` follows the newest epoch | **Stricter.** A newer epoch, or another history under the same number, used to pass. |
+
+Left as they are: a file's history is spelled out twice, for its digest and in `check_successor`; two modules of the node parse
+`/proc/stat`; and pins are never dropped from the cluster file, so under `rebalance --watch` it only grows.
