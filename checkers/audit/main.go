@@ -25,9 +25,10 @@ func main() {
 	var plan faults.Plan
 	cluster := flag.String("cluster", "", "the file of a cluster that has keys and no wallets")
 	rate := flag.Float64("rate", 5000, "new transfers a second")
+	aimed := flag.Float64("aimed", 0, "further transfers a second, sent to their leaders: half plain, and half among wallets that are nearly empty")
 	ballast := flag.Float64("ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
-	flag.StringVar(&plan.Episodes, "episodes", "", "`all`, or a list. With none, record until interrupted, and leave the faults to others")
+	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, the aimed ones with \"aimed\", or a list. With none, record until interrupted, and leave the faults to others")
 	flag.IntVar(&plan.Rounds, "rounds", 1, "how often to play each episode")
 	flag.Uint64Var(&plan.Seed, "seed", 1, "picks the episodes' order, victims and amounts")
 	flag.Usage = func() {
@@ -39,7 +40,7 @@ func main() {
 	var err error
 	switch verb, path := flag.Arg(0), flag.Arg(1); {
 	case flag.NArg() == 2 && verb == "record":
-		err = makeRecord(path, *cluster, *rate, *ballast, plan)
+		err = makeRecord(path, *cluster, *rate, *aimed, *ballast, plan)
 	case flag.NArg() == 2 && (verb == "check" || verb == "plant"):
 		err = judge(path, verb == "plant")
 	default:
@@ -52,7 +53,7 @@ func main() {
 }
 
 // makeRecord leaves the cluster's failures in the record, for the checker to report.
-func makeRecord(path, clusterFile string, rate, ballast float64, plan faults.Plan) error {
+func makeRecord(path, clusterFile string, rate, aimed, ballast float64, plan faults.Plan) error {
 	out, err := record.Create(path)
 	if err != nil {
 		return err
@@ -61,7 +62,7 @@ func makeRecord(path, clusterFile string, rate, ballast float64, plan faults.Pla
 	if err != nil {
 		return err
 	}
-	traffic, err := load.New(cluster, rate)
+	traffic, err := load.New(cluster, rate, aimed)
 	if err != nil {
 		return err
 	}
@@ -86,6 +87,9 @@ func makeRecord(path, clusterFile string, rate, ballast float64, plan faults.Pla
 		cluster.Broken("", "%v", err)
 	}
 	if err := traffic.Settle(); err != nil {
+		cluster.Broken("", "%v", err)
+	}
+	if err := cluster.AwaitNoPrepares(); err != nil {
 		cluster.Broken("", "%v", err)
 	}
 	tallied()

@@ -1,4 +1,4 @@
-// Package client makes single tries on chosen nodes, and records each. It never retries, routes or
+// Package client makes single tries on chosen nodes, and records each. It never retries or
 // avoids a node: a sick node's answers are the ones that the audit is after.
 package client
 
@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -45,9 +46,10 @@ type Process struct {
 }
 
 type File struct {
-	Secrets   string
-	Groups    int
-	Reference struct {
+	Secrets                 string
+	Epoch                   uint32
+	Regions, Shards, Groups int
+	Reference               struct {
 		StateFile string `toml:"state_file"`
 	}
 	Masters, Nodes []Process
@@ -57,7 +59,7 @@ type Cluster struct {
 	Path   string
 	out    *record.Writer
 	origin int64
-	groups int
+	shape  File
 	tls    *tls.Config
 	tokens map[Role]string
 
@@ -70,6 +72,7 @@ type Node struct {
 	Index   uint32
 	cluster *Cluster
 	conn    *grpc.ClientConn
+	leads   atomic.Pointer[map[uint32]bool] // The groups that it last claimed.
 }
 
 // Connect must run on the reference's host, where true time is the raw counter plus an offset.
@@ -97,7 +100,7 @@ func Connect(path string, out *record.Writer) (*Cluster, error) {
 	if boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id"); strings.TrimSpace(string(boot)) != state.Boot {
 		return nil, errors.New("the reference does not run on this host, so true time is not known here")
 	}
-	c.origin, c.groups = state.Origin, file.Groups
+	c.origin, c.shape = state.Origin, file
 	return c, c.Refresh()
 }
 
@@ -124,7 +127,7 @@ func (c *Cluster) Refresh() error {
 			return err
 		}
 		conn.Connect()
-		c.nodes = append(c.nodes, &Node{file.Nodes[i], uint32(i), c, conn})
+		c.nodes = append(c.nodes, &Node{Process: file.Nodes[i], Index: uint32(i), cluster: c, conn: conn})
 	}
 	return nil
 }

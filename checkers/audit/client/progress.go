@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -27,8 +28,8 @@ func (c *Cluster) AwaitCaughtUp() error {
 			}
 		}
 		var behind error
-		if len(leaders) < c.groups {
-			behind = fmt.Errorf("only %d of %d groups have a leader", len(leaders), c.groups)
+		if len(leaders) < c.shape.Groups {
+			behind = fmt.Errorf("only %d of %d groups have a leader", len(leaders), c.shape.Groups)
 		}
 		for group, leader := range leaders {
 			if _, set := goals[group]; !set {
@@ -42,6 +43,46 @@ func (c *Cluster) AwaitCaughtUp() error {
 		}
 		if behind == nil || time.Since(began) > catchUpPatience {
 			return behind
+		}
+	}
+}
+
+// AwaitNoPrepares is for a healed cluster without load.
+func (c *Cluster) AwaitNoPrepares() error {
+	return c.awaitEach(func(status *pb.NodeStatus) error {
+		for _, g := range status.Groups {
+			if g.OpenPrepares > 0 && g.Role >= pb.GroupStatus_ROLE_FOLLOWER {
+				return fmt.Errorf("%s keeps %d Prepares of group %d open", status.Name, g.OpenPrepares, g.Group)
+			}
+		}
+		return nil
+	})
+}
+
+// AwaitEpoch wants every node that answers to follow one history, up to this epoch or beyond.
+func (c *Cluster) AwaitEpoch(epoch uint32) error {
+	digests := map[uint32]string{}
+	return c.awaitEach(func(status *pb.NodeStatus) error {
+		if digests[status.Epoch] = cmp.Or(digests[status.Epoch], status.HistoryDigest); digests[status.Epoch] != status.HistoryDigest {
+			return fmt.Errorf("%s has another epoch %d", status.Name, status.Epoch)
+		}
+		if status.Epoch < epoch {
+			return fmt.Errorf("%s stays at epoch %d, short of %d", status.Name, status.Epoch, epoch)
+		}
+		return nil
+	})
+}
+
+func (c *Cluster) awaitEach(fault func(*pb.NodeStatus) error) error {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		var err error
+		for _, node := range c.Nodes() {
+			if status := node.Status(true); status != nil {
+				err = cmp.Or(err, fault(status))
+			}
+		}
+		if err == nil || time.Since(began) > catchUpPatience {
+			return err
 		}
 	}
 }

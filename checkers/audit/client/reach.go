@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,9 @@ import (
 
 // The counters that show whether the load got to the paths that a light one never takes.
 var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "log_written_bytes",
-	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed", "bypasses"}
+	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed", "bypasses",
+	"votes_from_followers", "results_ahead", "hasty", "hasty_returned", "hasty_refused", "rides", "rides_void", "past_declines", "hopes_met",
+	"careful_attempts", "attempts_inherited", "groups_lent"}
 
 // TallyReach watches the nodes until the function that it returns is called, and then records what
 // they say they did. No verdict rests on it. What a node did just before it died is missed.
@@ -55,6 +58,42 @@ func (c *Cluster) TallyReach() (finish func()) {
 			}
 		}
 		c.out.Add(&record.Event{Op: record.OpReached, Detail: "times that lanes spread to more threads, on this host", Count: spreads})
+	}
+}
+
+// TallyHaste watches a node whose masters are silent, for as long as it serves. If its clock missed
+// true time, it records the hasty transfers meanwhile.
+func (n *Node) TallyHaste(period time.Duration) {
+	var first, last []uint64 // At this node, and at its region's others.
+	// A status shows the clock as of just before the answer, so the quickest answer is the truest.
+	earliest, latest := int64(math.MinInt64), int64(math.MinInt64)
+	ends := time.Now().Add(period)
+	for time.Now().Before(ends) {
+		status, answered := n.Status(false), n.cluster.TrueTime()
+		if status.GetClock() == nil || !status.Serving {
+			break
+		}
+		earliest, latest = max(earliest, status.Clock.Earliest-answered), max(latest, status.Clock.Latest-answered)
+		last = []uint64{status.Counters["hasty"], 0}
+		for _, other := range n.cluster.Nodes() {
+			if other != n && other.Region == n.Region && other.Connected() {
+				last[1] += other.Status(false).GetCounters()["hasty"]
+			}
+		}
+		if first == nil {
+			first = last
+		}
+	}
+	time.Sleep(time.Until(ends))
+	side := "ahead"
+	if latest < -int64(time.Millisecond) {
+		side = "behind"
+	} else if earliest <= 0 {
+		return
+	}
+	for i := range last {
+		detail := fmt.Sprintf("hasty transfers %s a node whose clock was %s, and unaware", []string{"at", "beside"}[i], side)
+		n.cluster.out.Add(&record.Event{Op: record.OpReached, Detail: detail, Count: max(first[i], last[i]) - first[i]})
 	}
 }
 

@@ -138,7 +138,7 @@ var beyondModel = []episode{
 
 type Plan struct {
 	Binary   string
-	Episodes string // "all", or names with commas between.
+	Episodes string // "all", "aimed", or names with commas between.
 	Rounds   int
 	Seed     uint64
 }
@@ -146,8 +146,14 @@ type Plan struct {
 // Play runs each episode once a round, in an order drawn from the seed.
 func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.Bool) (err error) {
 	episodes := slices.Clone(withinModel)
-	if p.Episodes != "all" {
-		known := slices.Concat(withinModel, acrossRegions, beyondModel)
+	forRegions := acrossRegions
+	switch p.Episodes {
+	case "all":
+	case "aimed":
+		episodes, forRegions = slices.Concat(aimed, spreading), aimedAcrossRegions
+	default:
+		forRegions = nil
+		known := slices.Concat(withinModel, acrossRegions, aimed, spreading, aimedAcrossRegions, lending, beyondModel)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -168,8 +174,10 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.B
 	}()
 	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, surge: surge}, random: rand.New(rand.NewPCG(p.Seed, 0))}
 	s.awaitWhole()
-	if p.Episodes == "all" && slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
-		episodes = append(episodes, acrossRegions...)
+	if slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
+		episodes = append(episodes, forRegions...)
+	} else if p.Episodes == "aimed" {
+		episodes = append(episodes, lending...)
 	}
 	for range p.Rounds {
 		for _, i := range s.random.Perm(len(episodes)) {

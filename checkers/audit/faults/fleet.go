@@ -107,7 +107,7 @@ func (f *fleet) start(members ...*member) {
 		logPath := filepath.Join(filepath.Dir(f.cluster.Path), "logs", m.Name+".log")
 		log, err := os.OpenFile(logPath, os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o644)
 		must(err)
-		command := exec.Command(f.binary, kind, "--cluster", f.cluster.Path, "--name", m.Name)
+		command := exec.Command(f.binary, kind, "--cluster", f.fileOf(m), "--name", m.Name)
 		command.Stdout, command.Stderr = log, log
 		// In our process group, a stopped node would be hung up on when our shell ends.
 		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

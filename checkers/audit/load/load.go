@@ -24,13 +24,14 @@ const (
 // An intent is one content for one identity, with what its tries have shown so far.
 type intent struct {
 	*record.Transfer
+	aimed                             bool // Most of its tries go to the leader of its owner.
 	doubted, declined, refused, final atomic.Bool
 }
 
 type Load struct {
-	cluster *client.Cluster
-	rate    float64
-	founded int64
+	cluster     *client.Cluster
+	rate, aimed float64
+	founded     int64
 	// Surge multiplies the rate on the streams while it is set.
 	Surge atomic.Bool
 
@@ -46,9 +47,14 @@ type Load struct {
 }
 
 // New opens the wallets. The rate is of new transfers a second; half as many reads go with them.
-func New(cluster *client.Cluster, rate float64) (*Load, error) {
-	l := &Load{cluster: cluster, rate: rate, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
-	for _, open := range founding() {
+// The aimed rate comes on top: see aimed.go.
+func New(cluster *client.Cluster, rate, aimed float64) (*Load, error) {
+	l := &Load{cluster: cluster, rate: rate, aimed: aimed, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
+	opens := founding()
+	if aimed > 0 {
+		opens = append(opens, aimedFounding()...)
+	}
+	for _, open := range opens {
 		opened, err := l.insist(open, nil)
 		if err != nil {
 			return nil, err
@@ -102,13 +108,23 @@ func (l *Load) Run(ctx context.Context, ballast float64) {
 	every(10, false, l.openLatecomer)
 	every(10, false, l.misbehave)
 	every(2, false, func() { _ = l.cluster.Refresh() }) // A failure is mended by the next.
+	if l.aimed > 0 {
+		every(l.aimed/2, true, l.payPlainly)
+		every(l.aimed/2/transfersInARound, false, l.passMoneyRound)
+		every(l.aimed/10, false, l.readCircle)
+		every(20, false, l.misbehaveAtLeader)
+		every(10, false, l.cluster.AskRoutes)
+	}
 	senders.Wait()
 	l.underWay.Wait()
 }
 
 // send makes one try on any node, unless too many are under way. It calls done if it made it.
 func (l *Load) send(e record.Event, streamed bool, done func(*record.Event)) {
-	node := l.cluster.Any()
+	l.sendTo(l.cluster.Any(), e, streamed, done)
+}
+
+func (l *Load) sendTo(node *client.Node, e record.Event, streamed bool, done func(*record.Event)) {
 	if !node.Connected() {
 		return
 	}
@@ -146,10 +162,10 @@ func (l *Load) exchange(node *client.Node) *client.Exchange {
 	return l.exchanges[node]
 }
 
-func (l *Load) intend(t *record.Transfer) *intent {
+func (l *Load) intend(t *record.Transfer, aimed bool) *intent {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.intents = append(l.intents, &intent{Transfer: t})
+	l.intents = append(l.intents, &intent{Transfer: t, aimed: aimed})
 	return l.intents[len(l.intents)-1]
 }
 
@@ -163,24 +179,30 @@ func (l *Load) anIntent(recent bool) *intent {
 	return l.intents[len(l.intents)-1-rand.N(reach)]
 }
 
-// transfer sends a new one, at times racing a copy or a rival through another node.
-func (l *Load) transfer(streamed bool) {
-	first := l.intend(l.newTransfer())
+func (l *Load) transfer(streamed bool) { l.offer(l.newTransfer(), streamed, false) }
+
+// offer sends a new transfer, at times racing a copy or a rival through another node.
+func (l *Load) offer(t *record.Transfer, streamed, aimed bool) {
+	first := l.intend(t, aimed)
 	l.try(first, streamed, 2)
 	if chance(0.05) {
 		l.try(first, true, 0)
 	}
 	if chance(0.02) {
-		l.try(l.intend(rival(first.Transfer)), true, 1)
+		l.try(l.intend(rival(first.Transfer), aimed), true, 1)
 	}
 	if chance(0.01) {
-		l.try(l.intend(rival(l.anIntent(chance(0.5)).Transfer)), true, 0)
+		l.try(l.intend(rival(l.anIntent(chance(0.5)).Transfer), aimed), true, 0)
 	}
 }
 
 // try gives up on many failures, so that a refusal which had an effect is not covered by a retry.
 func (l *Load) try(i *intent, streamed bool, retries int) {
-	l.send(record.Event{Op: record.OpTransfer, Transfer: i.Transfer}, streamed, func(e *record.Event) {
+	node := l.cluster.Any()
+	if i.aimed && chance(0.9) {
+		node = l.cluster.LeaderOf(i.Owner)
+	}
+	l.sendTo(node, record.Event{Op: record.OpTransfer, Transfer: i.Transfer}, streamed, func(e *record.Event) {
 		switch e.Result {
 		case record.Confirmed, record.Declined, record.Conflict:
 			i.final.Store(true)
@@ -249,7 +271,7 @@ func (l *Load) openLatecomer() {
 func (l *Load) misbehave() {
 	t := among(distinct(2, crowd))
 	if chance(0.6) {
-		l.send(spoil(t), chance(0.5), func(*record.Event) { l.try(l.intend(t), true, 0) })
+		l.send(spoil(t), chance(0.5), func(*record.Event) { l.try(l.intend(t, false), true, 0) })
 		return
 	}
 	trespasses := []struct {
