@@ -12,6 +12,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
+- [cache-misses](cache-misses.md): why a flat profile was still mostly waiting, and what is left before a million a second.
 - [overload](overload.md): admission by Little's law.
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 
