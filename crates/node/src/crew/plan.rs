@@ -17,9 +17,10 @@ struct Limits {
 }
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
-const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
+const BESIDE_SOCKETS: Limits = Limits { full: 0.88, comfortable: 0.8 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
-/// One weighing this high means that the load has leapt, by no one knows how much.
+/// Two weighings in a row this high mean that the load has leapt, by no one knows how much. One
+/// alone is common, since a weighing may hold a wave more than its share, or a hiccup.
 const SATURATED: f64 = 0.95;
 /// What is left of the loads once threads no longer wake each other and pass memory between cores.
 const SOCKETS_WITHOUT_HANDS: f64 = 0.4;
@@ -29,7 +30,7 @@ const PATIENCE_MIN: Duration = Duration::from_millis(300);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
 const SOON: Duration = Duration::from_secs(1);
 /// The share of the newest weighing in a load.
-const NEWEST: f64 = 0.15;
+const NEWEST: f64 = 0.1;
 
 const BURST_MAX: Duration = Duration::from_millis(100);
 
@@ -50,6 +51,7 @@ pub struct Planner {
     patience: Duration,
     gathered_for: Option<Duration>,
     burst: Option<Burst>,
+    was_saturated: bool,
 }
 
 impl Planner {
@@ -63,6 +65,7 @@ impl Planner {
             patience: PATIENCE_MIN,
             gathered_for: None,
             burst: None,
+            was_saturated: false,
         }
     }
 
@@ -91,7 +94,8 @@ impl Planner {
         if self.burst.take().is_some_and(|burst| self.wait_out(burst, &newest, sockets, period)) {
             return &self.workers;
         }
-        let leapt = fullest(&self.workers, &newest, sockets) > SATURATED;
+        let is_saturated = fullest(&self.workers, &newest, sockets) > SATURATED;
+        let leapt = std::mem::replace(&mut self.was_saturated, is_saturated) && is_saturated;
         for (load, new) in self.lanes.iter_mut().zip(newest).chain([(&mut self.sockets, sockets)]) {
             *load += (new - *load) * NEWEST;
         }
