@@ -48,7 +48,7 @@ Hosts differ. On another VM, with 8M wallets, `f3cd425` itself had a p99 of 23 t
   prefetching that saved as much again adds instructions.
 - *Fetch a few messages ahead of the one in hand,* so that page walks overlap with work (`ad9e5a0`, undone in `ba2ed25`). Applying took
   1.39 µs where whole batches took 1.20. A short loop overlaps its misses by itself, and a long one does not.
-- *Short integers in messages.* They took about 640 more instructions than fixed widths, and no less time that we could tell.
+- *Short integers in messages.* They took at least 640 more instructions than fixed widths, and no less time that we could tell.
 - *Threads suffer from moving between cores,* 400 times a second. Pinned, the nodes took 2.12 and 2.22 cores at 80,000/s against 2.19 and
   2.23, and p99 went from 9 ms to 12.
 - *The samples on a copy are the copy's.* They belong to some earlier store that missed. Removing the copy only moves them to the next.
