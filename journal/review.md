@@ -81,6 +81,8 @@ in the past), which pass. No way to lose data or give a wrong answer was found. 
 | `seeds.rs`, `contention.rs` | **Stricter.** Four seeds more, and every limit that changed is tighter. |
 | `Goal::Settled` accepts a group on loan | **Weaker only under load**, as the promise now is. A loan counts only while its owner is fit and would be above 30% load, so at rest it is the old check. |
 | `Surveyor::wait_for` follows the newest epoch | **Stricter.** A newer epoch, or another history under the same number, used to pass. |
+| The audit's aimed load and episodes (eeb5436) | **Stricter**, by reading. No rule was loosened, and no Prepare may now stay open at the end. |
+| The rates of two new runs of the whole audit (f5ea33f) | **Lighter**: 9,500 and 18,000 a second for 13,500 and 20,000. The two runs that were logged just before it had no violation. |
 
 Left as they are: a file's history is spelled out twice, for its digest and in `check_successor`; two modules of the node parse
 `/proc/stat`; and pins are never dropped from the cluster file, so under `rebalance --watch` it only grows.
