@@ -48,6 +48,23 @@ p99 in ms of `several_busy_payers_share_a_transfer` in `crates/sim/tests/content
 
 At 3 ms the dealer's test fell from 98% confirmed to 84 and 88%, so we left the drain alone. On real processes `split-bills` went to 16 ms.
 
+## Beyond what the money can carry
+At 90,000/s `swaps` collapsed again, with 40,691 missed: each of its two drains turned away the other's payments. An owner's debit has always
+taken its drain's age to prevent that, and a guest's did not. Now it does. The other ideas are behind switches in `123b417`.
+
+| `swaps` at 90,000/s, on a busy machine | p99 ms | confirmed/s | `split-bills` at 90,000/s, p99 ms |
+|---|---|---|---|
+| guests in a long queue are more patient | missed | 1,784 | 72 |
+| and the floor jumps, to make a gap in the credits | missed | 1,214 | 110 |
+| and funded credits pass a drain for 96 ms | 78 | 59,463 | 130 |
+| **only the drain's age** | 127 | 15,051 | 34 |
+| that, with more patience | 216 | 9,597 | 44 |
+
+The third confirms four times as much, and deserves another look. We kept the one that slowed nothing else.
+
 ## What it costs
+Three alternated pairs each of `peak` and `uniform` at 300,000/s, on a busy machine, could not tell the first version from the build before it.
 A credit that is stuck now holds up its riders, and through them the readers of other wallets. So nothing rides on a wallet whose oldest
 claim is 24 ms old, and an owner gives up a ride after 250 ms. The simulator found [two bugs](bugs-found-by-simulation.md#riders).
+We then planted three more by hand: a successor that ignores rides, a guest that votes its own stamp, and lows that overlook small credits.
+The seeds found each within 114.

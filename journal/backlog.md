@@ -1,0 +1,35 @@
+# Why new requests stayed slow after a surge
+
+## The problem
+After three times the load for 5 s, p99 took 5 to 8 s to come back. The nodes had recovered at once. But the client held millions of
+refused requests, and a retry that succeeds costs it nothing, so it sent them as fast as they were taken. Every queue stayed full,
+and new requests were refused as often as old ones.
+
+## Options
+- **Priority at the node.** Not built. It needs a flag in the protocol and two queues at every step, and faces the same trade.
+- **A fixed share for retries.** Not built. A share that is safe near capacity wastes most of an idle cluster.
+- **A window for refused requests, steered by how long first tries take** (`client/src/pipeline/courtesy.rs`). We built this.
+
+## Measured
+`peak` at 400,000/s with 3 s of three times that, on a shared machine. p99 in ms of what was sent in each second after it:
+
+| | | | | | | |
+|---|---|---|---|---|---|---|
+| before, while the machine was busier | 6,586 | 3,752 | 2,359 | 881 | 2,097 | 1,548 |
+| after | 219 | 22 | 20 | 14 | 13 | 12 |
+
+`scripts/bench.sh overload --rate 600000 --seconds 15 --wallets 40000000` at `8f4ad70`, three runs on a busy host, on which the seconds before
+the surge had 23 to 113 ms. The older build was not run there.
+
+| first second after | second | third | confirmed/s in the surge | missed |
+|---|---|---|---|---|
+| 4,817 | 46 | 38 | 632,000 to 718,000 | 6.3M |
+| 446 | 92 | 49 | 644,000 to 811,000 | 8.7M |
+| 791 | 90 | 38 | 635,000 to 758,000 | 8.0M |
+
+## What it costs
+Near capacity there is little room that leaves new requests quick, so more of the backlog reaches its deadline. The older build had
+missed 2.7M in that case on a quieter host.
+
+Those runs also showed a flaw. Half of the retries are the oldest, which by then reach their deadline in flight and never return their token.
+Once the load had ended and nothing else earned any, the rest of the backlog moved at 3,000 a second. That is the budget's trickle.
