@@ -31,5 +31,7 @@ the surge had 23 to 113 ms. The older build was not run there.
 Near capacity there is little room that leaves new requests quick, so more of the backlog reaches its deadline. The older build had
 missed 2.7M in that case on a quieter host.
 
-Those runs also showed a flaw. Half of the retries are the oldest, which by then reach their deadline in flight and never return their token.
-Once the load had ended and nothing else earned any, the rest of the backlog moved at 3,000 a second. That is the budget's trickle.
+Those runs also showed a flaw that is not mended. One to three seconds after the load had ended, the backlog slowed to about 3,000 a second
+until its deadlines, which is near the budget's trickle for all the senders. So the budget had probably run dry. Our guess was that the oldest retries
+reach their deadline in flight and never return their token, but two scripted tests of that did not reproduce it. We do not know whether the
+older build does the same.
