@@ -324,7 +324,17 @@ func (s *scene) forgetfulMajority() {
 // release is the runbook's answer to a restart beside a lost disk. The held disks are good, so
 // nothing may be lost.
 func (s *scene) release() {
+	began := time.Now()
 	s.pause(4, 4)
+	// The word reaches only nodes that are up, and an operator would see that they are.
+	for _, m := range s.nodes {
+		for !m.hasEnded() && !s.node(m).Status(false).GetServing() {
+			if time.Since(began) > recovery {
+				must(fmt.Errorf("%s does not serve %v after its start", m.Name, recovery))
+			}
+			time.Sleep(50 * time.Millisecond)
+		}
+	}
 	// It fails where no group needs it, as with five replicas. Then all must have leaders without it.
 	if exec.Command(s.binary, "release", "--cluster", s.cluster.Path, "--accept-data-loss").Run() != nil {
 		s.meridian("status", "--wait", "led", "--timeout-s", "10")
