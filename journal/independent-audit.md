@@ -6,7 +6,7 @@ and the `.proto` files.
 
 It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
 It was [repeated](#the-repeat-on-the-final-code), and then [again after the new log, waves and handover](#after-the-new-log-waves-and-handover),
-which is the run on today's code.
+and [after haste, riding and lending](#after-haste-riding-and-lending), which is the run on today's code.
 
 ## Method
 
@@ -238,3 +238,32 @@ process said "in use by another process" and ended, as documented, so that node 
 - Serving during a fault on separate machines, in the first 10 s of a fault, or during a pause, a one-way cut or a clock fault. Nor how quick a handover is.
 - Handover because books cannot be saved, or because a clock refuses. The second happens in these runs, but no rule demands it.
 - A full disk, fjall, locks, five replicas, `every-node`, more than 12 nodes, and the shipped clients.
+
+## After haste, riding and lending
+
+A fourth outsider audited `f5ea33f`. [The final checks](final-checks.md#the-independent-audit) have the runs, one of which failed.
+P1 to P5 are as they were, and so are their rules. This auditor read the engine to aim the load, which is new: requests to random nodes are seldom hasty.
+
+| promise | check |
+|---|---|
+| P1 and P3 hold though a follower commits and votes ahead of its leader | Six `ahead-` episodes. A region's leaders reach one other region and hear nothing. A leader or follower then dies, and meets the third region on a good, old or empty disk. |
+| P2 holds with one wrong clock, though a transfer skips the witness | Transfers go to their owner's leader, deposed ones too. One clock is put 8 to 13 ms off, with intervals 14 ms wide and the masters silent, so that nothing can tell. It also jumps, stalls and freezes by amounts on both sides of what haste tolerates. |
+| P5 holds though debits ride and declines are dated back | 24 circles of four nearly empty wallets play ping-pong, chains, swaps and split bills, through the general episodes and three of their own. A decline must be justified at its exact position, and not before its request. |
+| **No Prepare stays open** (new check) | Within 30 s of the end of every run, on every voter. |
+| Lending changes no answer, and groups end at home or on loan | A node is starved of CPU. As it lends, it or a peer is killed, stopped, rewound or cut, or its clock jumps. The cluster must then settle within 90 s. |
+| **A new epoch reaches every node, which saves it** (new check) | Each node has a file of its own. During `add-node` and `drain` one is dead, stopped, or put back on an old disk and file, or all are killed. All must have the epoch within 30 s, with one digest. |
+| Of two changes made at once, one may be refused and can be made again | Two drains race, from two copies of the file. |
+| Waves across regions change no answer | All the rules, at 18,000 transfers a second on six nodes. |
+
+**A wrong guess.** The first `haste-behind` stepped the clock back, and the audit's count of hasty transfers at a wrong clock stayed at 0. We blamed the
+fault, and changed it twice. The count was wrong in any case: it compared the clock with the time of asking, and a status takes 25 ms.
+
+### Not covered
+
+- Power loss, and separate machines, in these runs.
+- `rebalance`, with or without `--watch`; files that have parted; a file spreading to a node that is cut off, since `CutLinks` spares the port that it uses.
+- When and to whom a group is lent, and how soon it returns. Few were lent, so most faults met at most a few loans.
+- That a rider's readers are blocked for only 250 ms, and that a transfer skips at most one wave. No rule is about latency.
+- A circle of riders across a change of leader. [Review](review.md) found one by reading. The audit's trial runs on the code that had it did not.
+- Whether the new episodes would catch haste or the followers' votes done wrongly. The self-test shows only that each rule can fail.
+- All else that the last audit left out, except waves across regions.
