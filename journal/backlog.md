@@ -28,10 +28,10 @@ the surge had 23 to 113 ms. The older build was not run there.
 | 791 | 90 | 38 | 635,000 to 758,000 | 8.0M |
 
 ## What it costs
-Near capacity there is little room that leaves new requests quick, so more of the backlog reaches its deadline. The older build had
-missed 2.7M in that case on a quieter host.
+We feared that more of the backlog would reach its deadline, because the older build had missed 2.7M in that case on a quieter host.
+Taking turns on one host, `f3cd425` missed 8.5M and 6.6M, and `f5ea33f` 4.5M and 5.5M. The newer is also cheaper, so this does not isolate the window's cost.
 
-Those runs also showed a flaw that is not mended. One to three seconds after the load had ended, the backlog slowed to about 3,000 a second
+The runs also showed a flaw that is not mended. One to three seconds after the load had ended, the backlog slowed to about 3,000 a second
 until its deadlines, which is near the budget's trickle for all the senders. So the budget had probably run dry. Our guess was that the oldest retries
-reach their deadline in flight and never return their token, but two scripted tests of that did not reproduce it. We do not know whether the
-older build does the same.
+reach their deadline in flight and never return their token, but two scripted tests of that did not reproduce it. The older build slows
+in the same way, to 2,000 to 4,000 a second, so the window is not the cause.
