@@ -40,3 +40,9 @@ without them and 33.9 with, at a p99 of 138 ms against 122, and a VM that stalls
 A profile of every VM, at 12 nodes and at 48, showed the same 1.03 cores each for 25,000 and 18,750 transfers a second. Half of it
 was the tunnel, the kernel's workers and syncs, which do not depend on the rate. The largest difference in our own code was the front's
 sweep, at 1.26 µs a transfer against 0.53, because twice as many requests were under way. It now passes over the young ones.
+
+## What is still wrong
+
+With 40M wallets, 48 nodes once took 1,200,000/s, but 12 had gained as much, and the ratio is 66%. On a second cluster one hot group's leader
+was on a starved VM, at a load of 151 to 171%, and three runs failed. It never lent that group. A follower's load with the group is estimated
+in proportion to its work, as if it had no fixed costs, so that even a strong one may look no better. That is read from the code, not shown.

@@ -76,3 +76,22 @@ most 120, and once each. `orphaned_prepare.rs` now also loses the announcement, 
 At `161b938`, on 39 VMs where the failures had 90, the same test missed nothing. A harder one, which cuts off the merchant's
 region, recovered from the cut and then missed 3,365 requests in a second disturbance that began 14 s later. That is not explained: a starved VM
 with 15 nodes on it is the suspect, and there was no time for another run. [scale.md](../docs/scale.md) has both.
+
+## On less CPU
+
+At `f5ea33f` the merchant's region was cut from 600 nodes that had 264 cores, where the run above had 312. The small VMs of one region were at
+their limit before the cut. The same cluster was then cut at half the rate.
+
+| each second, over the run | 120,000/s | 60,000/s |
+|---|---|---|
+| missed, in all | 1,486,432 | 0 |
+| requests sent again by fronts | 735,799 | 14,809 |
+| inquiries | 68,718 | 1,880 |
+| searches for a leader | 13,799 | 1,562 |
+| connections made | 2,058 | 130 |
+| requests refused | 38,018 | 140 |
+
+So the cut itself is survived, and the shortage of CPU after it is not. That may explain the 3,365 above too. But it is also a flaw: the
+cluster stayed down after the region returned, where it should have refused the excess and carried the rest. Admission cannot do that here, because a
+node gets 400 requests a second and its window is never below 1,024. **That is the next thing to try:** a window that may close to tens when the groups are many.
+It is a guess from the code, and was not tested. 600 nodes on 48 VMs of 2 cores, offered 30,000/s, fell over in the same way with no fault at all, so it takes no cut to reproduce.

@@ -22,6 +22,6 @@ under load a bare UDP round trip between two of them has a p99 of 5 to 20 ms. Th
 Every wait that we remove comes back as packets, each of which is another chance to wait for the host. BBR was my first
 guess, because it drains a link every 10 s, and it was wrong. So the defaults stay.
 
-**Not built.** A transfer with a participant on another machine could take its second clock from that participant, and skip the
+**Not built** then, and [since](one-round-trip.md). A transfer with a participant on another machine could take its second clock from that participant, and skip the
 witness. That saves one of the three round trips, about 3 ms at the median. But declines and transfers within one group would still
 need the witness, so rule 1 would be kept in two places.
