@@ -1,18 +1,18 @@
 # The checks after the last fix
 
-All at `161b938`. Later commits change only documents and a plotting script.
+All at `f5ea33f`. Later commits change only documents and one step of the audit.
 
 | check | command | result |
 |---|---|---|
 | simulation | `meridian sim --seeds 0..100000` | 0 violations |
-| each safeguard off | `meridian sim --seeds 0..500 --without NAME`, which stops after ten or so failures | caught in 18 of 21 seeds (`commit-wait`), 14 of 38 (`second-clock`), 12 of 178 (`liar-filter`), 11 of 144 (`rejoin`) and 4 of 500 (`lease`) |
-| 30 minutes of chaos | `meridian chaos --seconds 1800 --seed 11 --shards 2000 --rate 2000 --wallets 20000 --lanes 2` | 3,636,099 transfer lines, 2,348 audits, none missed, 0 violations; longest wait 7.2 s |
-| 15 minutes at a rate that brings waves | `meridian chaos --seconds 900 --seed 12 --shards 2000 --rate 15000 --wallets 200000 --lanes 3` | 13,635,456 transfer lines, 1,317 audits, none missed, 0 violations; longest wait 8.1 s |
+| each safeguard off | `meridian sim --seeds 0..500 --without NAME`, which stops after ten or so failures | caught in 19 of 22 seeds (`commit-wait`), 14 of 36 (`second-clock`), 10 of 134 (`liar-filter`), 13 of 160 (`rejoin`) and 7 of 500 (`lease`) |
+| 30 minutes of chaos | `meridian chaos --seconds 1800 --seed 11 --shards 2000 --rate 2000 --wallets 20000 --lanes 2` | 3,636,099 transfer lines, 2,378 audits, none missed, 0 violations; longest wait 7.0 s |
+| 15 minutes at a rate that brings waves | `meridian chaos --seconds 900 --seed 12 --shards 2000 --rate 15000 --wallets 200000 --lanes 3` | 13,635,491 transfer lines, 1,292 audits, 0 violations. **167 requests passed their 10 s deadline**, where `161b938` had none; the host was also running the audit and the other chaos. |
+| the audit's client and checker on five VMs, with power cuts | [below](#on-separate-machines) | 0 violations in 2,935,779 tries |
 | the [independent audit](#the-independent-audit), at `f5ea33f` | `checkers/audit/whole` | no wrong answer in 49.4M tries; one run of ten failed, through a step of the audit's own |
 | the [benchmarks](../docs/performance.md) | `scripts/bench.sh` | 0 violations |
 
-The changed fault tests have their verdicts in [review](review.md). The audit's step that restarts a node after SIGTERM on
-separate machines was changed too, to wait for all of the old process's threads. It has the same limit of 6 s, and was read and found as strict.
+The changed fault tests have their verdicts in [review](review.md).
 
 ## The independent audit
 
@@ -43,6 +43,9 @@ waited, as promised. A `release` by hand freed all 18. The record was then close
 No document says how soon a node starts, so the step was wrong. It was replaced in `4279018`: the word comes no sooner than before, and only once the nodes serve.
 One that does not within 10 s of its start fails the run. The seed was then run once.
 
+Someone who had not written that change read it with the failed run's logs, and found the test wrong and the new step as strict on all that is promised.
+It now lets a start take 10 s, where it had allowed 4, and its deadlines for recovery begin that much later. It no longer races `release` with a start. The logs do not show why the start was slow.
+
 **What the nine complete runs reached,** by the nodes' counters:
 
 | | |
@@ -58,3 +61,9 @@ One that does not within 10 s of its start fails the run. The seed was then run 
 
 `whole` was first written with aimed rates of 12,000 and 14,000, which were guesses. Before it was ever run they were set to those of two trial runs that had
 passed and had reached waves. No run had failed at any rate.
+
+## On separate machines
+
+The same client and checker ran against five nodes on VMs of 2 cores, for 150 s of faults: power lost on one node and, four times, on all five in turn within 3 s,
+slow disks, partitions both ways and one way, a pause, wrong clocks with two lying masters, lost and reordered packets, SIGTERM, and an old disk.
+No rule was broken and no node panicked. It reached 110,426 hasty transfers, 49,786 rides and 153 loans. It was one region, and it did not check progress during a fault.
