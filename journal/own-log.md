@@ -54,7 +54,7 @@ grows with its history, and because the kernel was reading ahead by up to 8 MiB 
 
 ## What is left is the syncs
 The log's thread is about a tenth of a node at 120,000 a second, nearly all of it in the kernel, sleeping and
-waking. At `903e8b7` a node synced four or five times a wave. Sleeping 800 µs before each write took 3,034 and 2,822
+waking. In an early build with waves, a node synced four or five times a wave. Sleeping 800 µs before each write took 3,034 and 2,822
 syncs a second to 1,227 and 1,093, and the thread from 0.33 cores to 0.26 and 0.23, for 0.4 ms more at the median.
 That was not kept: the lanes know when more is coming, and the log does not.
 
