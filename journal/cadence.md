@@ -17,6 +17,9 @@ host's idle time five times a second, and turns one dial until 40% is idle ([`ca
 
 At 45% it gave up 8 ms that nobody needed. Clusters of up to five nodes stay brisk, since their cost is in the transfers.
 
+Where packets are cheap it does what it was for, and idle CPU pays. With 18 nodes on one machine at 20,000/s, in three alternated pairs, p99 fell from
+44 ms to between 15 and 21, and transfers for each core-second from about 4,500 to 1,650.
+
 ## What held 48 nodes back
 
 | | offered/s | confirmed/s | p50 / p99 ms |
