@@ -205,8 +205,9 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         with_door(|door| door.tempo.counted = door.tempo.total.load(Relaxed));
         loop {
             let period = with_door(|door| door.period).expect("it was just set");
-            let opens_at = Instant::now() + until_next_wave(clock.read().interval, period);
-            let is_even = is_even_wave(clock.read().interval, opens_at, period);
+            let now = clock.read().interval;
+            let wait = until_next_wave(now, period);
+            let (opens_at, is_even) = (Instant::now() + wait, is_even_wave(now, wait, period));
             with_door(|door| (door.opens_at, door.requests) = (Some(opens_at), 0));
             // The coarse timer is for a thread that is too busy ever to rest.
             while Instant::now() < opens_at {
@@ -232,11 +233,10 @@ fn until_next_wave(now: Result<Interval, ClockRefusal>, period: Duration) -> Dur
     Span::from_nanos(period - elapsed).to_duration()
 }
 
-/// Whether the wave at `opens_at` is at an even multiple of the period. Without a clock all are.
-fn is_even_wave(now: Result<Interval, ClockRefusal>, opens_at: Instant, period: Duration) -> bool {
+/// Whether the wave after `wait` is at an even multiple of the period. Without a clock all are.
+fn is_even_wave(now: Result<Interval, ClockRefusal>, wait: Duration, period: Duration) -> bool {
     let Ok(now) = now else { return true };
-    let wait = opens_at.saturating_duration_since(Instant::now()) + period / 2;
-    let time = now.earliest + now.error_bound() + Span::from(wait);
+    let time = now.earliest + now.error_bound() + Span::from(wait + period / 2);
     time.as_nanos().div_euclid((period.as_nanos() as i64).max(1)) % 2 == 0
 }
 

@@ -1,6 +1,6 @@
 //! Weighs a lane's groups, and picks the one to lend when the lane has too much to do.
 
-use meridian_model::{GroupId, NodeId};
+use meridian_model::GroupId;
 
 use super::Groups;
 use crate::lane::Lane;
@@ -23,15 +23,11 @@ struct Move {
     loads: (f64, u16),
 }
 
-fn first_in_line(lane: &Lane, group: GroupId) -> NodeId {
-    lane.config.topology.placement[group as usize].wanted[0]
-}
-
 impl<D: Disk> Groups<D> {
     pub(super) fn weigh(&mut self, lane: &mut Lane) {
         let mut weighing = lane.balance.begin_weighing(lane.now);
         self.each(|group| {
-            let is_ours = first_in_line(lane, group.id()) == lane.config.me.node;
+            let is_ours = group.replica.line(lane)[0] == lane.config.me.node;
             let leads = group.replica.leads();
             weighing.add(&mut group.effort, group.ledger.records_applied, leads, is_ours);
             if leads && !is_ours && group.replica.is_on_loan(lane, &group.effort) {
@@ -61,7 +57,7 @@ impl<D: Disk> Groups<D> {
     /// neighbours leave, unless some follower is much stronger.
     fn best_move(&self, lane: &Lane) -> Option<Move> {
         let moves = self.iter().filter(|group| group.tenure.is_some()).flat_map(|group| {
-            let owner = first_in_line(lane, group.id());
+            let owner = group.replica.line(lane)[0];
             group.replica.borrowers(lane).filter_map(move |(heir, burden)| {
                 let kind = match owner {
                     _ if owner == heir.node() => Kind::Returning,

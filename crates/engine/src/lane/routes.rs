@@ -201,11 +201,10 @@ impl Lane {
     /// The replica that a read of the past is cheapest from: on this node, or else in this region.
     pub fn nearby_replica(&mut self, group: GroupId) -> Option<Endpoint> {
         let (topology, me) = (&self.config.topology, self.config.me.node);
-        let region = |node| topology.nodes[usize::from(node)].region;
         let nodes = topology.placement[group as usize].wanted.iter().copied();
         // Reversed, so that among equals a follower is chosen and the leader is spared.
         let node =
-            nodes.rev().filter(|&node| region(node) == region(me)).min_by_key(|&n| n != me)?;
+            nodes.rev().filter(|&node| self.is_in_our_region(node)).min_by_key(|&n| n != me)?;
         let peer = topology.endpoint(node, group);
         let is_gone = self.links.was_pinged(peer) && self.links.watch(peer, self.now);
         (!is_gone).then_some(peer)

@@ -51,7 +51,8 @@ impl Replica {
             .then(|| (voter, lane.links.burden(peer)))
     }
 
-    fn line<'a>(&self, lane: &'a Lane) -> &'a [NodeId] {
+    /// The nodes that should hold the group, its preferred leader first.
+    pub fn line<'a>(&self, lane: &'a Lane) -> &'a [NodeId] {
         &lane.config.topology.placement[self.group as usize].wanted
     }
 
