@@ -1,6 +1,6 @@
 # The checks after the last fix
 
-All at `f5ea33f`. Later commits change only documents and one step of the audit.
+All at `f5ea33f`. Later commits change documents and one step of the audit, and make one small tidying of the engine and the waves, after which CI and 20,000 seeds were run again.
 
 | check | command | result |
 |---|---|---|

@@ -51,6 +51,6 @@ were refused, and each lost a round. Now any frame that took 15 ms pauses it, wh
 
 ## What is left
 
-The tail is still the hosts'. An hour after the runs above, the same build on the same VMs gave 104 ms at 5,000/s, with one
+The tail is still the hosts'. An hour after the runs above, the hasty build with its cadence left free gave, on the same VMs, 104 ms at 5,000/s, with one
 VM losing 0.6 cores throughout. A group has one replica in its home region, so nothing can take over from a leader that is merely slow.
 Without waves, p99 at 10,000/s was 85 and 87 ms against 93 and 82 with them, which decides nothing.

@@ -1,7 +1,7 @@
 //! How long a node lets work gather: briefly while its host has CPU to spare, and longer when not.
 //!
 //! A node of a large cluster has dozens of links, and what their packets cost depends on the host:
-//! a few microseconds each on a server, and a hundred on a small virtual machine. No setting suits
+//! a few microseconds each on a server, and dozens on a small virtual machine. No setting suits
 //! both. Much of that cost falls outside this process, so it is the host's idle time that decides.
 
 use std::sync::Arc;
