@@ -161,6 +161,22 @@ fn a_hot_group_goes_to_a_much_larger_node_and_every_node_can_tell_clients() -> R
 }
 
 #[test]
+fn a_hot_group_leaves_a_crowded_machine_and_stays_away() -> Result<(), Violation> {
+    let mut stage = Stage { is_skewed: true, ..Stage::new(six_nodes(), BUSY)? };
+    let hot = stage.world.topology().sharding.group_of(MERCHANT);
+    let node = stage.world.leader_of(hot).unwrap();
+    stage.world.inject(Fault::Crowded { node, withheld: 60 });
+    stage.load(15)?;
+    let heir = stage.world.leader_of(hot);
+    assert_ne!(heir, Some(node));
+    for _ in 0..25 {
+        stage.load(1)?;
+        assert_eq!(stage.world.leader_of(hot), heir);
+    }
+    stage.judge()
+}
+
+#[test]
 fn a_node_that_restarts_under_a_high_load_gets_all_its_groups_back() -> Result<(), Violation> {
     let mut stage = Stage::new(six_nodes(), BUSY)?;
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(3) });

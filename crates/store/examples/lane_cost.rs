@@ -100,7 +100,8 @@ impl Cluster {
         self.elapsed += TURN;
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
-        let reading = Reading { counter: Monotonic::ZERO + self.elapsed, interval, load: 0 };
+        let reading =
+            Reading { counter: Monotonic::ZERO + self.elapsed, interval, load: Default::default() };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);

@@ -13,6 +13,8 @@ enum Kind {
     Returning,
     PassingOn,
     Lending,
+    /// From a starved machine, when no move is foreseen to help.
+    Fleeing,
 }
 
 struct Move {
@@ -67,7 +69,12 @@ impl<D: Disk> Groups<D> {
                 // A lane that is about to get its own groups back has less room than it seems to.
                 let reserved = if kind == Kind::Returning { 0 } else { burden.load_at_home };
                 let burden = Burden { load: burden.load.max(reserved), ..burden };
-                let loads = (lane.balance.after_lending(&group.effort, burden)?, burden.load);
+                let (kind, fuller) = match lane.balance.after_lending(&group.effort, burden) {
+                    Some(fuller) => (kind, fuller),
+                    None if lane.balance.should_flee_to(burden) => (Kind::Fleeing, 0.0),
+                    None => return None,
+                };
+                let loads = (fuller, burden.load);
                 Some(Move { group: group.id(), heir, kind, loads })
             })
         });

@@ -10,7 +10,7 @@
 
 use meridian_time::{Monotonic, Span};
 
-use crate::ports::Percent;
+use crate::ports::{Load, Percent};
 use crate::timing;
 use crate::wire::{Burden, LedgerMessage};
 
@@ -34,6 +34,10 @@ const _: () = assert!(EQUAL * TO_BEGIN_LENDING < 1.0);
 /// As parts of the load at which a lane sheds: what it can surely keep, and what does not count.
 const COMFORTABLE: f64 = 0.8;
 const LIGHT: f64 = 0.5;
+/// A lane at this load is falling behind, and no forecast is as bad as staying.
+const FULL: Percent = 90;
+/// It then flees to a peer beside which it gets no more than this much of the CPU that it asks for.
+const STARVED: f64 = 0.7;
 
 /// One group's work for each second, smoothed.
 #[derive(Default)]
@@ -90,11 +94,12 @@ pub struct Balance {
     /// Without it the lane neither lends nor borrows.
     shed_above: Option<f64>,
     /// The latest, as the driver gave it.
-    pub measured: Percent,
+    pub measured: Load,
     weighed_at: Monotonic,
     /// Smoothed alike, so that their ratio holds while both change.
     load: f64,
     work: f64,
+    withheld: f64,
     burden: Burden,
     content_at: Monotonic,
     rest_until: Monotonic,
@@ -119,7 +124,8 @@ impl Balance {
     }
 
     pub fn end_weighing(&mut self, Weighing { newest, done, expected, at_home, .. }: Weighing) {
-        self.load += (f64::from(self.measured) - self.load) * newest;
+        self.load += (f64::from(self.measured.wanted) - self.load) * newest;
+        self.withheld += (f64::from(self.measured.withheld) - self.withheld) * newest;
         self.work += (done - self.work) * newest;
         // A group that has just come or gone counts at once, long before the smoothed load shows it.
         // Otherwise every leader would pick the same peer, and go on until it was the fullest.
@@ -128,6 +134,7 @@ impl Balance {
             load: forecast(expected),
             work: if self.shed_above.is_some() { expected as u32 } else { 0 },
             load_at_home: forecast(at_home),
+            withheld: self.withheld.round() as Percent,
             is_wary: self.weighed_at < self.wary_until,
         };
     }
@@ -159,6 +166,19 @@ impl Balance {
         let ours = self.burden.with(-effort.of_leading())?;
         let part = if self.is_lending() { TO_GO_ON_LENDING } else { TO_BEGIN_LENDING };
         (theirs < f64::from(self.burden.load) * part).then_some(ours.max(theirs))
+    }
+
+    /// Whether the group should go to the peer even if [`Self::after_lending`] sees no relief.
+    ///
+    /// A hot group's work is cheaper than it counts for, and a follower's load is much of it fixed,
+    /// so the forecast can be twice too high. That a machine is starved is known without any.
+    pub fn should_flee_to(&self, peer: Burden) -> bool {
+        let served = |burden: Burden| 100.0 - f64::from(burden.withheld);
+        self.burden.load >= FULL
+            && peer.work > 0
+            && peer.load < self.burden.load
+            && !peer.is_wary
+            && served(self.burden) < served(peer) * STARVED
     }
 
     /// Whether load is no reason to think twice before giving the group to the peer.

@@ -30,9 +30,16 @@ pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
+    pub load: Load,
+}
+
+/// It bears only on who leads.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Load {
     /// How much of the recent past the lane has spent running, or waiting for a core to run on.
-    /// It bears only on who leads.
-    pub load: Percent,
+    pub wanted: Percent,
+    /// How much of that was waiting.
+    pub withheld: Percent,
 }
 
 #[derive(Clone, Debug)]

@@ -41,6 +41,8 @@ pub struct Burden {
     pub work: u32,
     /// What the load would be if it led just the groups that placement gave it.
     pub load_at_home: Percent,
+    /// The part of its load that is waiting for a core.
+    pub withheld: Percent,
     /// It has lately had to lend a group.
     pub is_wary: bool,
 }
@@ -59,7 +61,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 42;
+    pub const BYTES: usize = 44;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use meridian_engine::Percent;
+use meridian_engine::{Load, Percent};
 use parking_lot::Mutex;
 
 const PERIOD: Duration = Duration::from_millis(100);
@@ -18,6 +18,7 @@ const MACHINE_MEMORY: f64 = 0.7;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
+    withheld: AtomicU16,
     /// How many lanes could run at once.
     width: f64,
     tally: Mutex<Tally>,
@@ -76,6 +77,7 @@ impl Gauge {
         let (in_turns, machine) = (vec![0.0; lanes], Totals::open("/proc/stat"));
         Self {
             loads: (0..lanes).map(|_| AtomicU16::new(0)).collect(),
+            withheld: AtomicU16::new(0),
             width: lanes.min(cores) as f64,
             tally: Mutex::new(Tally { in_turns, machine, ..Tally::default() }),
         }
@@ -86,8 +88,8 @@ impl Gauge {
         self.tally.lock().threads.extend(Totals::open("/proc/thread-self/schedstat"));
     }
 
-    pub fn load(&self, lane: usize) -> Percent {
-        self.loads[lane].load(Relaxed)
+    pub fn load(&self, lane: usize) -> Load {
+        Load { wanted: self.loads[lane].load(Relaxed), withheld: self.withheld.load(Relaxed) }
     }
 
     /// Takes the share of `period` that each lane spent in turns.
@@ -103,6 +105,8 @@ impl Gauge {
         let add = |(a, b), [running, waiting]: [f64; 2]| (a + running / 1e9, b + waiting / 1e9);
         let (running, waiting) = tally.threads.iter_mut().map(Totals::growth).fold((0.0, 0.0), add);
         let wanted = running * tally.stretch() + waiting;
+        let withheld = (wanted - running) / wanted.max(f64::EPSILON);
+        self.withheld.store((100.0 * withheld).round() as Percent, Relaxed);
         let seconds = std::mem::take(&mut tally.period).as_secs_f64();
         let shares = share_out(wanted, running, &tally.in_turns, self.width);
         for (load, share) in self.loads.iter().zip(shares) {
@@ -145,6 +149,6 @@ mod tests {
         let began = crate::crew::thread_cpu();
         while crate::crew::thread_cpu() - began < PERIOD {}
         gauge.weigh(&[0.0], PERIOD);
-        assert!(gauge.load(0) >= 80, "{}", gauge.load(0));
+        assert!(gauge.load(0).wanted >= 80, "{:?}", gauge.load(0));
     }
 }

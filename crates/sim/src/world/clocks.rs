@@ -5,7 +5,7 @@
 
 use meridian_clock::ntp::Datagram;
 use meridian_clock::{Client, ClientOptions, Estimate, Master, Moment, Oscillator, SourceOptions};
-use meridian_engine::{Percent, Reading};
+use meridian_engine::{Load, Reading};
 use meridian_model::NodeId;
 use meridian_time::{ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
@@ -161,7 +161,7 @@ impl World {
         })
     }
 
-    pub(super) fn read_clock(&mut self, node: NodeId, load: Percent) -> Reading {
+    pub(super) fn read_clock(&mut self, node: NodeId, load: Load) -> Reading {
         let (counter, now) = (self.counter(node), self.now);
         let (delusion, until) = self.machines[self.machine_of(node)].delusion;
         let by = if now < until { delusion } else { Span::ZERO };

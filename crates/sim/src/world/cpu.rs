@@ -2,7 +2,7 @@
 //! byte that the lane sends or receives has a price. The engine counts its work in another way, and
 //! so its forecasts are only roughly right, as on a real machine.
 
-use meridian_engine::Percent;
+use meridian_engine::{Load, Percent};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::millis;
@@ -30,4 +30,10 @@ impl Meter {
         }
         self.load
     }
+}
+
+/// A thread cannot run or wait for more than all of the time, which hides how far behind it is.
+pub fn crowded(load: Percent, withheld: Percent) -> Load {
+    let wanted = if withheld > 0 { (load * 100 / (100 - withheld)).min(100) } else { load };
+    Load { wanted, withheld }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use meridian_cluster::Pin;
 use meridian_engine::Input;
+use meridian_engine::Percent;
 use meridian_model::{GroupId, NodeId};
 use meridian_time::Span;
 
@@ -87,6 +88,11 @@ pub enum Fault {
         node: NodeId,
         per_byte: Span,
         length: Span,
+    },
+    /// The node's lanes find that other programs take so much of their cores, from now on.
+    Crowded {
+        node: NodeId,
+        withheld: Percent,
     },
     /// The node finishes no checkpoint, although its log is written as ever.
     StuckBooks {
@@ -178,6 +184,9 @@ impl World {
             }
             Fault::SlowCpu { node, per_byte, length } => {
                 self.nodes[usize::from(node)].cpu_per_byte = (per_byte, now + length);
+            }
+            Fault::Crowded { node, withheld } => {
+                self.nodes[usize::from(node)].cpu_withheld = withheld;
             }
             Fault::StuckBooks { node, length } => {
                 self.nodes[usize::from(node)].books_stuck_until = now + length;

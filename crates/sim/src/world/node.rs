@@ -2,12 +2,14 @@
 
 use std::hash::Hash;
 
-use meridian_engine::{Book, Config, Effect, Engine, GroupStatus, Input, LogBatch, Status};
+use meridian_engine::{
+    Book, Config, Effect, Engine, GroupStatus, Input, LogBatch, Percent, Status,
+};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
-use super::cpu::Meter;
+use super::cpu::{Meter, crowded};
 use super::{Cut, Event, Fault, Loss, World};
 use crate::Safeguard;
 use crate::dice::{micros, millis};
@@ -26,6 +28,7 @@ pub struct Node {
     pub books_stuck_until: Timestamp,
     /// What a byte costs its lanes, and until when. Otherwise it is nothing.
     pub cpu_per_byte: (Span, Timestamp),
+    pub cpu_withheld: Percent,
 }
 
 pub struct Process {
@@ -118,6 +121,7 @@ impl World {
         }
         let (now, (per_byte, until)) = (self.now, self.nodes[usize::from(me.node)].cpu_per_byte);
         let load = self.lane(me).meter.read(now, if now < until { per_byte } else { Span::ZERO });
+        let load = crowded(load, self.nodes[usize::from(me.node)].cpu_withheld);
         let reading = self.read_clock(me.node, load);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         let had_input = !lane.inbox.is_empty();
