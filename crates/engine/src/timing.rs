@@ -1,4 +1,6 @@
 //! Every timeout in one place. None is needed for safety: each only decides when to try again.
+//!
+//! Those that wait for a peer are for a healthy one, and stretch with what `lane::lag` measures.
 
 use meridian_model::Topology;
 use meridian_time::{ERROR_BOUND_MAX, Span};
@@ -23,23 +25,27 @@ pub struct Profile {
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
     /// grows whenever there is room, and well below every timeout.
     pub admitted_latency: Span,
+    /// Whether fronts refuse requests for a slow leader. Among few nodes nearly all need it.
+    pub sheds: bool,
 }
 
 impl Profile {
     pub const ONE_REGION: Self =
-        Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40) };
+        Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40), sheds: false };
     /// Any host that is short of CPU lets its packets fill, and a healthy request may take 40 ms.
     pub const MANY_NODES: Self = Self { admitted_latency: ms(100), ..Self::ONE_REGION };
     /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
     pub const ACROSS_REGIONS: Self =
-        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
+        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250), sheds: false };
 
     pub fn of(topology: &Topology) -> Self {
-        match topology.nodes.iter().filter(|node| !node.retired).count() {
+        let nodes = topology.nodes.iter().filter(|node| !node.retired).count();
+        let profile = match nodes {
             _ if topology.sharding.regions > 1 => Self::ACROSS_REGIONS,
             ..=FEW_NODES => Self::ONE_REGION,
             _ => Self::MANY_NODES,
-        }
+        };
+        Self { sheds: nodes > FEW_NODES, ..profile }
     }
 }
 
@@ -90,6 +96,10 @@ pub const LEASE_RENEWAL: Span = ms(250);
 const _: () = assert!(LEASE.as_nanos() > LEASE_RENEWAL.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos());
 const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
+/// Timeouts stretch with a peer's lag and its backlog, each up to this.
+pub const LAG_MAX: Span = ms(2_000);
+/// Beyond this, fronts refuse a share of the requests that need a leader.
+pub const DELAY_BEARABLE: Span = ms(400);
 /// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
 /// No timeout touches a request that is younger than this.

@@ -6,6 +6,7 @@
 
 mod calls;
 mod lead;
+mod shedding;
 mod window;
 mod witness;
 
@@ -82,6 +83,7 @@ impl Front {
             reply(lane, ticket, Reply::Failed(invalid.into()));
         } else if self.under_way() >= lane.config.limits.requests
             || !self.window.lets_queue(self.queue.len())
+            || shedding::sheds(lane, &request)
         {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         } else if self.queue.is_empty() && self.has_room(lane) {
@@ -221,7 +223,8 @@ impl Front {
             }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
-                part.not_before = lane.now + lane.jitter(backoff(&call.request, part.tries));
+                part.not_before = lane.now
+                    + lane.jitter(backoff(&call.request, part.tries, lane.now - call.arrived));
                 part.sent = None;
                 return self.calls.watch(id);
             }
@@ -424,8 +427,10 @@ fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
 }
 
 /// The most to wait after being told `tries` times to ask again.
-fn backoff(request: &Request, tries: u8) -> Span {
+fn backoff(request: &Request, tries: u8, age: Span) -> Span {
     match request {
+        // No failover takes this long, so it is waiting for something that is overloaded or gone.
+        Request::Transfer(_) if age > timing::ATTEMPT => timing::RESEND,
         Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
         // The leader is full, which more asking would only make worse.
         _ => timing::SWEEP * (1 << tries.min(7)),
@@ -436,7 +441,9 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
     let age = lane.now - call.arrived;
     match (&call.stage, lane.clock) {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
-        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE => Some(Refusal::NoWitness.into()),
+        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 => {
+            Some(Refusal::NoWitness.into())
+        }
         // With our gate shut, the client does better to ask another node.
         _ if age > timing::REQUEST_DEADLINE
             || lane.now - lane.clock_well_at > timing::CLOCK_GRACE =>

@@ -3,12 +3,15 @@
 
 use meridian_time::Span;
 use raft::eraftpb::{Message, MessageType};
-use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus};
+use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
 
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
 use crate::timing;
 use crate::wire::{Fitness, LogEnd, ReplicaId};
+
+/// Of the time that a candidate waits for its votes.
+const DOUBLINGS_MAX: u8 = 2;
 
 impl Replica {
     /// Returns whether it did anything.
@@ -20,6 +23,7 @@ impl Replica {
                 lane.now + timing::HEARTBEAT - Span::from_nanos(timing::TICK.as_nanos() / 2);
         }
         if self.leads() {
+            self.failed_candidacies = 0;
             if beat {
                 self.beat(lane);
             }
@@ -38,13 +42,25 @@ impl Replica {
         let fit = lane.fitness() > Fitness::Unfit || orphaned;
         let log = &self.raft.raft.raft_log;
         let current = self.has_rejoined() && self.applied.index == log.committed;
-        let campaigns = lane.now >= self.election_at && fit && current && self.may_stand();
+        let is_due = lane.now >= self.election_at && !self.awaits_votes(lane);
+        let campaigns = is_due && fit && current && self.may_stand();
         if campaigns {
             lane.counters.elections += 1;
+            if self.raft.raft.state == StateRole::Candidate {
+                self.failed_candidacies = (self.failed_candidacies + 1).min(DOUBLINGS_MAX);
+            }
             self.election_at = lane.now + timing::LOYALTY + lane.jitter(timing::LOYALTY);
             self.raft.campaign().expect("campaigning has no errors");
         }
         polls || campaigns
+    }
+
+    /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
+    /// the votes that are on their way, and a group that is slow enough would never get a leader.
+    fn awaits_votes(&self, lane: &Lane) -> bool {
+        let doubled = timing::LOYALTY * ((1 << self.failed_candidacies) - 1);
+        let extra = || doubled + self.lag(lane) * (1 + 2 * self.place_in_line(lane));
+        self.raft.raft.state == StateRole::Candidate && lane.now < self.election_at + extra()
     }
 
     /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
@@ -64,10 +80,9 @@ impl Replica {
     }
 
     fn beat(&mut self, lane: &mut Lane) {
-        let heard = self.electorate().filter(|&it| self.heard_within(lane, it, timing::QUORUM));
-        if heard.count() <= self.electorate().count() / 2
-            && lane.now - self.led_since > timing::QUORUM
-        {
+        let patience = timing::QUORUM + self.lag(lane) * 2;
+        let heard = self.electorate().filter(|&it| self.heard_within(lane, it, patience));
+        if heard.count() <= self.electorate().count() / 2 && lane.now - self.led_since > patience {
             lane.counters.quorum_lost += 1;
             lane.note(self.group, self.term(), "stepping down: no majority answers");
             self.raft.raft.become_follower(self.term(), INVALID_ID);
@@ -106,6 +121,16 @@ impl Replica {
         self.raft.ping();
     }
 
+    /// Of the slowest voter, which a majority may need.
+    fn lag(&self, lane: &Lane) -> Span {
+        self.electorate().map(|voter| self.lag_of(lane, voter)).max().unwrap_or(Span::ZERO)
+    }
+
+    pub(super) fn lag_of(&self, lane: &Lane, peer: ReplicaId) -> Span {
+        let peer = lane.endpoint(peer.node(), self.group);
+        peer.map_or(Span::ZERO, |peer| lane.links.lag(peer, lane.now))
+    }
+
     fn heard_within(&self, lane: &Lane, peer: ReplicaId, span: Span) -> bool {
         peer == self.id || self.heard.iter().any(|&(id, at)| id == peer && lane.now - at < span)
     }
@@ -122,8 +147,11 @@ impl Replica {
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Lane) {
-        self.election_at =
-            lane.now + timing::ELECTION + timing::ELECTION_STAGGER * self.place_in_line(lane);
+        // A slow leader is not gone, and neither is a slow candidate that we have voted for.
+        let awaited = self.leader().unwrap_or(ReplicaId(self.raft.raft.vote));
+        let lag = if awaited.0 == INVALID_ID { self.lag(lane) } else { self.lag_of(lane, awaited) };
+        let stagger = (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane);
+        self.election_at = lane.now + timing::ELECTION + lag * 2 + stagger;
     }
 
     /// After a start there may be no leader to wait for, so the first in line tries at once. If
@@ -162,7 +190,7 @@ impl Replica {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
                 self.undo_write_off();
-                self.leader_heard_at = Some(lane.now);
+                (self.leader_heard_at, self.failed_candidacies) = (Some(lane.now), 0);
                 self.await_leader(lane);
             }
             MessageType::MsgRequestVote if self.raft.raft.vote == from.0 => self.await_leader(lane),

@@ -20,6 +20,7 @@ pub struct Handover {
     to: ReplicaId,
     term: u64,
     at: Monotonic,
+    overdue_at: Monotonic,
 }
 
 /// A node that returns is given its groups one by one. Steps of the golden ratio spread any set of
@@ -29,24 +30,35 @@ fn turn_in_spread(group: GroupId) -> Span {
     Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * i64::from(fraction >> 16)) >> 16)
 }
 
-/// Puts the time in a word to stand, in a field that Raft does not use there.
-pub(super) fn date(lane: &Lane, word: &mut Message) {
-    word.commit = lane.clock.map_or(i64::MAX, |now| now.latest.as_nanos()) as u64;
-}
-
 /// A word that lay in a socket through a pause is for a handover long called off. To stand then
 /// would unseat the leader for an election that we cannot win.
 fn is_overtaken(lane: &Lane, word: &Message) -> bool {
-    let sent = Timestamp::from_nanos(word.commit as i64);
-    lane.clock.map_or(true, |now| now.earliest - timing::HANDOVER > sent)
+    let expires = Timestamp::from_nanos(word.commit as i64);
+    lane.clock.map_or(true, |now| now.earliest > expires)
 }
 
 impl Replica {
+    /// How long a handover with `peer` may take. A slow leader has the most need of one, and would
+    /// otherwise begin them and call them off for ever, serving hardly at all.
+    fn handover_patience(&self, lane: &Lane, peer: ReplicaId) -> Span {
+        timing::HANDOVER + self.lag_of(lane, peer) * 2
+    }
+
+    /// Puts in a word to stand when it expires, in a field that Raft does not use there.
+    pub(super) fn date(&self, lane: &Lane, word: &mut Message) {
+        let patience = self.handover_patience(lane, ReplicaId(word.to));
+        word.commit = lane.clock.map_or(i64::MAX, |now| (now.latest + patience).as_nanos()) as u64;
+    }
+
     /// The voter on `node`, if it is caught up and has been at least this fit for so long.
     fn ready(&self, lane: &Lane, node: NodeId, least: Fitness, steady: Span) -> Option<Candidate> {
         let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
         let peer = lane.endpoint(node, self.group)?;
         let (fitness, fit_for) = lane.links.fitness(peer, lane.now);
+        // A peer does not know that it is slow to reach, unless we are the cause.
+        let is_laggard =
+            lane.links.lag(peer, lane.now) > lane.links.lags.usual() * 2 + timing::YOUNG;
+        let fitness = if is_laggard { fitness.min(Fitness::Strained) } else { fitness };
         (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter))
             .then(|| (voter, lane.links.burden(peer)))
     }
@@ -124,7 +136,8 @@ impl Replica {
     pub fn hand_over(&mut self, lane: &mut Lane, to: ReplicaId) {
         lane.counters.handovers += 1;
         lane.note(self.group, self.term(), "handing over the lead");
-        self.handover = Some(Handover { to, term: self.term(), at: lane.now });
+        let overdue_at = lane.now + self.handover_patience(lane, to);
+        self.handover = Some(Handover { to, term: self.term(), at: lane.now, overdue_at });
         self.raft.transfer_leader(to.0);
         // Raft gives the word once the last entry is acknowledged. This one travels right behind
         // that entry, which saves a round trip and a sync, and is void if the entry did not arrive.
@@ -141,7 +154,7 @@ impl Replica {
     }
 
     pub(super) fn abandon_overdue_handover(&mut self, lane: &mut Lane) {
-        let is_overdue = |it: &Handover| lane.now - it.at > timing::HANDOVER;
+        let is_overdue = |it: &Handover| lane.now > it.overdue_at;
         if self.is_handing_over() && self.handover.as_ref().is_none_or(is_overdue) {
             lane.counters.handovers_abandoned += 1;
             self.raft.raft.abort_leader_transfer();
@@ -166,7 +179,7 @@ impl Replica {
             && self.has_rejoined()
             && self.log_end() >= LogEnd { term: word.log_term, index: word.index };
         if accepts {
-            self.taking_over_until = lane.now + timing::HANDOVER;
+            self.taking_over_until = lane.now + self.handover_patience(lane, ReplicaId(word.from));
         }
         accepts
     }

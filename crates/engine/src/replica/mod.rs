@@ -71,6 +71,8 @@ pub struct Replica {
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
+    /// How many of its candidacies ran out of time since the group last had a leader.
+    failed_candidacies: u8,
     leader_heard_at: Option<Monotonic>,
     led_since: Monotonic,
     handover: Option<Handover>,
@@ -142,6 +144,7 @@ impl Replica {
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
+            failed_candidacies: 0,
             leader_heard_at: None,
             led_since: lane.now,
             handover: None,
@@ -345,7 +348,7 @@ impl Replica {
                     (offer.get_metadata().index, offer.get_metadata().term);
             }
             if message.msg_type == MessageType::MsgTimeoutNow {
-                handover::date(lane, &mut message);
+                self.date(lane, &mut message);
             }
             let node = ReplicaId(message.to).node();
             lane.send_to_replica(

@@ -1,0 +1,164 @@
+//! A cluster that is short of CPU must refuse the excess, carry the rest, and recover by itself.
+
+use std::ops::Range;
+
+use meridian_model::*;
+use meridian_sim::{Call, Fault, Options, Shape, Violation, World};
+use meridian_time::{Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+const NODES: NodeId = 66;
+const WALLETS: WalletId = 6_000;
+const MERCHANT: WalletId = 0;
+/// Transfers each millisecond, each with a strong read of its two wallets.
+const RATE: usize = 6;
+const QUICK: Span = Span::from_millis(200);
+const SECOND: Span = Span::from_secs(1);
+
+struct Stage {
+    world: World,
+    rng: SmallRng,
+    began: Timestamp,
+}
+
+impl Stage {
+    fn new() -> Result<Self, Violation> {
+        let shape = Shape { regions: 3, nodes: NODES, groups: NODES.into(), ..Shape::default() };
+        let mut world = World::new(shape, 1, Options::default());
+        world.run_for(SECOND * 5)?;
+        let mut stage = Self { began: world.now(), world, rng: SmallRng::seed_from_u64(1) };
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 999, overdraft_limit: 0 };
+        let sharding = stage.world.topology().sharding;
+        for group in 0..sharding.groups {
+            let wallets = Vec::from_iter((0..WALLETS).filter(|&it| sharding.group_of(it) == group));
+            stage.ask(wallets[0], Request::Open { terms, wallets });
+        }
+        stage.world.run_for(SECOND)?;
+        stage.began = stage.world.now();
+        Ok(stage)
+    }
+
+    /// At the leader of the wallet.
+    fn ask(&mut self, wallet: WalletId, request: Request) {
+        let topology = self.world.topology();
+        let node = topology.placement[topology.sharding.group_of(wallet) as usize].wanted[0];
+        self.world.ask(Endpoint { node, lane: 0 }, request);
+    }
+
+    /// A fifth of it pays the merchant. Nothing is tried twice.
+    fn offer(&mut self, seconds: i64) -> Result<(), Violation> {
+        for _ in 0..seconds * 1_000 {
+            for _ in 0..RATE {
+                let [payer, other] = [(); 2].map(|()| self.rng.random_range(1..WALLETS));
+                let payee = if other == payer || other % 5 == 0 { MERCHANT } else { other };
+                let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payee, change: 1 }];
+                let (id, legs) = (self.rng.random(), legs.into_iter().collect());
+                let transfer = Transfer::new(id, None, legs, None, "".into()).unwrap();
+                self.ask(payer, Request::Transfer(transfer));
+                let wallets = [payer, payee].into_iter().collect();
+                self.ask(payer, Request::Balances { wallets, at: ReadAt::Strong });
+            }
+            self.world.run_for(Span::from_millis(1))?;
+        }
+        Ok(())
+    }
+
+    fn starve(&mut self, nodes: Range<NodeId>, per_byte: Span, seconds: i64) {
+        for node in nodes {
+            self.world.inject(Fault::Starve { node, per_byte, length: SECOND * seconds });
+        }
+    }
+
+    fn sent_in(&self, seconds: Range<i64>) -> impl Iterator<Item = &Call> + Clone {
+        let times = self.began + SECOND * seconds.start..self.began + SECOND * seconds.end;
+        self.world.calls().iter().filter(move |call| times.contains(&call.start))
+    }
+
+    fn count(&self, name: &str) -> u64 {
+        self.world.coverage()[name]
+    }
+}
+
+fn percent<'a>(
+    calls: impl Iterator<Item = &'a Call> + Clone,
+    test: impl Fn(&Call) -> bool,
+) -> usize {
+    100 * calls.clone().filter(|call| test(call)).count() / calls.count()
+}
+
+fn is_served_within(call: &Call, limit: Span) -> bool {
+    matches!(call.end, Some((end, Reply::Transfer(_) | Reply::Balances { .. })) if end - call.start < limit)
+}
+
+fn is_refused(call: &Call) -> bool {
+    matches!(call.reply(), Some(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))))
+}
+
+fn names_merchant(call: &Call) -> bool {
+    match &call.request {
+        Request::Transfer(transfer) => transfer.legs.iter().any(|leg| leg.wallet == MERCHANT),
+        Request::Balances { wallets, .. } => wallets.contains(&MERCHANT),
+        _ => false,
+    }
+}
+
+/// At this price the load wants nearly twice the CPU that there is, and more at the merchant.
+#[test]
+fn a_starved_cluster_carries_what_it_can_and_is_quick_again_at_once() -> Result<(), Violation> {
+    let mut stage = Stage::new()?;
+    stage.starve(0..NODES, Span::from_nanos(3_500), 14);
+    let links = stage.world.direct_links();
+    stage.offer(17)?;
+    stage.world.run_for(SECOND)?;
+
+    let served = |call: &Call| is_served_within(call, SECOND * 3);
+    let goodput = percent(stage.sent_in(9..13), served);
+    assert!(goodput >= 55, "{goodput}% were served");
+    assert!(percent(stage.sent_in(9..13), |call| served(call) || is_refused(call)) >= 98);
+    assert!(percent(stage.sent_in(16..17), |call| is_served_within(call, QUICK)) >= 98);
+    assert_eq!(stage.count("tenures"), u64::from(NODES), "no leader was lost");
+    assert!(stage.count("attempts_timed_out") < 1_000 && stage.count("leader_searches") < 500);
+    let opened = stage.world.direct_links() - links;
+    assert!(opened < 5 * usize::from(NODES), "{opened} connections were opened");
+    stage.world.judge()
+}
+
+/// Its leader can do about half. Some of the others need that node too, and wait for it.
+#[test]
+fn a_starved_merchant_holds_up_only_its_own_customers() -> Result<(), Violation> {
+    let mut stage = Stage::new()?;
+    let leader = stage.world.leader_of(stage.world.topology().sharding.group_of(MERCHANT)).unwrap();
+    stage.starve(leader..leader + 1, Span::from_nanos(1_000), 8);
+    stage.offer(8)?;
+    stage.world.run_for(SECOND * 2)?;
+
+    let others = stage.sent_in(3..7).filter(|call| !names_merchant(call));
+    assert!(percent(others, |call| is_served_within(call, QUICK)) >= 90);
+    let customers = stage.sent_in(3..7).filter(|call| names_merchant(call));
+    let served = |call: &Call| is_served_within(call, SECOND * 3);
+    let goodput = percent(customers.clone(), served);
+    assert!(goodput >= 35, "{goodput}% were served");
+    assert!(percent(customers, |call| served(call) || is_refused(call)) >= 98);
+    Ok(())
+}
+
+/// Here the delay is distance, which is steady and takes no load.
+#[test]
+fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
+-> Result<(), Violation> {
+    let shape =
+        Shape { regions: 3, nodes: 6, wan_delay: Span::from_millis(600), ..Shape::default() };
+    let mut world = World::new(shape, 1, Options::default());
+    world.run_for(SECOND * 20)?;
+    let first = world.topology().placement[0].wanted[0];
+    assert_eq!(world.leader_of(0), Some(first));
+
+    world.inject(Fault::Pause { node: first, length: SECOND * 12 });
+    world.run_for(SECOND * 11)?;
+    assert!(world.leader_of(0).is_some_and(|leader| leader != first));
+    world.run_for(SECOND * 20)?;
+    assert_eq!(world.leader_of(0), Some(first));
+    assert_eq!(world.coverage()["handovers_abandoned"], 0);
+    Ok(())
+}
