@@ -12,7 +12,14 @@ use rand::{Rng, SeedableRng};
 
 const TRANSFERS: usize = 40_000;
 /// 30,000 transfers a second, in waves.
-const WAVE: (usize, Span) = (120, Span::from_millis(4));
+const USUAL: Pace = Pace { per_wave: 120, backlog: 0 };
+const WAVE: Span = Span::from_millis(4);
+
+struct Pace {
+    per_wave: usize,
+    /// So many come at once at the start.
+    backlog: usize,
+}
 
 struct Figures {
     p99: Span,
@@ -39,7 +46,7 @@ fn trade(
     world: World,
     parties: impl Fn(&mut SmallRng) -> Vec<WalletId>,
 ) -> Result<Figures, Violation> {
-    play(world, |random| {
+    play(world, USUAL, |random| {
         let parties = parties(random);
         let debit = |&wallet| Leg { wallet, change: -random.random_range(1..=100) };
         let mut legs: Few<Leg> = parties[1..].iter().map(debit).collect();
@@ -49,7 +56,11 @@ fn trade(
     })
 }
 
-fn play(mut world: World, draw: impl Fn(&mut SmallRng) -> Few<Leg>) -> Result<Figures, Violation> {
+fn play(
+    mut world: World,
+    pace: Pace,
+    draw: impl Fn(&mut SmallRng) -> Few<Leg>,
+) -> Result<Figures, Violation> {
     let (random, before) = (&mut SmallRng::seed_from_u64(1), world.calls().len());
     for id in 0..TRANSFERS {
         let transfer = Transfer::new(id as u128, None, draw(random), None, "".into()).unwrap();
@@ -57,8 +68,8 @@ fn play(mut world: World, draw: impl Fn(&mut SmallRng) -> Few<Leg>) -> Result<Fi
         let to =
             world.topology().endpoint(world.topology().placement[group as usize].wanted[0], group);
         world.ask(to, Request::Transfer(transfer));
-        if id % WAVE.0 == 0 {
-            world.run_for(WAVE.1)?;
+        if id % pace.per_wave == 0 && id >= pace.backlog {
+            world.run_for(WAVE)?;
         }
     }
     world.run_for(Span::from_secs(6))?;
@@ -119,19 +130,29 @@ fn ten_wallets_keep_their_money_moving() -> Result<(), Violation> {
 #[test]
 fn two_wallets_pay_each_other_more_than_they_can() -> Result<(), Violation> {
     let figures = trade(found(2, 1_000)?, |random| evenly(random, 2))?;
-    assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 60);
+    assert!(figures.p99 < Span::from_millis(10) && figures.confirmed_percent >= 90);
     Ok(())
+}
+
+fn swap(random: &mut SmallRng) -> Few<Leg> {
+    let (customer, amount) = (2 * random.random_range(0..5_000), random.random_range(1..=100));
+    let (sold, bought) = if random.random() { (1, 2) } else { (2, 1) };
+    let wallets = [customer + sold, 10_000 + sold, 10_000 + bought, customer + bought];
+    let changes = [-amount, amount, -amount, amount];
+    wallets.into_iter().zip(changes).map(|(wallet, change)| Leg { wallet, change }).collect()
 }
 
 #[test]
 fn a_dealer_with_two_thin_wallets_owns_none_of_its_trades() -> Result<(), Violation> {
-    let figures = play(found(10_002, 2_000)?, |random| {
-        let (customer, amount) = (2 * random.random_range(0..5_000), random.random_range(1..=100));
-        let (sold, bought) = if random.random() { (1, 2) } else { (2, 1) };
-        let wallets = [customer + sold, 10_000 + sold, 10_000 + bought, customer + bought];
-        let changes = [-amount, amount, -amount, amount];
-        wallets.into_iter().zip(changes).map(|(wallet, change)| Leg { wallet, change }).collect()
-    })?;
+    let figures = play(found(10_002, 2_000)?, USUAL, swap)?;
     assert!(figures.p99 < Span::from_millis(25) && figures.confirmed_percent >= 80);
+    Ok(())
+}
+
+/// Far more is asked than the dealer's money can carry. The rest must be declined, and soon.
+#[test]
+fn a_dealer_gets_over_a_backlog_at_six_times_the_rate() -> Result<(), Violation> {
+    let figures = play(found(10_002, 2_000)?, Pace { per_wave: 720, backlog: 15_000 }, swap)?;
+    assert!(figures.p99 < Span::from_millis(45) && figures.confirmed_percent >= 40);
     Ok(())
 }
