@@ -13,6 +13,7 @@
 
 mod cadence;
 mod crew;
+mod host;
 mod lane;
 mod leave;
 mod observe;

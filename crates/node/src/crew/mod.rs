@@ -251,6 +251,11 @@ impl Crew {
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 
+    /// Whether the sockets' thread turns all the lanes, and is likely to go on so.
+    pub fn is_gathered(&self) -> bool {
+        self.seats[0].worker.load(Relaxed) == SOCKETS && !self.arrivals.are_a_burst()
+    }
+
     pub fn relief(&self) -> Option<Relief> {
         *self.relief.lock()
     }
