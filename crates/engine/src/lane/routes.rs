@@ -15,10 +15,11 @@ use crate::wire::{LedgerMessage, Message};
 
 /// These last longer than an election. After so many it may be a relay that loses them.
 const RELAYED_PROBES: u32 = 3;
+/// The same while some peer is far behind. Then the leader is likelier slow than out of reach, and a
+/// call from every lane that waits for it would finish it off.
+const RELAYED_PROBES_WHEN_SLOW: u32 = 12;
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
-/// Where everything is slow, more connections only make smaller packets.
-const BYPASS_LAGS: i64 = 20;
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -184,12 +185,13 @@ impl Lane {
                 route.silent.map_or(self.links.lags.usual(), |it| self.links.lag(it, self.now));
             route.probe_after = self.now + gap + lag;
             route.probes = route.probes.saturating_add(1);
-            let bypass = route.probes > RELAYED_PROBES && self.now >= self.routes.bypass_after;
+            let is_slow = self.links.lags.any_unbearable(self.now);
+            let relayed = if is_slow { RELAYED_PROBES_WHEN_SLOW } else { RELAYED_PROBES };
+            let bypass = route.probes > relayed && self.now >= self.routes.bypass_after;
             if bypass {
                 self.counters.bypasses += 1;
                 // The jitter keeps one search from always coming just ahead of another.
-                let rest = timing::BYPASS + self.links.lags.usual() * BYPASS_LAGS;
-                self.routes.bypass_after = self.now + rest + self.jitter(timing::BYPASS);
+                self.routes.bypass_after = self.now + timing::BYPASS + self.jitter(timing::BYPASS);
             }
             for to in self.possible_replicas(group) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });

@@ -5,7 +5,8 @@
 //!
 //! Frames may be lost. Direct ones keep their order. In a large cluster the others go through relays
 //! (see [`grid`]), and may be overtaken. Two nodes that have lately exchanged a direct frame send
-//! each other everything by their own link, so a pair that relays have failed finds its way out.
+//! each other everything by their own link once it is up, so a pair that relays have failed finds
+//! its way out.
 
 mod budget;
 mod copy;
@@ -184,11 +185,26 @@ impl Transport {
         self.link(next).queue(&frame)
     }
 
+    /// A node that is short of CPU is slow to take calls, and each one makes it slower. So frames do
+    /// not leave a way that works, however late, for a link that has yet to be made.
     fn relay_towards(&self, to: NodeId) -> Option<NodeId> {
-        let mut relays = self.peers.load()[usize::from(to)].relays.into_iter().flatten();
-        let relay =
-            relays.find(|&node| !self.slot(node).link.get().is_some_and(|l| l.is_failing()));
-        relay.filter(|_| self.slot(to).direct_until.load(Relaxed) <= self.millis())
+        let relays = self.peers.load()[usize::from(to)].relays;
+        let link = |node| self.slot(node).link.get();
+        let is_failing = |node| link(node).is_some_and(|link| link.is_failing());
+        let is_connected = |node| link(node).is_some_and(|link| link.connected.load(Relaxed));
+        let has_own_link = || is_connected(to) && !is_failing(to);
+        match relays.into_iter().flatten().find(|&node| !is_failing(node)) {
+            Some(relay) => {
+                let is_direct =
+                    has_own_link() && self.slot(to).direct_until.load(Relaxed) > self.millis();
+                (!is_direct).then_some(relay)
+            }
+            // If both are late, it is likelier that we are slow than that they have failed together.
+            None if relays.iter().all(Option::is_some) && !has_own_link() => {
+                relays.into_iter().flatten().find(|&node| is_connected(node))
+            }
+            None => None,
+        }
     }
 
     fn keep_direct(&self, node: NodeId) {

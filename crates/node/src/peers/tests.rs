@@ -344,6 +344,18 @@ fn a_direct_frame_gets_both_ends_round_a_relay_that_loses_everything() {
 }
 
 #[test]
+fn frames_keep_to_the_relay_while_a_direct_call_goes_unanswered() {
+    let [a, b, c] = in_a_line(&Cluster::new());
+    let deaf = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut peers = peers_at([a.port, b.port, deaf.local_addr().unwrap().port()], Duration::ZERO);
+    peers[2].relays = [Some(1), None];
+    a.transport.set_peers(peers);
+    a.send(2, "direct");
+    a.send_any_way(2, "relayed");
+    assert_eq!(c.next(), "relayed");
+}
+
+#[test]
 fn a_relay_that_cannot_be_reached_is_passed_over() {
     let [a, _, c] = in_a_line(&Cluster::new());
     let mut peers = peers_at([a.port, 1, c.port], Duration::ZERO);
