@@ -371,6 +371,58 @@ def baskets(t):
         t.read(at + 0.002, [buyer, sellers[0]])
 
 
+@shape(1_000_000, 20_000, rate=1_000)
+def trickle(t):
+    """A small network at night, where nearly all the cost is that of being awake."""
+    for at in t.arrivals():
+        payer = t.zipf(0.8)
+        t.read(at, [payer])
+        t.pay(at + 0.001, payer, t.zipf(), t.amount())
+
+
+@shape(1_000_000, 20_000)
+def ticks(t):
+    """Replayed from a log that kept only tenths of a second, with ids from one counter."""
+    for number, at in enumerate(t.arrivals()):
+        payer, at = t.zipf(0.8), int(at * 10) / 10
+        t.pay(at, payer, t.zipf(), t.amount(), number)
+        t.read(at, [payer])
+
+
+@shape(1_000_000, AMPLE, rate=10_000)
+def payouts(t):
+    """A few platforms pay out 300 times a second, to a thousand wallets at a time."""
+    t.background()
+    for at in t.arrivals(300):
+        platform, staff = t.random.randint(1, 5), t.distinct(999, lambda: t.anyone(6))
+        t.transfer(at, [(platform, -3 * len(staff)), *((wallet, 3) for wallet in staff)])
+
+
+@shape(200_000, 300)
+def direct_debits(t):
+    """Among busy wallets near zero, billers collect from 200 of them at once, or from none."""
+    for at in t.arrivals():
+        t.pay(at, t.zipf(0.8), t.zipf(0.8), t.amount())
+    for at in t.arrivals(t.rate / 100):
+        biller, *payers = t.distinct(201, lambda: t.zipf(0.8))
+        t.transfer(at, [*((payer, -1) for payer in payers), (biller, len(payers))])
+
+
+@shape(10_000_000, 5_000, rate=60_000)
+def month_end(t):
+    """Heavy-tailed amounts, refunds and fees, while accountants audit and read far back."""
+    for at in t.arrivals():
+        payer, shop = t.distinct(2, lambda: 2 + t.zipf(0.9) % (t.wallets - 1))
+        amount = 2 + int(t.random.lognormvariate(4, 1.5))
+        t.transfer(at, [(payer, -amount), (shop, amount - 1), (1, 1)])
+        if t.chance(0.05):
+            t.transfer(at + 0.2 * t.random.random(), [(shop, 1 - amount), (1, -1), (payer, amount)])
+    for at in t.arrivals(200):
+        t.read(at, [1, *t.distinct(200, lambda: 2 + t.zipf() % (t.wallets - 1))], ago=at * t.random.random())
+    for at in t.arrivals(3):
+        t.audit(at)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("name", choices=["list", *SHAPES])
