@@ -56,6 +56,7 @@ pub struct Cadence {
     thrift: AtomicU32,
     is_pressed: AtomicBool,
     is_heavy: AtomicBool,
+    has_many_nodes: AtomicBool,
 }
 
 impl Cadence {
@@ -75,6 +76,10 @@ impl Cadence {
     /// Whether CPU is so short that even two requests are worth bringing together.
     pub fn is_pressed(&self) -> bool {
         self.is_pressed.load(Relaxed)
+    }
+
+    pub fn has_many_nodes(&self) -> bool {
+        self.has_many_nodes.load(Relaxed)
     }
 
     pub fn wave(&self) -> Duration {
@@ -111,6 +116,7 @@ impl Cadence {
 
     /// `busy` is the share of the host's CPU that was not idle, which includes what was stolen.
     fn weigh(&self, busy: f32, nodes: usize) {
+        self.has_many_nodes.store(nodes > FEW_NODES, Relaxed);
         let excess = if nodes > FEW_NODES { busy - BUSY_WANTED } else { -1.0 };
         let thrift =
             (self.thrift() + excess * if excess > 0.0 { RISE } else { FALL }).clamp(0., 1.);

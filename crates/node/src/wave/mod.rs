@@ -7,6 +7,8 @@
 //!
 //! Only cost depends on this. A node whose waves are out of step gives the same answers.
 
+mod company;
+
 use std::cell::RefCell;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,9 +25,8 @@ use tokio::sync::Notify;
 use crate::cadence::Cadence;
 use crate::lane::{Lanes, Submission};
 use crate::pace::{Pacer, spawn_resting_runtime};
+use company::{Company, Setting};
 
-/// With fewer requests in a period, they would wait and find no company.
-const REQUESTS_MIN: usize = 6;
 /// A wave this large gains nothing by growing, and goes at once. That also bounds what is held.
 const REQUESTS_MAX: usize = 16_384;
 /// Requests a second at which the period grows by half, and at which it goes back. A wave this large
@@ -47,8 +48,7 @@ struct Door {
     /// When the next wave leaves, while requests are held for one.
     opens_at: Option<Instant>,
     held: Vec<(usize, Submission)>,
-    /// Whether the last wave left the transfers behind.
-    has_skipped: bool,
+    company: Company,
     keeper: Arc<Notify>,
 }
 
@@ -77,8 +77,12 @@ impl Tempo {
         if self.is_heavy { period * 3 / 2 } else { period }
     }
 
-    fn requests_min(&self) -> usize {
-        if self.cadence.is_pressed() { 1 } else { REQUESTS_MIN }
+    fn setting(&self) -> Setting {
+        match (self.cadence.is_pressed(), self.cadence.has_many_nodes()) {
+            (true, _) => Setting::Pressed,
+            (false, true) => Setting::ManyNodes,
+            (false, false) => Setting::FewNodes,
+        }
     }
 }
 
@@ -116,10 +120,9 @@ pub fn transfers_skip_waves(lanes: &Lanes) -> bool {
 impl Door {
     /// Lets a wave go. Returns whether it was too small for there to be another.
     fn open(&mut self, lanes: &Lanes, is_even: bool) -> bool {
-        let is_quiet = self.requests < self.tempo.requests_min();
-        // Never twice in a row: a thread that runs late, or a clock that stands, may meet no even wave.
-        let takes_all = is_even || is_quiet || self.has_skipped || !self.skips_waves(lanes);
-        self.has_skipped = !takes_all;
+        let is_quiet = self.company.ends_waves(self.requests, self.tempo.setting(), Instant::now());
+        let may_skip = !is_even && !is_quiet && self.skips_waves(lanes);
+        let takes_all = !self.company.leaves_transfers(may_skip);
         lanes.submit_all(self.held.extract_if(.., |it| takes_all || !it.1.is_all_transfers()));
         self.opens_at = None;
         let last = std::mem::replace(&mut self.counted_from, Instant::now());
@@ -139,8 +142,9 @@ impl Door {
             (self.counted_from, self.requests) = (now, 0);
         }
         self.requests += requests;
-        // Twice what keeps the waves going, so that they do not come and go.
-        if self.requests >= 2 * self.tempo.requests_min() && !self.period.is_zero() {
+        if self.company.starts_waves(self.requests, self.tempo.setting(), now)
+            && !self.period.is_zero()
+        {
             self.keeper.notify_one();
         }
     }
@@ -205,7 +209,7 @@ async fn keep_door(me: Arc<OnceLock<Thread>>, lanes: Arc<Lanes>, clock: Clock, t
         requests: 0,
         opens_at: None,
         held: Vec::new(),
-        has_skipped: false,
+        company: Company::default(),
         keeper: keeper.clone(),
     }));
     loop {
