@@ -3,7 +3,7 @@
 
 use meridian_engine::Role;
 use meridian_model::*;
-use meridian_sim::{Fault, Options, Shape, Violation, World};
+use meridian_sim::{Fault, Options, Shape, Violation, Weather, World};
 use meridian_time::Span;
 
 #[test]
@@ -38,5 +38,57 @@ fn a_participant_that_has_moved_to_the_fronts_machine_is_no_second_clock() -> Re
     world.run_for(Span::from_secs(20))?;
     world.judge()?;
     assert_eq!((world.coverage()["hasty"], world.coverage()["hasty_refused"]), (1, 1));
+    Ok(())
+}
+
+/// The copy has the first stamp, and the rejection was logged under the witnessed one.
+#[test]
+fn a_late_hasty_copy_of_a_rejected_request_moves_no_money() -> Result<(), Violation> {
+    let shape = Shape { lanes: 2, ..Shape::default() };
+    let mut world = World::new(shape, 1, Options::default());
+    world.run_for(Span::from_secs(5))?;
+    let topology = world.topology().clone();
+    let leader =
+        |group: GroupId| topology.endpoint(topology.placement[group as usize].wanted[0], group);
+    let wallet_in = |group| (0..).find(|&it| topology.sharding.group_of(it) == group).unwrap();
+    let [payer, full, other] = [0, 1, 2].map(wallet_in);
+    let front = Endpoint { lane: 1 - leader(0).lane, ..leader(0) };
+    for (wallet, opening_balance) in [(payer, 100), (full, i64::MAX - 3), (other, 0)] {
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance, overdraft_limit: 0 };
+        world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+    }
+    world.run_for(Span::from_secs(1))?;
+    let pay = |world: &mut World, front, from, to, amount: i64| {
+        let legs = [Leg { wallet: from, change: -amount }, Leg { wallet: to, change: amount }];
+        let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+        world.ask(front, Request::Transfer(transfer));
+        while world.calls().last().unwrap().end.is_none() {
+            world.run_for(Span::from_micros(50))?;
+        }
+        Ok::<_, Violation>(world.calls().last().unwrap().end.clone().unwrap().1)
+    };
+
+    // A front is hasty only if it has lately heard the time from another machine.
+    world.ask(front, Request::Now);
+    world.run_for(Span::from_millis(5))?;
+    // Soon enough for the payee's leader to be its second clock, and after there is room for it.
+    let (echo, began) = (Span::from_millis(18), world.now());
+    let weather = Weather { echo: Some(echo), ..Weather::default() };
+    world.inject(Fault::Weather { weather, length: Span::from_micros(500) });
+    let rejection = pay(&mut world, front, payer, full, 7)?;
+    assert_eq!(rejection, Reply::Failed(Invalid::Overflow { wallet: full }.into()));
+    assert_eq!(world.coverage()["hasty"], 1);
+    assert!(matches!(pay(&mut world, leader(1), full, other, 50)?, Reply::Transfer(_)));
+    assert!(world.now() - began < echo);
+
+    world.run_for(Span::from_secs(1))?;
+    world.ask(
+        front,
+        Request::Balances { wallets: [payer].into_iter().collect(), at: ReadAt::Strong },
+    );
+    world.run_for(Span::from_secs(20))?;
+    let read = &world.calls().last().unwrap().end;
+    assert!(matches!(read, Some((_, Reply::Balances { balances, .. })) if balances[..] == [100]));
+    world.judge()?;
     Ok(())
 }

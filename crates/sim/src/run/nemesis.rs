@@ -334,7 +334,10 @@ impl Nemesis {
         let mut share = || self.dice.pick(&[0, 2, 10, 35]);
         let (lost, repeated, delayed) = (share(), share(), share());
         let delay = self.dice.scaled(millis(1), secs(3));
-        vec![Fault::Weather { weather: Weather { lost, repeated, delayed, delay }, length }]
+        vec![Fault::Weather {
+            weather: Weather { lost, repeated, delayed, delay, echo: None },
+            length,
+        }]
     }
 
     fn reshape(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {

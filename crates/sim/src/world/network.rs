@@ -24,6 +24,9 @@ pub struct Weather {
     /// These are overtaken by later messages.
     pub delayed: u32,
     pub delay: Span,
+    /// What the lanes of one node tell each other comes again this much later, as a resent message
+    /// can that has waited for the disk.
+    pub echo: Option<Span>,
 }
 
 #[derive(Default)]
@@ -70,6 +73,7 @@ impl Network {
     ) -> [Option<Timestamp>; 2] {
         // The lanes of one node share memory.
         let weather = if link.0 == link.1 { Weather::default() } else { self.weather(now) };
+        let echo = self.weather(now).echo.filter(|_| link.0 == link.1);
         if self.cuts_on(link, now).any(|(cut, _)| !cut.holds) || dice.percent(weather.lost) {
             return [None, None];
         }
@@ -78,9 +82,7 @@ impl Network {
         *last = (*last).max(departure + delay);
         let late =
             if dice.percent(weather.delayed) { dice.up_to(weather.delay) } else { Span::ZERO };
-        [
-            Some(*last + late),
-            dice.percent(weather.repeated).then(|| *last + dice.up_to(weather.delay)),
-        ]
+        let copy = dice.percent(weather.repeated).then(|| dice.up_to(weather.delay)).or(echo);
+        [Some(*last + late), copy.map(|after| *last + after)]
     }
 }
