@@ -100,6 +100,8 @@ const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos()
 pub const LAG_MAX: Span = ms(2_000);
 /// Beyond this, fronts refuse a share of the requests that need a leader.
 pub const DELAY_BEARABLE: Span = ms(400);
+/// Beyond this, they refuse them all.
+pub const DELAY_HOPELESS: Span = ms(1_500);
 /// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
 /// No timeout touches a request that is younger than this.

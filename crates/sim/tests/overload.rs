@@ -162,3 +162,17 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
     assert_eq!(world.coverage()["handovers_abandoned"], 0);
     Ok(())
 }
+
+/// A strong read waits for the slowest Prepare on its wallet, whoever owns it.
+#[test]
+fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violation> {
+    let mut stage = Stage::new()?;
+    stage.starve(30..33, Span::from_micros(10), 8);
+    stage.offer(8)?;
+
+    let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
+    let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
+    let served = percent(reads, |call| is_served_within(call, SECOND * 2));
+    assert!(served >= 90, "{served}% were served");
+    Ok(())
+}

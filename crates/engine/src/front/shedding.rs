@@ -5,7 +5,8 @@
 //! least windows of hundreds of fronts add up to more than that node can work off in time.
 //!
 //! So each front lets in a share that falls with the square of the leader's delay. Its queue then
-//! settles where the share is what it can do. Some always pass, and show when it has caught up.
+//! settles where the share is what it can do. Only a leader that is hopelessly behind gets none:
+//! each of its Prepares would block the readers of another group's wallet for seconds.
 
 use meridian_model::{ReadAt, Request, WalletId};
 use meridian_time::Span;
@@ -34,7 +35,8 @@ fn draw(lane: &mut Lane, request: &Request) -> bool {
     };
     let delay = worst.unwrap_or(Span::ZERO);
     // Both draws fall within what is bearable with the square of that chance.
-    let is_shed = (0..2).any(|_| lane.jitter(delay) > timing::DELAY_BEARABLE);
+    let is_shed = delay > timing::DELAY_HOPELESS
+        || (0..2).any(|_| lane.jitter(delay) > timing::DELAY_BEARABLE);
     lane.counters.shed_for_delay += u64::from(is_shed);
     is_shed
 }

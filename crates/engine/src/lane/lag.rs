@@ -34,6 +34,8 @@ pub struct Pace {
     heard: Option<(Monotonic, u16)>,
     round_trip: Span,
     backlog: Span,
+    /// When it last had more than a slight lag.
+    pub slow_at: Option<Monotonic>,
 }
 
 impl Pace {
@@ -83,6 +85,9 @@ impl Lags {
         if let Some(sample) = pace.hear(header.echo, now) {
             self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
         }
+        if self.of(Some(pace), now) > timing::YOUNG {
+            pace.slow_at = Some(now);
+        }
         pace.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);
         self.note(pace.round_trip + pace.backlog, now);
     }
@@ -128,7 +133,7 @@ impl super::Lane {
     /// How much longer than usual a leader takes to answer what it must first commit.
     pub fn delay_at(&self, leader: Endpoint) -> Span {
         if leader == self.config.me {
-            return self.links.lags.own_backlog;
+            return self.links.lags.usual() + self.links.lags.own_backlog;
         }
         let pace = self.links.pace(leader);
         let backlog = pace.map_or(Span::ZERO, |pace| pace.faded(pace.backlog, self.now));

@@ -162,7 +162,7 @@ impl Links {
         now - first >= patience
     }
 
-    pub(super) fn pace(&self, peer: Endpoint) -> Option<&Pace> {
+    pub fn pace(&self, peer: Endpoint) -> Option<&Pace> {
         self.links.get(&peer).map(|link| &link.pace)
     }
 

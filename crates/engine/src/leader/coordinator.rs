@@ -413,7 +413,7 @@ impl Attempt {
 
     /// Of the slowest leader whose vote it lacks, or our own.
     fn delay(&self, lane: &Lane) -> Span {
-        let own = lane.links.lags.usual().max(lane.links.lags.own_backlog());
+        let own = lane.delay_at(lane.config.me);
         let missing = self.participants.iter().filter(|it| !it.prepared);
         let leaders = missing.filter_map(|it| lane.routes.leader(it.group));
         leaders.map(|it| lane.delay_at(it)).fold(own, Span::max)

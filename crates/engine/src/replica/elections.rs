@@ -12,6 +12,10 @@ use crate::wire::{Fitness, LogEnd, ReplicaId};
 
 /// Of the time that a candidate waits for its votes.
 const DOUBLINGS_MAX: u8 = 2;
+/// Appends that may be on their way to a follower with a lag. The entries then gather, and it pays
+/// for a few packets and syncs in each round trip instead of one for every entry.
+const IN_FLIGHT_SLOW: usize = 8;
+const IN_FLIGHT_DOUBLING: Span = Span::from_secs(1);
 
 impl Replica {
     /// Returns whether it did anything.
@@ -113,12 +117,19 @@ impl Replica {
                 // The offer is repeated until the peer has its copy, so nothing tracks its loss.
                 self.raft.report_snapshot(peer.0, SnapshotStatus::Failure);
             }
-            self.raft.raft.adjust_max_inflight_msgs(
-                peer.0,
-                if behind { IN_FLIGHT_CATCHING_UP } else { IN_FLIGHT },
-            );
+            let in_flight = if behind { IN_FLIGHT_CATCHING_UP } else { self.in_flight(lane, peer) };
+            self.raft.raft.adjust_max_inflight_msgs(peer.0, in_flight);
         }
         self.raft.ping();
+    }
+
+    /// It opens by degrees, since all at once it would bring back the queue that it has cleared.
+    fn in_flight(&self, lane: &Lane, peer: ReplicaId) -> usize {
+        let pace = lane.endpoint(peer.node(), self.group).and_then(|peer| lane.links.pace(peer));
+        pace.and_then(|pace| pace.slow_at).filter(|_| lane.profile.sheds).map_or(IN_FLIGHT, |at| {
+            let doublings = (lane.now - at).as_nanos() / IN_FLIGHT_DOUBLING.as_nanos();
+            (IN_FLIGHT_SLOW << doublings.min(8)).min(IN_FLIGHT)
+        })
     }
 
     /// Of the slowest voter, which a majority may need.
