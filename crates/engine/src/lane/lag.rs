@@ -26,6 +26,9 @@ const ROUND_TRIP_MS_MAX: i16 = 20_000;
 /// In frames: how quickly one peer's round trip is believed to fall, and that of all to change.
 const FALL: i64 = 4;
 const SMOOTHING: i64 = 64;
+/// A delay is remembered for about this long if it lasted. Were all the load let back at the moment
+/// that a queue has drained, the next would be seconds long before anyone heard of it.
+const LASTING: Span = Span::from_secs(2);
 
 /// What one peer's frames have told.
 #[derive(Default)]
@@ -34,6 +37,8 @@ pub struct Pace {
     heard: Option<(Monotonic, u16)>,
     round_trip: Span,
     backlog: Span,
+    /// The two together, averaged over time.
+    lasting: Span,
     /// When it last had more than a slight lag.
     pub slow_at: Option<Monotonic>,
 }
@@ -46,6 +51,7 @@ impl Pace {
 
     /// Returns the round trip that it shows, if any.
     fn hear(&mut self, echo: Echo, now: Monotonic) -> Option<Span> {
+        self.lasting = self.lasting(now);
         self.round_trip = self.faded(self.round_trip, now);
         self.heard = Some((now, echo.sent.wrapping_sub(millis(now))));
         // Rounding can put it a little below zero.
@@ -56,6 +62,12 @@ impl Pace {
         let sample = Span::from_millis(sample.into()).clamp(Span::ZERO, timing::LAG_MAX);
         self.round_trip = sample.max(towards(self.round_trip, sample, FALL));
         Some(sample)
+    }
+
+    fn lasting(&self, now: Monotonic) -> Span {
+        let since = self.heard.map_or(LASTING, |(at, _)| now - at).min(LASTING);
+        let change = self.faded(self.round_trip + self.backlog, now) - self.lasting;
+        self.lasting + Span::from_nanos(change.as_micros() * since.as_nanos() / LASTING.as_micros())
     }
 
     fn faded(&self, span: Span, now: Monotonic) -> Span {
@@ -137,7 +149,8 @@ impl super::Lane {
         }
         let pace = self.links.pace(leader);
         let backlog = pace.map_or(Span::ZERO, |pace| pace.faded(pace.backlog, self.now));
-        self.links.lags.of(pace, self.now) + backlog
+        let lasting = pace.map_or(Span::ZERO, |pace| pace.lasting(self.now));
+        (self.links.lags.of(pace, self.now) + backlog).max(self.links.lags.excess(lasting))
     }
 }
 
