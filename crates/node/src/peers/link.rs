@@ -227,6 +227,7 @@ impl Link {
         liveness: &Liveness,
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
+        let is_far = transport.peers()[usize::from(self.peer)].is_far;
         let (mut written_at, mut tick, mut gap) = (Instant::now(), None, Duration::ZERO);
         loop {
             self.wait_for_queued().await;
@@ -236,7 +237,7 @@ impl Link {
             written_at = Instant::now();
             let this_tick = ticks(transport, written_at);
             if tick.replace(this_tick) != Some(this_tick) {
-                gap = transport.budget.claim(this_tick);
+                gap = transport.budget.claim(this_tick, is_far);
             }
             self.hurried.store(false, Relaxed);
             std::mem::swap(&mut bytes, &mut self.queued.lock());

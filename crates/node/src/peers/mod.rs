@@ -56,6 +56,8 @@ pub struct Peer {
     pub id: NodeId,
     pub name: String,
     pub address: Address,
+    /// In another region.
+    pub is_far: bool,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
     pub relays: grid::Relays,

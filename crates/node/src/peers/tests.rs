@@ -117,6 +117,7 @@ fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
         id,
         name: format!("n{id}"),
         address: address(port),
+        is_far: false,
         delay,
         relays: [None; 2],
     };
