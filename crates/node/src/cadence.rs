@@ -91,6 +91,12 @@ impl Cadence {
         self.fixed.wave.is_none() && !self.is_pressed()
     }
 
+    /// The least time between packets to or from a client. A pressed node has one each way in a wave,
+    /// and each then carries TCP's acknowledgement of the other.
+    pub fn with_clients(&self) -> Duration {
+        if self.is_pressed() { self.wave() } else { Duration::ZERO }
+    }
+
     pub fn linger(&self, least: Duration) -> Duration {
         self.fixed.linger.unwrap_or_else(|| self.between(LINGER).max(least))
     }

@@ -37,6 +37,8 @@ const STALL: Span = Span::from_millis(50);
 /// One thread writes to every node, so the more nodes it uses the longer each one's batches gather.
 const LINGER_PER_NODE: Span = Span::from_micros(125);
 const LINGER_FOR_NODES_MAX: Span = Span::from_millis(8);
+/// The most that a node may ask for.
+const GATHER_MAX: Span = Span::from_millis(20);
 
 /// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
 const ROUTES_GAP: Span = Span::from_millis(100);
@@ -252,6 +254,7 @@ impl<T> Dispatcher<T> {
         if link.take_ping(now) && wires.has_room(node) {
             wires.send(node, pb::Batch { ping: true, ..Default::default() });
         }
+        let linger = linger.max(link.gather);
         if !link.queued.is_empty() && !link.flying.is_empty() && now < link.sent_at + linger {
             return Some(link.sent_at + linger);
         }
@@ -309,6 +312,8 @@ impl<T> Dispatcher<T> {
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {
                 self.link(node).heard(now);
+                self.link(node).gather =
+                    Span::from_micros(answers.gather_micros.into()).min(GATHER_MAX);
                 let each = |tag, reply| self.answered(node, Key(tag), reply);
                 if let Err(malformed) = answers.for_each_reply(each) {
                     self.disconnect(node, malformed.into(), wires);

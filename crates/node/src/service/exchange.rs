@@ -16,6 +16,7 @@ use meridian_model::{Invalid, Reply, Request};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
+use crate::cadence::Cadence;
 use crate::lane::{Lanes, OVERLOADED, Outlet, Submission, Tagged};
 use crate::wave;
 
@@ -28,6 +29,7 @@ const DEALT_ITEMS_MAX: usize = 4_096;
 
 pub struct Exchange {
     lanes: Arc<Lanes>,
+    cadence: Arc<Cadence>,
     /// `None` once the client has finished sending.
     batches: Option<Streaming<pb::Batch>>,
     may_transfer: Result<(), Status>,
@@ -42,6 +44,7 @@ pub struct Exchange {
 impl Exchange {
     pub fn new(
         lanes: Arc<Lanes>,
+        cadence: Arc<Cadence>,
         batches: Streaming<pb::Batch>,
         may_transfer: Result<(), Status>,
     ) -> Self {
@@ -49,6 +52,7 @@ impl Exchange {
         let (sender, replies) = mpsc::unbounded_channel();
         Self {
             lanes,
+            cadence,
             batches: Some(batches),
             may_transfer,
             outlet: Outlet { id: STREAMS.fetch_add(1, Relaxed), replies: sender },
@@ -158,7 +162,8 @@ impl Stream for Exchange {
         }
         let mut answers = self.pack(context);
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
-            Poll::Ready(Some(Ok(answers.take())))
+            let gather_micros = self.cadence.with_clients().as_micros() as u32;
+            Poll::Ready(Some(Ok(pb::Answers { gather_micros, ..answers.take() })))
         } else if self.batches.is_none() && self.unanswered == 0 {
             Poll::Ready(None)
         } else {

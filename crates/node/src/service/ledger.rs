@@ -88,7 +88,8 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {
         let may_transfer = require(&call, Role::Payer);
-        Ok(Response::new(Exchange::new(self.node.lanes.clone(), call.into_inner(), may_transfer)))
+        let (lanes, cadence) = (self.node.lanes.clone(), self.node.cadence.clone());
+        Ok(Response::new(Exchange::new(lanes, cadence, call.into_inner(), may_transfer)))
     }
 
     async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {

@@ -190,7 +190,8 @@ fn rest(pacer: &Mutex<Pacer>, cadence: &Cadence) {
     };
     let left = || opens_at.saturating_duration_since(Instant::now());
     // Replies that come while it sleeps share a packet.
-    std::thread::sleep(left().min(pace.max(cadence.wave() / REPLY_PACKETS_MAX)));
+    let gap = pace.max(cadence.wave() / REPLY_PACKETS_MAX).max(cadence.with_clients());
+    std::thread::sleep(left().min(gap));
     if !left().is_zero() {
         std::thread::park_timeout(left());
     }
