@@ -26,14 +26,18 @@ pub struct Lead {
 /// one, which brings a client's request and reads with it.
 const HOT_RECORD_SHARE: f64 = 0.5;
 
+/// A group leaves its node only for one that is this much better, since a move copies its data.
+const STAYING: f64 = 1.15;
+
 /// Whether a group's extra load has changed by more than noise would.
 fn has_changed(before: u16, now: f64) -> bool {
     (now - f64::from(before)).abs() > (f64::from(before) / 4.0).max(0.75)
 }
 
 impl Lead {
+    /// Which of several fast nodes is chosen is a matter of noise, so that is not compared.
     pub fn is_much_like(&self, other: &Self) -> bool {
-        (self.group, self.node) == (other.group, other.node)
+        self.group == other.group
             && self.extra_load.abs_diff(other.extra_load) <= 1 + self.extra_load / 4
     }
 }
@@ -85,7 +89,10 @@ impl ClusterFile {
     ///
     /// Placement moves ordinary groups out of a hot one's way. So the pins say how hot each is, and
     /// keep the hot ones apart: the hottest first, on the node of its region that it burdens least.
-    pub fn pins_for(&self, records: &[u64], limit: usize) -> Vec<Lead> {
+    ///
+    /// A group that needs a node to itself limits the whole cluster, so when it first turns hot it
+    /// also goes by `slowness`: how long each node takes over a piece of work, where 1 is usual.
+    pub fn pins_for(&self, records: &[u64], slowness: &[f64], limit: usize) -> Vec<Lead> {
         let topology = self.topology();
         let mut sorted = records.to_vec();
         sorted.sort_unstable();
@@ -102,17 +109,23 @@ impl ClusterFile {
         groups.sort_by_key(|&(_, _, extra_load)| Reverse(extra_load));
         let mut hot_load = vec![0; self.nodes.len()];
         let mut pins = Vec::new();
+        let usual_share = u64::from(self.groups) / self.active_nodes().count() as u64;
         for (group, before, extra_load) in groups {
             let leader = topology.placement[group as usize].wanted[0];
             let (mut node, size) = (leader, 1 + u64::from(extra_load));
             if extra_load > 0 {
                 let home = topology.sharding.home_region(group);
-                let cost = |&(id, it): &(NodeId, &Node)| {
-                    let burden = ((hot_load[usize::from(id)] + size) << 32) / u64::from(it.weight);
-                    (burden, id != leader)
+                let goes_by_speed = size > usual_share && u64::from(before) < usual_share;
+                let cost = |(id, it): (NodeId, &Node)| {
+                    let burden = (hot_load[usize::from(id)] + size) as f64 / f64::from(it.weight);
+                    let slowness = slowness.get(usize::from(id)).filter(|_| goes_by_speed);
+                    let cost = burden * slowness.unwrap_or(&1.0);
+                    (if id == leader { cost / STAYING } else { cost }, id)
                 };
-                let candidates = self.active_nodes().filter(|(_, it)| it.region == home);
-                let Some((best, _)) = candidates.min_by_key(cost) else { continue };
+                let candidates = self.active_nodes().filter(|(_, it)| it.region == home).map(cost);
+                let Some((_, best)) = candidates.min_by(|a, b| a.0.total_cmp(&b.0)) else {
+                    continue;
+                };
                 node = best;
                 hot_load[usize::from(node)] += size;
             }

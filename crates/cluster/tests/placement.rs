@@ -176,22 +176,22 @@ fn a_hot_group_is_pinned_to_the_large_node_and_even_load_to_none() {
     let mut cluster = cluster(4, 1, 28, 1);
     cluster.nodes[3].weight = 4;
     let mut load = vec![100; 28];
-    assert_eq!(cluster.pins_for(&load, 8), []);
+    assert_eq!(cluster.pins_for(&load, &[], 8), []);
     let hot = cluster.topology().placement.iter().position(|it| it.wanted[0] == 0).unwrap();
     load[hot] = 2000;
-    let pin = cluster.pins_for(&load, 8);
+    let pin = cluster.pins_for(&load, &[], 8);
     assert_eq!(pin, [Lead { group: hot as u32, node: 3, extra_load: 10 }]);
     let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
-    assert_eq!(pinned.pins_for(&load, 8), []);
+    assert_eq!(pinned.pins_for(&load, &[], 8), []);
 }
 
 #[test]
 fn the_nodes_of_a_hot_group_shed_their_other_groups_and_get_them_back_when_it_cools() {
     let cluster = cluster(48, 1, 192, 1);
     let rebalanced = |cluster: &ClusterFile, records: &[u64]| {
-        let pin = cluster.pins_for(records, 8);
+        let pin = cluster.pins_for(records, &[], 8);
         let next = cluster.with(&Change { pin, ..Change::default() }).unwrap();
-        assert_eq!(next.pins_for(records, 8), []);
+        assert_eq!(next.pins_for(records, &[], 8), []);
         next
     };
     // These two start on the same node.
@@ -210,15 +210,30 @@ fn the_nodes_of_a_hot_group_shed_their_other_groups_and_get_them_back_when_it_co
 }
 
 #[test]
+fn the_hottest_groups_go_to_the_fastest_of_equal_nodes_and_then_stay() {
+    let cluster = cluster(12, 1, 72, 1);
+    let (mut records, mut slowness) = (vec![100; 72], vec![1.0; 12]);
+    (records[0], records[1], records[2]) = (3_000, 4_000, 400);
+    (slowness[7], slowness[9], slowness[11]) = (0.7, 0.6, 0.8);
+    let pin = cluster.pins_for(&records, &slowness, 8);
+    let places: Vec<_> = pin.iter().map(|lead| (lead.group, lead.node)).collect();
+    assert_eq!(places, [(1, 9), (0, 7), (2, cluster.topology().placement[2].wanted[0])]);
+    // What a hot group's node then measures cannot be compared with the others.
+    slowness.reverse();
+    let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+    assert_eq!(pinned.pins_for(&records, &slowness, 8), []);
+}
+
+#[test]
 fn noise_does_not_move_pinned_groups_about() {
     let mut cluster = cluster(4, 1, 28, 1);
     cluster.nodes[3].weight = 2;
     let mut records = vec![100; 28];
     (records[0], records[1], records[2]) = (1_020, 1_000, 205);
-    let pin = cluster.pins_for(&records, 8);
+    let pin = cluster.pins_for(&records, &[], 8);
     let pinned = cluster.with(&Change { pin, ..Change::default() }).unwrap();
     (records[0], records[1], records[2]) = (950, 1_080, 195);
-    assert_eq!(pinned.pins_for(&records, 8), []);
+    assert_eq!(pinned.pins_for(&records, &[], 8), []);
 }
 
 /// If this fails, existing clusters would look for their groups on the wrong nodes.

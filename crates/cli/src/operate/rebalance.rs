@@ -7,13 +7,19 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use meridian_api::pb::GroupStatus;
+use meridian_api::pb::group_status::Role;
+use meridian_api::pb::{GroupStatus, NodeStatus};
 use meridian_cluster::{Change, ClusterFile, Lead};
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor};
 use serde_json::json;
 
 use super::resize::Follow;
 use crate::common::table;
+
+/// Leading a group is about this many times the work of following it.
+const LEADING: u64 = 4;
+/// A group with this many times the usual records is hot, and they cost less than others do.
+const HOT: u64 = 3;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -113,11 +119,35 @@ fn measure(cluster: &ClusterFile, seconds: u32, limit: usize) -> Result<Advice> 
     let records = (0..cluster.groups).map(records_of).collect::<Result<Vec<_>>>()?;
     let unrest = |survey: &Survey| survey.shortfall(Goal::Whole);
     Ok(Advice {
-        pins: cluster.pins_for(&records, limit),
+        pins: cluster.pins_for(&records, &slowness(&before, &after, &records), limit),
         rates: records.iter().map(|records| records / u64::from(seconds)).collect(),
         load: after.nodes.iter().flatten().map(|node| node.load_percent).max().unwrap_or(0),
         unrest: unrest(&before).or_else(|| unrest(&after)),
     })
+}
+
+/// The time that each node's lanes took for their work, against the median node's. That includes any
+/// time that they were kept from a core. A node that cannot be compared counts as the median.
+fn slowness(before: &Survey, after: &Survey, records: &[u64]) -> Vec<f64> {
+    let usual = median(records.to_vec()).unwrap_or(0);
+    let price = |(before, after): (&Result<NodeStatus, _>, &Result<NodeStatus, _>)| {
+        let (before, after) = (before.as_ref().ok()?, after.as_ref().ok()?);
+        let busy = |node: &NodeStatus| node.counters.get("lane_busy_nanos").copied();
+        let work = |group: &GroupStatus| {
+            let records = records.get(group.group as usize).filter(|&&it| it <= HOT * usual)?;
+            Some(records * if group.role() == Role::Leader { LEADING } else { 1 })
+        };
+        let work = after.groups.iter().map(work).sum::<Option<u64>>()?;
+        busy(after)?.checked_sub(busy(before)?)?.checked_div(work)
+    };
+    let prices: Vec<_> = before.nodes.iter().zip(&after.nodes).map(price).collect();
+    let usual = median(prices.iter().flatten().copied().collect()).unwrap_or(1).max(1);
+    prices.iter().map(|price| price.unwrap_or(usual) as f64 / usual as f64).collect()
+}
+
+fn median(mut values: Vec<u64>) -> Option<u64> {
+    values.sort_unstable();
+    values.get(values.len() / 2).copied()
 }
 
 fn describe(cluster: &ClusterFile, pins: &[Lead], rates: &[u64]) -> String {
