@@ -17,6 +17,9 @@ pub const SHUN: Span = Span::from_millis(250);
 /// probably everyone's, and it backs off like any other.
 pub const FREE_MOVES: u32 = 3;
 
+/// A read that has failed this often leaves the caller's region, which may be cut off from the others.
+pub const NEARBY_TRIES: u32 = 2;
+
 const BACKOFF_FIRST: Span = Span::from_millis(10);
 const BACKOFF_MAX: Span = Span::from_millis(320);
 

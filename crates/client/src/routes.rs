@@ -22,6 +22,9 @@ pub struct Routes {
     local: Vec<NodeId>,
     /// Each group's leader and the term in which it was reported. At first, the preferred one.
     leaders: Vec<(NodeId, u64)>,
+    /// Most of the groups that the caller's region should lead are led elsewhere. It is probably cut
+    /// off then, and its nodes may still answer the caller but can read nothing.
+    is_region_lost: bool,
 }
 
 impl Routes {
@@ -32,6 +35,7 @@ impl Routes {
             active: nodes().map(|(id, _)| id).collect(),
             local: local.map(|(id, _)| id).collect(),
             leaders: topology.placement.iter().map(|group| (group.wanted[0], 0)).collect(),
+            is_region_lost: false,
             region,
             topology,
         }
@@ -67,9 +71,8 @@ impl Routes {
             let wanted = self.topology.placement[group].wanted.iter().copied();
             std::iter::once(self.leaders[group].0).chain(wanted)
         };
-        if to.nearby && !self.local.is_empty() {
-            let is_local =
-                |node: &NodeId| Some(self.topology.nodes[usize::from(*node)].region) == self.region;
+        if to.nearby && !self.local.is_empty() && !self.is_region_lost {
+            let is_local = |node: &NodeId| self.is_local(*node);
             let mut local = replicas().filter(is_local).chain(rotated(&self.local, group));
             if let Some(node) = local.find(|&node| usable(node)) {
                 return Some(node);
@@ -95,6 +98,14 @@ impl Routes {
                 *known = (leader as NodeId, term);
             }
         }
+        let groups = self.topology.placement.iter().zip(&self.leaders);
+        let ours = groups.filter(|(group, _)| self.is_local(group.wanted[0]));
+        let away = ours.map(|(_, &(leader, _))| if self.is_local(leader) { -1 } else { 1 });
+        self.is_region_lost = away.sum::<i32>() > 0;
+    }
+
+    fn is_local(&self, node: NodeId) -> bool {
+        Some(self.topology.nodes[usize::from(node)].region) == self.region
     }
 }
 

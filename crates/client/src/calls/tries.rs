@@ -15,7 +15,7 @@ use tonic::{Response, Status};
 
 use super::Client;
 use crate::dial::Connection;
-use crate::retry::{FREE_MOVES, SHUN, SILENCE, backoff};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, SILENCE, backoff};
 use crate::routes::Destination;
 use crate::{Cause, Error};
 
@@ -125,7 +125,8 @@ impl<'a> Tries<'a> {
     fn pick(&self) -> NodeId {
         let (inner, last) = (&self.client.0, self.last.as_ref().map(|(node, _)| *node));
         let usable = |node| Some(node) != last && inner.peers[usize::from(node)].is_usable();
-        let best = inner.routes.pick(self.destination, usable);
+        let nearby = self.destination.nearby && self.failures < NEARBY_TRIES;
+        let best = inner.routes.pick(Destination { nearby, ..self.destination }, usable);
         best.unwrap_or_else(|| inner.routes.last_resort(self.destination, self.failures))
     }
 

@@ -21,7 +21,7 @@ use super::courtesy::Courtesy;
 use super::link::{Link, State, Try};
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
-use crate::retry::{Budget, FREE_MOVES, backoff};
+use crate::retry::{Budget, FREE_MOVES, NEARBY_TRIES, backoff};
 use crate::routes::{Destination, Routes};
 use crate::{Cause, Error, Options};
 
@@ -382,6 +382,7 @@ impl<T> Dispatcher<T> {
             Cause::Node(Failure::Refused(meridian_model::Refusal::Overloaded { .. }))
         );
         pending.avoid = (!overloaded).then_some(node);
+        pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
         if overloaded && pending.failures == 1 {
             self.courtesy.first_try_refused();
         }

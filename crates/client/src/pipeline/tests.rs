@@ -244,6 +244,30 @@ fn a_read_stays_in_the_callers_region() {
 }
 
 #[test]
+fn reads_leave_a_region_that_answers_its_caller_but_is_cut_off_and_come_back_with_its_leaders() {
+    let mut layout = LocalLayout { nodes: 9, ..LocalLayout::default() };
+    layout.shape.regions = 3;
+    let mut world = World::with(layout, Options { region: Some(1), ..Options::default() });
+    let read = Item::Read { wallets: [1].into_iter().collect(), at: ReadAt::Strong };
+    let (topology, local) = (world.topology.clone(), [1, 4, 7]);
+    let lead = |world: &mut World, place: usize, term| {
+        let groups: Vec<_> = (0..topology.sharding.groups).collect();
+        let leaders = topology.placement.iter().map(|it| it.wanted[place].into()).collect();
+        world.wires.hints = pb::RoutesReply { terms: vec![term; groups.len()], groups, leaders };
+        world.run(2_000, || vec![read.clone()]);
+        let before = world.received();
+        world.run(100, || vec![read.clone()]);
+        local.map(|node| world.received()[node] - before[node]).iter().sum::<usize>()
+    };
+    local.iter().for_each(|&node| world.set(node as NodeId, Mood::Holding));
+    world.submit(read.clone());
+    assert!(world.result().is_ok(), "even one that knows no better finds its way out");
+
+    local.iter().for_each(|&node| world.set(node as NodeId, Mood::Healthy));
+    assert_eq!([lead(&mut world, 1, 5), lead(&mut world, 0, 6)], [0, 100]);
+}
+
+#[test]
 fn a_paused_or_killed_node_costs_little_and_is_used_again_when_it_returns() {
     for (mood, limit) in [(Mood::Paused, 400), (Mood::Dead, 10)] {
         let mut world = World::new();
