@@ -31,7 +31,7 @@ use coordinator::Attempt;
 use holds::{Age, Bid, Claimant, Holds, Horizon, Place, Ruling, Seniority, Waiter};
 use legs::Unfit;
 use opening::Openings;
-use participant::Guest;
+use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
 use tables::{Spares, shrink_after_burst};
 
@@ -94,6 +94,7 @@ pub struct Tenure {
     /// Until then, attempts send their credits only once other groups have admitted their debits.
     careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
+    aging: Aging,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -152,6 +153,7 @@ impl Tenure {
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
+            aging: Aging::new(lane.now, state.prepared.next_number()),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),

@@ -5,12 +5,12 @@
 //! its vote only once the credits that it spends are committed.
 
 use meridian_model::{Endpoint, Few, Invalid};
-use meridian_time::{Span, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
 use super::{Leader, Rare, Tenure, Then, Unfit};
 use crate::lane::Sent;
-use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
+use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
@@ -342,23 +342,47 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
+    /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came
+    /// before a given moment are a prefix of the open Prepares.
     pub(super) fn sweep_guests(&mut self) {
-        let participant = self.group();
-        for (attempt, guest) in &mut self.tenure.guests {
-            if let Stage::Prepared { prepare, asked, inquiries, .. } = &mut guest.stage
-                && self.lane.should_resend(
-                    attempt.owner,
-                    *asked,
-                    timing::INQUIRY * (1 << *inquiries),
-                )
-            {
+        let (participant, prepared) = (self.group(), &self.ledger.state.prepared);
+        let Tenure { guests, aging, .. } = &mut *self.tenure;
+        let old_below = aging.old_below(self.lane.now, prepared.next_number());
+        let old = prepared.iter().take_while(|&(number, _)| number < old_below);
+        for (_, Prepared { attempt, body, .. }) in old {
+            let Some(Stage::Prepared { asked, inquiries, .. }) =
+                guests.get_mut(attempt).map(|guest| &mut guest.stage)
+            else {
+                continue;
+            };
+            if self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY * (1 << *inquiries)) {
                 self.lane.counters.inquiries += 1;
                 *inquiries = (*inquiries + 1).min(INQUIRY_DOUBLINGS);
-                let (serial, identity) =
-                    (attempt.serial, self.ledger.prepared(*prepare).body.identity());
+                let (serial, identity) = (attempt.serial, body.identity());
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };
                 *asked = self.lane.ask_leader(attempt.owner, inquiry);
             }
         }
+    }
+}
+
+/// Which Prepares have been in the ledger for [`timing::YOUNG`], or up to twice that.
+pub struct Aging {
+    old_below: PrepareNumber,
+    /// The number of the next Prepare, a while ago.
+    mark: (Monotonic, PrepareNumber),
+}
+
+impl Aging {
+    /// All that a tenure inherits is old.
+    pub fn new(now: Monotonic, next: PrepareNumber) -> Self {
+        Self { old_below: next, mark: (now, next) }
+    }
+
+    fn old_below(&mut self, now: Monotonic, next: PrepareNumber) -> PrepareNumber {
+        if now - self.mark.0 >= timing::YOUNG {
+            self.old_below = std::mem::replace(&mut self.mark, (now, next)).1;
+        }
+        self.old_below
     }
 }
