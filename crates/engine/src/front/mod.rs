@@ -4,8 +4,10 @@
 //! Those two rules are both kept here, so a timestamp always lies between the real times at which
 //! the request came and the reply left, whichever node's groups did the work.
 
+mod asking;
 mod calls;
 mod lead;
+mod sharing;
 mod shedding;
 mod window;
 mod witness;
@@ -22,9 +24,11 @@ use rand::Rng;
 use crate::lane::{Lane, Passenger};
 use crate::ports::{Effect, Safeguard, Serial, Ticket};
 use crate::timing;
-use crate::wire::{Answer, CallId, LedgerMessage};
-use calls::{CALLS_MAX, Call, Calls, Stage};
+use crate::wire::{Answer, CallId};
+use asking::{backoff, resend_if_due, send};
+use calls::{CALLS_MAX, Call, Calls, Stage, is_shared};
 use lead::Lead;
+use sharing::Sharing;
 use window::Window;
 use witness::Witnesses;
 
@@ -32,11 +36,10 @@ const OVERLOADED: Failure =
     Failure::Refused(Refusal::Overloaded { retry_after: timing::OVERLOAD_RETRY });
 /// All that waited for a leader is sent to it in portions, so that it can still send heartbeats.
 const RESENDS_PER_SWEEP: usize = 1_024;
-/// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
-const PROMPT_TRIES: u8 = 8;
 
 pub struct Front {
     calls: Calls,
+    sharing: Sharing,
     window: Window,
     /// Requests that wait for room in the window, with when they came.
     queue: VecDeque<(Monotonic, Ticket, Request)>,
@@ -48,8 +51,10 @@ pub struct Front {
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
         assert!(lane.config.limits.requests <= CALLS_MAX);
+        let count = lane.rng.random();
         Self {
-            calls: Calls::new(lane.rng.random()),
+            calls: Calls::new(count),
+            sharing: Sharing::new(count),
             window: Window::new(
                 lane.profile.admitted_latency,
                 lane.config.limits.requests,
@@ -187,7 +192,7 @@ impl Front {
             };
             return to_gate(lane, call, stamp, reply);
         }
-        (0..parts).for_each(|part| send(lane, call, part));
+        (0..parts).for_each(|part| send(lane, Some(&mut self.sharing), call, part));
     }
 
     pub fn answered(
@@ -199,6 +204,12 @@ impl Front {
         after: Timestamp,
         answer: Answer,
     ) {
+        if is_shared(id) {
+            for id in self.sharing.take(id) {
+                self.answered(lane, from, group, id, after, answer.clone());
+            }
+            return;
+        }
         let Some(call) = self.calls.get(id) else { return };
         let Stage::Asking(asking) = &mut call.stage else { return };
         let Ok(at) = asking.parts.binary_search_by_key(&group, |part| part.group) else { return };
@@ -209,7 +220,7 @@ impl Front {
                 lane.doubt(group, from);
                 // Otherwise the route has changed, and the next sweep sends it to the new leader.
                 if std::mem::take(&mut part.nearby) {
-                    send(lane, call, at);
+                    send(lane, None, call, at);
                 }
                 return;
             }
@@ -363,6 +374,7 @@ impl Front {
             });
         }
         self.calls.tidy();
+        self.sharing.sweep(lane.now);
     }
 
     fn fail(&mut self, lane: &mut Lane, id: CallId, failure: Failure) {
@@ -392,48 +404,6 @@ fn read_at(request: &Request) -> Option<Timestamp> {
     match request {
         Request::Balances { at: ReadAt::Timestamp(at), .. } | Request::Scan { at, .. } => Some(*at),
         _ => None,
-    }
-}
-
-fn send(lane: &mut Lane, call: &mut Call, at: usize) {
-    let Stage::Asking(asking) = &mut call.stage else { return };
-    let group = asking.parts[at].group;
-    let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
-    let sent = nearby.or_else(|| lane.route(group)).map(|to| {
-        let query = asking.query(&call.request, call.is_hasty, group);
-        lane.ask(to, group, LedgerMessage::Ask { call: call.id, stamp: call.stamp, query })
-    });
-    let part = &mut asking.parts[at];
-    (part.sent, part.nearby) = (sent, nearby.is_some());
-}
-
-fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
-    let Stage::Asking(asking) = &mut call.stage else { return false };
-    let part = &mut asking.parts[at];
-    // The gaps double, so a request that is stuck for its whole life is repeated four times.
-    let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - call.arrived);
-    let patience = if part.nearby { timing::SILENCE } else { timing::RESEND.max(waited) };
-    let due = !part.answered
-        && lane.now >= part.not_before
-        && lane.should_resend(part.group, part.sent, patience);
-    if due {
-        lane.counters.resends += 1;
-        if std::mem::take(&mut part.nearby) {
-            lane.watch_nearby_replica(part.group);
-        }
-        send(lane, call, at);
-    }
-    due
-}
-
-/// The most to wait after being told `tries` times to ask again.
-fn backoff(request: &Request, tries: u8, age: Span) -> Span {
-    match request {
-        // No failover takes this long, so it is waiting for something that is overloaded or gone.
-        Request::Transfer(_) if age > timing::ATTEMPT => timing::RESEND,
-        Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
-        // The leader is full, which more asking would only make worse.
-        _ => timing::SWEEP * (1 << tries.min(7)),
     }
 }
 

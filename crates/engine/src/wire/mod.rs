@@ -214,7 +214,7 @@ pub enum Query {
     },
 }
 
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Answer {
     /// Nothing is decided. Ask again shortly.
     Again,

@@ -1,0 +1,73 @@
+//! Sending a call's questions to their groups, and when to send them again.
+
+use meridian_model::Request;
+use meridian_time::Span;
+
+use super::calls::{Call, Stage};
+use super::sharing::{Question, Sharing};
+use crate::lane::Lane;
+use crate::timing;
+use crate::wire::{LedgerMessage, Query};
+
+/// A transfer that lost to an older one soon wins, so it backs off only after this many tries.
+const PROMPT_TRIES: u8 = 8;
+
+/// Only a first sending may use `sharing`. A later one may be because the shared question was lost.
+pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at: usize) {
+    let Stage::Asking(asking) = &mut call.stage else { return };
+    let group = asking.parts[at].group;
+    let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
+    let sent = nearby.or_else(|| lane.route(group)).map(|to| {
+        let query = asking.query(&call.request, call.is_hasty, group);
+        let id = match (&query, sharing) {
+            (&Query::Balances { ref wallets, wait }, Some(sharing))
+                if let ([wallet], None) = (&wallets[..], nearby) =>
+            {
+                let question = Question { wallet: *wallet, at: call.stamp, waits: wait };
+                sharing.ask(question, call.id, lane.now)
+            }
+            _ => Some(call.id),
+        };
+        match id {
+            Some(id) => {
+                lane.ask(to, group, LedgerMessage::Ask { call: id, stamp: call.stamp, query })
+            }
+            None => {
+                lane.counters.reads_shared += 1;
+                lane.sent_now(group)
+            }
+        }
+    });
+    let part = &mut asking.parts[at];
+    (part.sent, part.nearby) = (sent, nearby.is_some());
+}
+
+pub fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
+    let Stage::Asking(asking) = &mut call.stage else { return false };
+    let part = &mut asking.parts[at];
+    // The gaps double, so a request that is stuck for its whole life is repeated four times.
+    let waited = part.sent.map_or(Span::ZERO, |sent| sent.at() - call.arrived);
+    let patience = if part.nearby { timing::SILENCE } else { timing::RESEND.max(waited) };
+    let due = !part.answered
+        && lane.now >= part.not_before
+        && lane.should_resend(part.group, part.sent, patience);
+    if due {
+        lane.counters.resends += 1;
+        if std::mem::take(&mut part.nearby) {
+            lane.watch_nearby_replica(part.group);
+        }
+        send(lane, None, call, at);
+    }
+    due
+}
+
+/// The most to wait after being told `tries` times to ask again.
+pub fn backoff(request: &Request, tries: u8, age: Span) -> Span {
+    match request {
+        // No failover takes this long, so it is waiting for something that is overloaded or gone.
+        Request::Transfer(_) if age > timing::ATTEMPT => timing::RESEND,
+        Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
+        // The leader is full, which more asking would only make worse.
+        _ => timing::SWEEP * (1 << tries.min(7)),
+    }
+}
