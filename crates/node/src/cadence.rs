@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use meridian_engine::FEW_NODES;
@@ -18,13 +18,33 @@ const fn micros(micros: u64) -> Duration {
     Duration::from_micros(micros)
 }
 
-/// Each from brisk to thrifty. The wave only doubles, so that the waves of all nodes still meet.
-pub const WAVE: Duration = micros(4_500);
-const LINGER: [Duration; 2] = [micros(900), micros(2_000)];
-const PACE: [Duration; 2] = [micros(250), micros(2_000)];
+/// One end of the dial.
+struct Setting {
+    /// Each is a multiple of the brisk one, so that the waves of all nodes still meet.
+    wave: Duration,
+    linger: Duration,
+    pace: Duration,
+    per_write: Duration,
+}
+
+const fn setting([wave, linger, pace, per_write]: [u64; 4]) -> Setting {
+    Setting {
+        wave: micros(wave),
+        linger: micros(linger),
+        pace: micros(pace),
+        per_write: micros(per_write),
+    }
+}
+
+const BRISK: Setting = setting([4_500, 900, 250, 50]);
+const THRIFTY: Setting = setting([9_000, 2_000, 2_000, 500]);
+/// In a cluster this large a node has a few requests in a wave, and they reach a group far apart. So
+/// nearly all that it spends is on packets and syncs, and longer waits still pay.
+const VAST_ABOVE: usize = 64;
+const THRIFTY_IF_VAST: Setting = setting([18_000, 15_000, 4_000, 1_000]);
+pub const WAVE: Duration = BRISK.wave;
 /// The least pace under a heavy load, where a wake-up brings more work than this anyway.
 const HEAVY_PACE: Duration = micros(600);
-const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
 
 const WEIGHING: Duration = Duration::from_millis(200);
 /// Beyond this share of the host's CPU, threads begin to queue for a core.
@@ -56,7 +76,7 @@ pub struct Cadence {
     thrift: AtomicU32,
     is_pressed: AtomicBool,
     is_heavy: AtomicBool,
-    has_many_nodes: AtomicBool,
+    nodes: AtomicUsize,
 }
 
 impl Cadence {
@@ -79,11 +99,11 @@ impl Cadence {
     }
 
     pub fn has_many_nodes(&self) -> bool {
-        self.has_many_nodes.load(Relaxed)
+        self.nodes.load(Relaxed) > FEW_NODES
     }
 
     pub fn wave(&self) -> Duration {
-        self.fixed.wave.unwrap_or(if self.is_pressed() { 2 * WAVE } else { WAVE })
+        self.fixed.wave.unwrap_or(if self.is_pressed() { self.thrifty().wave } else { WAVE })
     }
 
     /// Whether the wave is the usual one, and transfers may skip some.
@@ -98,12 +118,12 @@ impl Cadence {
     }
 
     pub fn linger(&self, least: Duration) -> Duration {
-        self.fixed.linger.unwrap_or_else(|| self.between(LINGER).max(least))
+        self.fixed.linger.unwrap_or_else(|| self.between(|it| it.linger).max(least))
     }
 
     pub fn pace(&self) -> Duration {
         let least = if self.is_heavy.load(Relaxed) { HEAVY_PACE } else { Duration::ZERO };
-        self.fixed.pace.unwrap_or_else(|| self.between(PACE).max(least))
+        self.fixed.pace.unwrap_or_else(|| self.between(|it| it.pace).max(least))
     }
 
     /// Whether requests come so fast that the waves have been lengthened.
@@ -113,17 +133,21 @@ impl Cadence {
 
     pub fn per_write(&self) -> Duration {
         let fixed = self.fixed.writes_per_s.map(|writes| Duration::from_secs(1) / writes);
-        fixed.unwrap_or_else(|| self.between(PER_WRITE))
+        fixed.unwrap_or_else(|| self.between(|it| it.per_write))
     }
 
-    fn between(&self, [brisk, thrifty]: [Duration; 2]) -> Duration {
-        brisk + (thrifty - brisk).mul_f32(self.thrift())
+    fn thrifty(&self) -> &'static Setting {
+        if self.nodes.load(Relaxed) > VAST_ABOVE { &THRIFTY_IF_VAST } else { &THRIFTY }
+    }
+
+    fn between(&self, part: impl Fn(&Setting) -> Duration) -> Duration {
+        part(&BRISK) + (part(self.thrifty()) - part(&BRISK)).mul_f32(self.thrift())
     }
 
     /// `busy` is the share of the host's CPU that was not idle, which includes what was stolen.
     fn weigh(&self, busy: f32, nodes: usize) {
-        self.has_many_nodes.store(nodes > FEW_NODES, Relaxed);
-        let excess = if nodes > FEW_NODES { busy - BUSY_WANTED } else { -1.0 };
+        self.nodes.store(nodes, Relaxed);
+        let excess = if self.has_many_nodes() { busy - BUSY_WANTED } else { -1.0 };
         let thrift =
             (self.thrift() + excess * if excess > 0.0 { RISE } else { FALL }).clamp(0., 1.);
         let threshold = if self.is_pressed() { LONG_WAVE_UNTIL } else { LONG_WAVE_FROM };
@@ -150,7 +174,7 @@ mod tests {
     /// The host's load after a minute, if at the brisk cadence its packets would take `packets` of it.
     fn settle(cadence: &Cadence, nodes: usize, work: f32, packets: f32) -> f32 {
         let busy =
-            || (work + packets * PER_WRITE[0].div_duration_f32(cadence.per_write())).min(1.0);
+            || (work + packets * BRISK.per_write.div_duration_f32(cadence.per_write())).min(1.0);
         (0..300).for_each(|_| cadence.weigh(busy(), nodes));
         busy()
     }
@@ -163,7 +187,9 @@ mod tests {
         assert!((settle(&cadence, 48, 0.2, 1.0) - BUSY_WANTED).abs() < 0.05);
         assert_eq!(cadence.wave(), WAVE);
         settle(&cadence, 48, 0.2, 0.1);
-        assert_eq!((cadence.pace(), cadence.linger(Duration::ZERO)), (PACE[0], LINGER[0]));
+        assert_eq!((cadence.pace(), cadence.linger(Duration::ZERO)), (BRISK.pace, BRISK.linger));
+        settle(&cadence, 600, 0.7, 1.0);
+        assert_eq!((cadence.wave(), cadence.with_clients()), (4 * WAVE, 4 * WAVE));
     }
 
     #[test]
