@@ -19,24 +19,15 @@ pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at:
     let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
     let sent = nearby.or_else(|| lane.route(group)).map(|to| {
         let query = asking.query(&call.request, call.is_hasty, group);
-        let id = match (&query, sharing) {
-            (&Query::Balances { ref wallets, wait }, Some(sharing))
-                if let ([wallet], None) = (&wallets[..], nearby) =>
-            {
-                let question = Question { wallet: *wallet, at: call.stamp, waits: wait };
-                sharing.ask(question, call.id, lane.now)
-            }
-            _ => Some(call.id),
-        };
-        match id {
-            Some(id) => {
-                lane.ask(to, group, LedgerMessage::Ask { call: id, stamp: call.stamp, query })
-            }
-            None => {
-                lane.counters.reads_shared += 1;
-                lane.sent_now(group)
-            }
+        if let (Query::Balances { wallets, wait }, Some(sharing), None) = (&query, sharing, nearby)
+            && let [wallet] = wallets[..]
+            && let question = (Question { wallet, at: call.stamp, waits: *wait })
+            && sharing.joins(question, (call.id, group), lane.now)
+        {
+            lane.counters.reads_shared += 1;
+            return lane.sent_now(group);
         }
+        lane.ask(to, group, LedgerMessage::Ask { call: call.id, stamp: call.stamp, query })
     });
     let part = &mut asking.parts[at];
     (part.sent, part.nearby) = (sent, nearby.is_some());

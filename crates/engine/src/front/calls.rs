@@ -9,18 +9,7 @@ use crate::wire::{CallId, Query};
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;
-const SLOTS: usize = 1 << SLOT_BITS;
-/// The last slot is never used. Its ids are for questions that calls [share](super::sharing).
-pub const CALLS_MAX: usize = SLOTS - 1;
-
-pub fn shared_id(count: u64) -> CallId {
-    count << SLOT_BITS | CALLS_MAX as u64
-}
-
-#[inline]
-pub fn is_shared(id: CallId) -> bool {
-    id as usize % SLOTS == CALLS_MAX
-}
+pub const CALLS_MAX: usize = 1 << SLOT_BITS;
 
 pub struct Call {
     pub id: CallId,
@@ -187,26 +176,26 @@ impl Calls {
 
     #[inline]
     pub fn get(&mut self, id: CallId) -> Option<&mut Call> {
-        self.slots.get_mut(id as usize % SLOTS)?.as_mut().filter(|call| call.id == id)
+        self.slots.get_mut(id as usize % CALLS_MAX)?.as_mut().filter(|call| call.id == id)
     }
 
     #[inline]
     pub fn prefetch(&self, id: CallId) {
-        self.slots.get(id as usize % SLOTS).inspect(|slot| prefetch_whole(*slot));
+        self.slots.get(id as usize % CALLS_MAX).inspect(|slot| prefetch_whole(*slot));
     }
 
     /// Drops the call where it lies, and returns its ticket and when it arrived.
     #[inline]
     pub fn finish(&mut self, id: CallId) -> (Ticket, Monotonic) {
         let &mut Call { ticket, arrived, .. } = self.get(id).expect("a call ends once");
-        let slot = id as usize % SLOTS;
+        let slot = id as usize % CALLS_MAX;
         (self.slots[slot], self.look_at[slot]) = (None, Monotonic::MAX);
         self.free.push(slot as u32);
         (ticket, arrived)
     }
 
     pub fn remove(&mut self, id: CallId) -> Option<Call> {
-        let slot = id as usize % SLOTS;
+        let slot = id as usize % CALLS_MAX;
         let call = self.slots.get_mut(slot)?.take_if(|call| call.id == id)?;
         self.free.push(slot as u32);
         Some(call)
@@ -214,7 +203,7 @@ impl Calls {
 
     /// From now on every sweep looks at it.
     pub fn watch(&mut self, id: CallId) {
-        self.look_at[id as usize % SLOTS] = Monotonic::ZERO;
+        self.look_at[id as usize % CALLS_MAX] = Monotonic::ZERO;
     }
 
     pub fn due_by(&mut self, time: Monotonic) -> impl Iterator<Item = &mut Call> {

@@ -26,7 +26,7 @@ use crate::ports::{Effect, Safeguard, Serial, Ticket};
 use crate::timing;
 use crate::wire::{Answer, CallId};
 use asking::{backoff, resend_if_due, send};
-use calls::{CALLS_MAX, Call, Calls, Stage, is_shared};
+use calls::{CALLS_MAX, Call, Calls, Stage};
 use lead::Lead;
 use sharing::Sharing;
 use window::Window;
@@ -51,10 +51,9 @@ pub struct Front {
 impl Front {
     pub fn new(lane: &mut Lane) -> Self {
         assert!(lane.config.limits.requests <= CALLS_MAX);
-        let count = lane.rng.random();
         Self {
-            calls: Calls::new(count),
-            sharing: Sharing::new(count),
+            calls: Calls::new(lane.rng.random()),
+            sharing: Sharing::new(),
             window: Window::new(
                 lane.profile.admitted_latency,
                 lane.config.limits.requests,
@@ -204,11 +203,12 @@ impl Front {
         after: Timestamp,
         answer: Answer,
     ) {
-        if is_shared(id) {
-            for id in self.sharing.take(id) {
+        if !matches!(answer, Answer::Outcome(_))
+            && let Some(sharers) = self.sharing.take((id, group))
+        {
+            for id in sharers {
                 self.answered(lane, from, group, id, after, answer.clone());
             }
-            return;
         }
         let Some(call) = self.calls.get(id) else { return };
         let Stage::Asking(asking) = &mut call.stage else { return };

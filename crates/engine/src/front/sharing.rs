@@ -3,14 +3,13 @@
 //! All the reads of a wave have the same stamp, and a popular wallet is in dozens of them. Its
 //! leader, which has the most to do in the cluster, then gets two questions from each lane.
 //!
-//! A shared question is never sent again. Each of its reads counts as having sent its own, and
-//! repeats that if no answer comes. So nothing here can do worse than lose a message.
+//! Each read that shares a question counts as having sent its own, and repeats that if no answer
+//! comes. So nothing here can do worse than lose a message.
 
-use meridian_model::WalletId;
+use meridian_model::{GroupId, WalletId};
 use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
-use super::calls::shared_id;
 use crate::timing;
 use crate::wire::CallId;
 
@@ -25,68 +24,73 @@ pub struct Question {
     pub waits: bool,
 }
 
-struct Shared {
+#[derive(Clone, Copy)]
+struct Asked {
+    question: Question,
+    /// The call that asked it second. The first is alone, so that most reads cost nothing here.
+    again_by: Option<CallId>,
+}
+
+struct Sharers {
     asked_at: Monotonic,
     calls: Vec<CallId>,
 }
 
 pub struct Sharing {
-    /// Lately asked, and under which id if it was asked twice.
-    recent: Box<[Option<(Question, Option<CallId>)>; RECENT]>,
-    open: FxHashMap<CallId, Shared>,
-    count: u64,
+    recent: Box<[Option<Asked>; RECENT]>,
+    /// By the call that asked for them.
+    open: FxHashMap<(CallId, GroupId), Sharers>,
 }
 
 impl Sharing {
-    /// `count` starts at random, so that an answer to an earlier boot fits no question of this one.
-    pub fn new(count: u64) -> Self {
-        Self { recent: Box::new([None; RECENT]), open: FxHashMap::default(), count }
+    pub fn new() -> Self {
+        Self { recent: Box::new([None; RECENT]), open: FxHashMap::default() }
     }
 
-    /// The id to ask under, or `None` if the answer is on its way already.
+    /// Returns whether the call can wait for another's answer, and need not ask.
     #[inline]
-    pub fn ask(&mut self, question: Question, call: CallId, now: Monotonic) -> Option<CallId> {
-        let recent = &mut self.recent[question.wallet as usize % RECENT];
-        let Some((_, id)) = recent.as_mut().filter(|(asked, _)| *asked == question) else {
-            *recent = Some((question, None));
-            return Some(call);
+    pub fn joins(&mut self, question: Question, part: (CallId, GroupId), now: Monotonic) -> bool {
+        let (recent, (call, group)) = (&mut self.recent[question.wallet as usize % RECENT], part);
+        let Some(asked) = recent.as_mut().filter(|asked| asked.question == question) else {
+            *recent = Some(Asked { question, again_by: None });
+            return false;
         };
-        if let Some(shared) = id.and_then(|id| self.open.get_mut(&id)) {
-            shared.calls.push(call);
-            return None;
+        if let Some(sharers) = asked.again_by.and_then(|by| self.open.get_mut(&(by, group))) {
+            sharers.calls.push(call);
+            return true;
         }
-        self.count = self.count.wrapping_add(1);
-        let id = *id.insert(shared_id(self.count));
-        self.open.insert(id, Shared { asked_at: now, calls: vec![call] });
-        Some(id)
+        asked.again_by = Some(call);
+        self.open.insert(part, Sharers { asked_at: now, calls: vec![] });
+        false
     }
 
-    /// The calls that an answer under this id is for.
-    pub fn take(&mut self, id: CallId) -> Vec<CallId> {
-        self.open.remove(&id).map_or_else(Vec::new, |shared| shared.calls)
+    /// The other calls that this one's answer is for.
+    #[inline]
+    pub fn take(&mut self, part: (CallId, GroupId)) -> Option<Vec<CallId>> {
+        self.open.remove(&part).map(|sharers| sharers.calls)
     }
 
     /// Forgets the questions that no call can still be waiting for.
     pub fn sweep(&mut self, now: Monotonic) {
-        self.open.retain(|_, shared| now - shared.asked_at <= timing::REQUEST_DEADLINE);
+        self.open.retain(|_, sharers| now - sharers.asked_at <= timing::REQUEST_DEADLINE);
     }
 }
 
 #[test]
 fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
-    let (mut sharing, now) = (Sharing::new(0), Monotonic::ZERO);
+    let (mut sharing, now) = (Sharing::new(), Monotonic::ZERO);
     let question = Question { wallet: 7, at: Timestamp::from_nanos(5), waits: true };
-    let shared = shared_id(1);
-    let asked = [1, 2, 3].map(|call| sharing.ask(question, call, now));
-    assert_eq!(asked, [Some(1), Some(shared), None]);
-    assert_eq!((sharing.take(shared), sharing.take(shared)), (vec![2, 3], vec![]));
-    assert_eq!(sharing.ask(question, 4, now), Some(shared_id(2)));
+    let joined = [1, 2, 3, 4].map(|call| sharing.joins(question, (call, 9), now));
+    assert_eq!(joined, [false, false, true, true]);
+    let taken = [(1, 9), (2, 8), (2, 9), (2, 9)].map(|part| sharing.take(part));
+    assert_eq!(taken, [None, None, Some(vec![3, 4]), None]);
+    assert!(!sharing.joins(question, (5, 9), now));
     for other in [
         Question { wallet: 7 + RECENT as WalletId, ..question },
         Question { at: Timestamp::from_nanos(6), ..question },
         Question { waits: false, ..question },
     ] {
-        sharing.ask(question, 5, now);
-        assert_eq!(sharing.ask(other, 6, now), Some(6));
+        assert!([6, 7, 8].map(|call| sharing.joins(question, (call, 9), now))[2]);
+        assert!(!sharing.joins(other, (9, 9), now));
     }
 }
