@@ -37,6 +37,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [handover](handover.md): why a node's return was felt, and what a handover costs.
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
 - [region-cut-at-600](region-cut-at-600.md): why losing a region at the full size melted down, and the bounds that stop it.
+- [short-of-cpu](short-of-cpu.md): timeouts that stretch, refusing by each leader's delay, and a smaller window that lost.
 - [hot-group-at-48](hot-group-at-48.md): what holds 48 nodes back: packets, hot groups and overload.
 - [lending](lending.md): leaders that move off slow and hot nodes by themselves, and how they are kept still.
 - [spreading-the-file](spreading-the-file.md): new epochs that reach every node, and a watcher that writes them.

@@ -35,3 +35,10 @@ The runs also showed a flaw that is not mended. One to three seconds after the l
 until its deadlines, which is near the budget's trickle for all the senders. So the budget had probably run dry. Our guess was that the oldest retries
 reach their deadline in flight and never return their token, but two scripted tests of that did not reproduce it. The older build slows
 in the same way, to 2,000 to 4,000 a second, so the window is not the cause.
+
+## The cause, found later
+The guess was right. Those tests' nodes probably answered too quickly: with 20 ms on the way, 2,094 of a backlog of 200,000 were served. Half of all retries
+came from the old end, which was at its deadline, so half of the tokens were lost in each round. Now an item in the last tenth of its deadline goes last.
+
+In `scripts/bench.sh overload --rate 700000 --seconds 15 --wallets 4000000`, one run each, the two seconds after the load confirmed 23,000 and 5,000 at `26a4fbc`, and
+825,000 and 809,000 at `29d7c6d`. 10.4M and 7.8M requests were missed.

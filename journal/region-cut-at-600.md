@@ -95,3 +95,5 @@ So the cut itself is survived, and the shortage of CPU after it is not. That may
 cluster stayed down after the region returned, where it should have refused the excess and carried the rest. Admission cannot do that here, because a
 node gets 400 requests a second and its window is never below 1,024. **That is the next thing to try:** a window that may close to tens when the groups are many.
 It is a guess from the code, and was not tested. 600 nodes of an earlier build on 48 VMs of 2 cores, offered 30,000/s with the distance simulated, fell over in the same way with no fault at all, so it takes no cut to reproduce.
+
+The guess was wrong. [short-of-cpu](short-of-cpu.md) has the causes.
