@@ -9,6 +9,8 @@ const fn ms(millis: i64) -> Span {
 
 /// Up to this size the links are so few that it is the transfers that cost, and not the packets.
 pub const FEW_NODES: usize = 5;
+/// Above this size, frames pass through relays unless the operator says otherwise.
+const DIRECT_NODES: usize = 64;
 
 /// The timeouts that depend on how far apart the nodes are.
 #[derive(Clone, Copy, Debug)]
@@ -23,23 +25,40 @@ pub struct Profile {
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
     /// grows whenever there is room, and well below every timeout.
     pub admitted_latency: Span,
+    /// The fewest requests that a lane lets in at once, however slow they are.
+    pub admitted_min: usize,
+    /// Whether fronts refuse requests for a slow leader. Among few nodes every request needs it.
+    pub sheds: bool,
 }
 
 impl Profile {
-    pub const ONE_REGION: Self =
-        Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40) };
+    pub const ONE_REGION: Self = Self {
+        silence: SILENCE,
+        starving: ms(12),
+        admitted_latency: ms(40),
+        admitted_min: 1_024,
+        sheds: false,
+    };
     /// Any host that is short of CPU lets its packets fill, and a healthy request may take 40 ms.
-    pub const MANY_NODES: Self = Self { admitted_latency: ms(100), ..Self::ONE_REGION };
+    pub const MANY_NODES: Self =
+        Self { admitted_latency: ms(100), ..Self::ONE_REGION };
     /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
     pub const ACROSS_REGIONS: Self =
-        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
+        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250), ..Self::ONE_REGION };
 
     pub fn of(topology: &Topology) -> Self {
-        match topology.nodes.iter().filter(|node| !node.retired).count() {
+        let nodes = topology.nodes.iter().filter(|node| !node.retired).count();
+        let profile = match nodes {
             _ if topology.sharding.regions > 1 => Self::ACROSS_REGIONS,
             ..=FEW_NODES => Self::ONE_REGION,
             _ => Self::MANY_NODES,
+        };
+        if nodes <= DIRECT_NODES {
+            return Self { sheds: nodes > FEW_NODES, ..profile };
         }
+        // Through the relays of thrifty hosts a healthy request may take 300 ms. And each of so many
+        // lanes gets so little that a window of a thousand would never be full.
+        Self { admitted_latency: ms(600), admitted_min: 32, sheds: true, ..profile }
     }
 }
 
@@ -90,6 +109,10 @@ pub const LEASE_RENEWAL: Span = ms(250);
 const _: () = assert!(LEASE.as_nanos() > LEASE_RENEWAL.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos());
 const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
+/// Timeouts stretch with the round trip to a peer, up to one of this length.
+pub const LAG_MAX: Span = ms(2_000);
+/// Beyond this, fronts refuse a share of the requests that need the peer.
+pub const DELAY_BEARABLE: Span = ms(400);
 /// The least [`Profile::silence`].
 pub const SILENCE: Span = ms(200);
 /// No timeout touches a request that is younger than this.

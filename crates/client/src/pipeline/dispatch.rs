@@ -25,9 +25,8 @@ use crate::retry::{Budget, FREE_MOVES, backoff};
 use crate::routes::{Destination, Routes};
 use crate::{Cause, Error, Options};
 
-/// How long a live node gets for one try, beyond two round trips, before another is asked too. It
-/// outlasts a shard's failover, and catches a node that hears its clients but not its peers.
-const PATIENCE: Span = Span::from_secs(1);
+/// In the last such part of its deadline, an item is unlikely to be answered in time.
+const LAST_SHARE: i64 = 10;
 
 /// How often silence and overdue tries are looked for while there is work.
 const TICK: Span = Span::from_millis(10);
@@ -240,7 +239,7 @@ impl<T> Dispatcher<T> {
         if link.state == State::Closed {
             dial(node, link);
         }
-        let overdue_at = (*now + PATIENCE + link.round_trip() * 2).min(pending.deadline);
+        let overdue_at = (*now + link.patience()).min(pending.deadline);
         link.queued.push_back(Try { key, overdue_at });
     }
 
@@ -336,8 +335,12 @@ impl<T> Dispatcher<T> {
         };
         self.budget.succeeded(current && pending.paid);
         self.courtesy.out -= usize::from(pending.resumed);
+        let took = self.now + self.deadline - pending.deadline;
         if pending.failures == 0 {
-            self.courtesy.first_try_took(self.now + self.deadline - pending.deadline);
+            self.courtesy.first_try_took(took);
+        }
+        if key.is_first_try() {
+            self.links[usize::from(node)].answer_took(took);
         }
         let Pending { tag, item, .. } = self.table.remove(key).expect("it was just found");
         self.completed.push(Completion { tag, item, result });
@@ -427,6 +430,9 @@ impl<T> Dispatcher<T> {
 
     /// If the budget allows, and from either end. The oldest are about to miss their deadline. The
     /// newest can still be quick, and should not all wait out an old backlog.
+    ///
+    /// One that expires on its way never returns its token, and at the old end of a long backlog
+    /// they all would. So those go last.
     fn retry_one(&mut self, of_refused: bool) -> bool {
         let queue = if of_refused { &mut self.refused } else { &mut self.parked };
         while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
@@ -435,7 +441,9 @@ impl<T> Dispatcher<T> {
         if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
             return false;
         }
-        let key = if self.rng.random() { queue.pop_front() } else { queue.pop_back() };
+        let oldest = self.table.get_mut(queue[0]).expect("the key is current");
+        let has_time = (oldest.deadline - self.now) * LAST_SHARE > self.deadline;
+        let key = if has_time && self.rng.random() { queue.pop_front() } else { queue.pop_back() };
         let key = key.expect("it is not empty");
         let pending = self.table.get_mut(key).expect("the key is current");
         (pending.paid, pending.resumed) = (true, of_refused);

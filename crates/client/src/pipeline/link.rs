@@ -12,6 +12,17 @@ use meridian_time::{Monotonic, Span};
 use super::table::Key;
 use crate::retry::{SHUN, SILENCE};
 
+/// How long a live node gets for one try, beyond two round trips, before another is asked too. It
+/// outlasts a shard's failover, and catches a node that hears its clients but not its peers.
+const PATIENCE: Span = Span::from_secs(1);
+
+/// A node gives up on a request by itself after about this much more.
+const SLOW_MAX: Span = Span::from_secs(4);
+
+/// In answers: how quickly a node is believed to have become slow, and to be quick again.
+const SLOWING: i64 = 4;
+const QUICKENING: i64 = 64;
+
 /// Longer than a healthy transfer in one region, so that there are few pings.
 const QUIET_BEFORE_PING: Span = Span::from_millis(40);
 
@@ -57,6 +68,8 @@ pub struct Link {
     /// When the unanswered ping, or the attempt to connect, began.
     asked_at: Option<Monotonic>,
     round_trip: Span,
+    /// About what its slower answers have lately taken.
+    slow_answer: Span,
 }
 
 impl Link {
@@ -72,8 +85,16 @@ impl Link {
         !self.queued.is_empty() || !self.flying.is_empty()
     }
 
-    pub fn round_trip(&self) -> Span {
-        self.round_trip
+    /// Where answers are slow the cluster is short of something, and a second try would cost it more.
+    pub fn patience(&self) -> Span {
+        PATIENCE + self.round_trip * 2 + (self.slow_answer * 2).min(SLOW_MAX)
+    }
+
+    #[inline]
+    pub fn answer_took(&mut self, took: Span) {
+        let change = (took - self.slow_answer).as_nanos();
+        let step = if change > 0 { change / SLOWING } else { change / QUICKENING };
+        self.slow_answer += Span::from_nanos(step);
     }
 
     /// Whether it is time to find out if a node whose connection broke is back.

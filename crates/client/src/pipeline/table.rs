@@ -20,6 +20,10 @@ pub const ITEMS_MAX: usize = SLOTS / 2;
 pub struct Key(pub u64);
 
 impl Key {
+    pub fn is_first_try(self) -> bool {
+        self.0 & TRY_MASK == 0
+    }
+
     fn slot(self) -> usize {
         self.0 as usize % SLOTS
     }

@@ -1,5 +1,6 @@
 //! The dispatcher against scripted nodes, in virtual time.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use meridian_api::{AnswersBuilder, pb};
@@ -112,6 +113,8 @@ struct World {
     wires: Nodes,
     /// With how long each took.
     done: Vec<(Span, Completion<Monotonic>)>,
+    /// What the nodes said in each of the last few milliseconds, which has yet to arrive.
+    on_the_way: VecDeque<Vec<(NodeId, Event)>>,
 }
 
 impl World {
@@ -129,6 +132,7 @@ impl World {
             topology,
             wires: Nodes { nodes, events: Vec::new(), hints: Default::default() },
             done: Vec::new(),
+            on_the_way: VecDeque::new(),
         }
     }
 
@@ -153,7 +157,8 @@ impl World {
             if matches!(self.wires.nodes[0].mood, Mood::Finishing(_)) {
                 self.wires.answer(0);
             }
-            let (now, events) = (self.now, std::mem::take(&mut self.wires.events));
+            self.on_the_way.push_back(std::mem::take(&mut self.wires.events));
+            let (now, events) = (self.now, self.on_the_way.pop_front().unwrap());
             self.dispatcher.turn(
                 now,
                 events,
@@ -375,4 +380,34 @@ fn new_items_are_quick_again_as_soon_as_a_surge_ends_and_its_backlog_takes_the_s
     world.slowest_success();
     let later = world.done.iter().filter(|(_, done)| done.tag > calm_from);
     assert!(later.map(|&(took, _)| took).max() < Some(Span::from_millis(25)));
+}
+
+#[test]
+fn a_backlog_whose_oldest_are_expiring_still_drains_at_full_speed() {
+    let mut world = World::new();
+    world.on_the_way.resize_with(20, Vec::new);
+    world.set_all(overloaded(50));
+    let load = vec![world.transfer_to(0); 20];
+    world.run(10_500, || load.clone());
+    world.set_all(Mood::Healthy);
+    world.done.clear();
+    world.run(10_000, Vec::new);
+    let served = world.done.iter().filter(|(_, done)| done.result.is_ok()).count();
+    assert!(served > 150_000, "{served} of about 200,000");
+}
+
+#[test]
+fn a_node_that_is_slow_with_everything_is_soon_not_asked_twice() {
+    let mut world = World::new();
+    let item = world.transfer_to(0);
+    let round = |world: &mut World| {
+        let before: usize = world.received().iter().sum();
+        world.set_all(Mood::Holding);
+        world.run(100, || vec![item.clone()]);
+        world.run(1_500, Vec::new);
+        world.set_all(Mood::Healthy);
+        world.run(5, Vec::new);
+        world.received().iter().sum::<usize>() - before
+    };
+    assert_eq!([round(&mut world), round(&mut world)], [200, 100]);
 }

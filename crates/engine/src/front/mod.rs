@@ -6,6 +6,7 @@
 
 mod calls;
 mod lead;
+mod shedding;
 mod window;
 mod witness;
 
@@ -50,7 +51,7 @@ impl Front {
         Self {
             calls: Calls::new(lane.rng.random()),
             window: Window::new(
-                lane.profile.admitted_latency,
+                lane.profile,
                 lane.config.limits.requests,
                 lane.config.topology.sharding.groups,
             ),
@@ -72,7 +73,7 @@ impl Front {
     }
 
     pub fn topology_changed(&mut self, lane: &Lane) {
-        self.window.target = lane.profile.admitted_latency;
+        self.window.set_profile(lane.profile, lane.config.topology.sharding.groups);
         self.witnesses.choose(lane);
     }
 
@@ -82,6 +83,7 @@ impl Front {
             reply(lane, ticket, Reply::Failed(invalid.into()));
         } else if self.under_way() >= lane.config.limits.requests
             || !self.window.lets_queue(self.queue.len())
+            || shedding::sheds(lane, &request)
         {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         } else if self.queue.is_empty() && self.has_room(lane) {
@@ -221,7 +223,8 @@ impl Front {
             }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
-                part.not_before = lane.now + lane.jitter(backoff(&call.request, part.tries));
+                part.not_before = lane.now
+                    + lane.jitter(backoff(&call.request, part.tries, lane.now - call.arrived));
                 part.sent = None;
                 return self.calls.watch(id);
             }
@@ -332,7 +335,8 @@ impl Front {
         {
             reply(lane, ticket, Reply::Failed(OVERLOADED));
         }
-        self.window.adapt(lane.now, !self.queue.is_empty());
+        self.window.note_lag(lane.links.lags.usual());
+        self.window.adapt(lane.now, self.calls.len(), !self.queue.is_empty());
         self.window.stalled = 0;
         let (mut failed, mut resent) = (vec![], 0);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.clock.is_err();
@@ -424,8 +428,10 @@ fn resend_if_due(lane: &mut Lane, call: &mut Call, at: usize) -> bool {
 }
 
 /// The most to wait after being told `tries` times to ask again.
-fn backoff(request: &Request, tries: u8) -> Span {
+fn backoff(request: &Request, tries: u8, age: Span) -> Span {
     match request {
+        // No failover takes this long, so it is waiting for something that is overloaded or gone.
+        Request::Transfer(_) if age > timing::ATTEMPT => timing::RESEND,
         Request::Transfer(_) => timing::SWEEP * tries.saturating_sub(PROMPT_TRIES).min(10).into(),
         // The leader is full, which more asking would only make worse.
         _ => timing::SWEEP * (1 << tries.min(7)),
@@ -436,7 +442,9 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
     let age = lane.now - call.arrived;
     match (&call.stage, lane.clock) {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
-        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE => Some(Refusal::NoWitness.into()),
+        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 => {
+            Some(Refusal::NoWitness.into())
+        }
         // With our gate shut, the client does better to ask another node.
         _ if age > timing::REQUEST_DEADLINE
             || lane.now - lane.clock_well_at > timing::CLOCK_GRACE =>

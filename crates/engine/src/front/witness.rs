@@ -97,7 +97,7 @@ impl Witnesses {
             self.waiting_since = None;
             return Span::MAX;
         }
-        let patience = (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX);
+        let patience = (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.links.lags.usual();
         let new_calls = self.waiting.back().is_some_and(|&(round, _)| round > self.round);
         match self.waiting_since {
             Some(since) if lane.now - since >= patience => {

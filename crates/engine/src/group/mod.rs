@@ -292,7 +292,7 @@ impl<B: Book> Group<B> {
         if let Some(mut leader) = self.leader(lane) {
             leader.give_up_hopes();
         }
-        if let Some(entry) = self.tenure.as_mut().and_then(|tenure| tenure.take_batch()) {
+        if let Some(entry) = self.tenure.as_mut().and_then(|tenure| tenure.take_batch(lane.now)) {
             self.replica.propose(lane, entry);
             if std::mem::take(&mut self.has_far_guest) {
                 self.replica.announce_when_saved();

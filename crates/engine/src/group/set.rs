@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use meridian_model::{Endpoint, GroupId};
+use meridian_time::Span;
 use rustc_hash::FxHashMap;
 
 use super::Group;
@@ -221,6 +222,9 @@ impl<D: Disk> Groups<D> {
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let mut handovers =
             if lane.clock.is_ok() { 1 + self.hosted.len() / 32 } else { usize::MAX };
+        let tenures = self.iter().filter_map(|group| group.tenure.as_ref());
+        let backlog = tenures.map(|tenure| tenure.backlog(lane.now)).max();
+        lane.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.now);
         self.weigh(lane);
         self.each(|group| group.tick(lane, &mut handovers));
         if handovers > 0 {

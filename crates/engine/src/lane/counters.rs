@@ -15,7 +15,7 @@ macro_rules! counters {
 }
 
 counters! {
-    confirmed declined openings reads refused queued unknown conflicts invalid
+    confirmed declined openings reads refused queued shed_for_delay unknown conflicts invalid
     transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
     hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions resyncs gate_pings leader_searches bypasses resends

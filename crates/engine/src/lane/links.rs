@@ -8,6 +8,7 @@ use meridian_model::{Endpoint, prefetch_end};
 use meridian_time::{Monotonic, Span, Timestamp};
 use rustc_hash::FxHashMap;
 
+use super::lag::{Lags, Pace};
 use crate::ports::Effect;
 use crate::timing;
 use crate::wire::{self, BootId, Burden, Fitness, Header, Message};
@@ -31,6 +32,7 @@ struct Link {
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
+    pace: Pace,
     fitness: Fitness,
     burden: Burden,
     /// Since when its frames have come without a gap, and said that it is fit.
@@ -40,6 +42,7 @@ struct Link {
 pub struct Links {
     boot: BootId,
     silence: Span,
+    pub lags: Lags,
     sequence: u64,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
@@ -53,6 +56,7 @@ impl Links {
         Self {
             boot,
             silence,
+            lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: 0,
             links: FxHashMap::default(),
             filling: vec![],
@@ -99,6 +103,7 @@ impl Links {
         }
         link.heard_at = now;
         link.pinged = None;
+        self.lags.hear(&mut link.pace, header, now);
         let current = header.from_boot == link.boot && header.to_boot == self.boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {
@@ -142,13 +147,13 @@ impl Links {
     /// Only an ignored ping counts. A live peer may sit on a question for long, and in a large
     /// cluster the two may have nothing else to say to each other.
     pub fn watch(&mut self, peer: Endpoint, now: Monotonic) -> bool {
-        let patience = self.patience();
+        let patience = self.patience() + self.lag(peer, now) * 2;
         let link = self.links.entry(peer).or_default();
         if now - link.heard_at <= patience {
             return false;
         }
         // A ping from long ago tells of an old fault.
-        let recent = link.pinged.filter(|&(_, last)| now - last < self.silence * 2);
+        let recent = link.pinged.filter(|&(_, last)| now - last < patience * 4);
         let first = recent.map_or(now, |(first, _)| first);
         if recent.is_none_or(|(_, last)| now - last > patience) {
             link.pinged = Some((first, now));
@@ -157,7 +162,16 @@ impl Links {
         now - first >= patience
     }
 
-    /// How long a question, and then a ping, may go unanswered.
+    pub(super) fn pace(&self, peer: Endpoint) -> Option<&Pace> {
+        self.links.get(&peer).map(|link| &link.pace)
+    }
+
+    /// How much longer a round trip to `peer` takes than the fixed timeouts allow for.
+    pub fn lag(&self, peer: Endpoint, now: Monotonic) -> Span {
+        self.lags.of(self.pace(peer), now)
+    }
+
+    /// How long a question, and then a ping, may go unanswered if there is no lag.
     pub fn patience(&self) -> Span {
         Span::from_nanos(self.silence.as_nanos() / 2)
     }
@@ -181,6 +195,7 @@ impl Links {
     /// Returns how many frames, and bytes, it sent.
     pub fn flush(
         &mut self,
+        now: Monotonic,
         earliest: Timestamp,
         fitness: Fitness,
         burden: Burden,
@@ -194,11 +209,21 @@ impl Links {
             }
         }
         let (mut frames, mut bytes) = (0, 0);
+        let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
-            let (from_boot, to_boot) = (self.boot, self.links[&to].boot);
-            let header =
-                Header { from_boot, to_boot, sequence: self.sequence, earliest, fitness, burden };
+            let (link, from_boot, sequence) = (&self.links[&to], self.boot, self.sequence);
+            let (to_boot, echo) = (link.boot, link.pace.echo(now));
+            let header = Header {
+                from_boot,
+                to_boot,
+                sequence,
+                earliest,
+                fitness,
+                burden,
+                echo,
+                backlog_ms,
+            };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
             bytes += frame.len() as u64;

@@ -4,6 +4,7 @@ mod balance;
 mod counters;
 mod gate;
 mod haste;
+mod lag;
 mod linger;
 mod links;
 mod routes;
@@ -127,7 +128,7 @@ impl Lane {
         }
         let earliest = self.clock.map_or(Timestamp::ZERO, |interval| interval.earliest);
         let (frames, bytes) =
-            self.links.flush(earliest, self.fitness(), self.balance.burden(), effects);
+            self.links.flush(self.now, earliest, self.fitness(), self.balance.burden(), effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);

@@ -15,6 +15,10 @@ use crate::wire::{LedgerMessage, Message};
 
 /// These last longer than an election. After so many it may be a relay that loses them.
 const RELAYED_PROBES: u32 = 3;
+/// An answer may itself wait for a round of replication, and that for another transfer's.
+const DELAYS: i64 = 4;
+/// Where everything is slow, more connections only make smaller packets.
+const BYPASS_LAGS: i64 = 20;
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -119,7 +123,8 @@ impl Lane {
         Sent { at: self.now, version: self.routes.routes[group as usize].version }
     }
 
-    /// Whether a question that is still unanswered should be sent now.
+    /// Whether a question that is still unanswered should be sent now. `patience` is for a leader
+    /// with no delay.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
         if age > self.links.patience()
@@ -131,8 +136,10 @@ impl Lane {
             self.routes.routes[group as usize].silent = Some(leader);
         }
         let version = self.routes.routes[group as usize].version;
-        self.route(group).is_some()
-            && (age > patience || sent.is_some_and(|s| s.version != version))
+        self.route(group).is_some_and(|leader| {
+            sent.is_some_and(|sent| sent.version != version)
+                || age > patience && age > patience + self.delay_at(leader) * DELAYS
+        })
     }
 
     /// `peer` turned out not to lead the group.
@@ -173,13 +180,16 @@ impl Lane {
         let route = &mut self.routes.routes[group as usize];
         if self.now >= route.probe_after {
             let gap = (timing::PROBE * (1 << route.probes.min(16))).min(timing::PROBE_MAX);
-            route.probe_after = self.now + gap;
+            let lag =
+                route.silent.map_or(self.links.lags.usual(), |it| self.links.lag(it, self.now));
+            route.probe_after = self.now + gap + lag;
             route.probes = route.probes.saturating_add(1);
             let bypass = route.probes > RELAYED_PROBES && self.now >= self.routes.bypass_after;
             if bypass {
                 self.counters.bypasses += 1;
                 // The jitter keeps one search from always coming just ahead of another.
-                self.routes.bypass_after = self.now + timing::BYPASS + self.jitter(timing::BYPASS);
+                let rest = timing::BYPASS + self.links.lags.usual() * BYPASS_LAGS;
+                self.routes.bypass_after = self.now + rest + self.jitter(timing::BYPASS);
             }
             for to in self.possible_replicas(group) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });

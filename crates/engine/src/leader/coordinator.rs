@@ -12,7 +12,7 @@
 use meridian_model::{
     Admission, Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict,
 };
-use meridian_time::{Monotonic, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::admission::Underway;
 use super::holds::{Claimant, Ruling};
@@ -354,8 +354,10 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             let patience = if stranded { timing::ATTEMPT_STRANDED } else { timing::ATTEMPT };
+            let age = self.lane.now - attempt.opened_at;
             // Only its opener may time an attempt out: for all a successor knows, it was confirmed.
-            if !attempt.inherited && self.lane.now - attempt.opened_at > patience {
+            if !attempt.inherited && age > patience && age > patience + attempt.delay(self.lane) * 2
+            {
                 timed_out.push(serial);
             }
         }
@@ -396,6 +398,14 @@ impl Attempt {
             participants,
             ending: None,
         }
+    }
+
+    /// Of the slowest leader whose vote it lacks, or our own.
+    fn delay(&self, lane: &Lane) -> Span {
+        let own = lane.links.lags.usual().max(lane.links.lags.own_backlog());
+        let missing = self.participants.iter().filter(|it| !it.prepared);
+        let leaders = missing.filter_map(|it| lane.routes.leader(it.group));
+        leaders.map(|it| lane.delay_at(it)).fold(own, Span::max)
     }
 
     fn has_all_votes(&self) -> bool {

@@ -111,6 +111,8 @@ pub struct Tenure {
     batches_proposed: u64,
     batches_applied: u64,
     batches_at_sweep: u64,
+    /// For each batch that is yet to be applied.
+    proposed_at: VecDeque<Monotonic>,
     then: VecDeque<(u64, Then)>,
 }
 
@@ -160,6 +162,7 @@ impl Tenure {
             batches_proposed: 0,
             batches_applied: 0,
             batches_at_sweep: 0,
+            proposed_at: VecDeque::new(),
             then: VecDeque::new(),
         });
         Leader { tenure: &mut tenure, ledger, lane }.inherit();
@@ -175,6 +178,11 @@ impl Tenure {
         self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
     }
 
+    /// How long its oldest entry has been waiting for a majority.
+    pub fn backlog(&self, now: Monotonic) -> Span {
+        self.proposed_at.front().map_or(Span::ZERO, |&at| now - at)
+    }
+
     pub fn batch_is_full(&self) -> bool {
         self.batch.len() >= ENTRY_BYTES_SOFT
     }
@@ -188,12 +196,13 @@ impl Tenure {
     }
 
     /// The next entry. It must be proposed, or the tenure ended.
-    pub fn take_batch(&mut self) -> Option<Vec<u8>> {
+    pub fn take_batch(&mut self, now: Monotonic) -> Option<Vec<u8>> {
         if !self.batch_is_due() {
             return None;
         }
         self.batch_awaited = false;
         self.batches_proposed += 1;
+        self.proposed_at.push_back(now);
         self.most_under_way = self.most_under_way.max(self.transfers.len() + self.guests.len());
         Some(self.batch.take())
     }
@@ -297,6 +306,7 @@ impl<B: Book> Leader<'_, B> {
     /// The oldest batch that this tenure proposed has been applied to the ledger.
     pub fn applied(&mut self) {
         self.tenure.batches_applied += 1;
+        self.tenure.proposed_at.pop_front();
         self.tenure.reads_stirred = true;
         let applied = self.tenure.batches_applied;
         let due = self.tenure.then.partition_point(|(batch, _)| *batch <= applied);

@@ -17,6 +17,8 @@ use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
 
 /// A stamp is ahead of true time by an interval's width and the front's lead at most.
 const STAMP_AHEAD_MAX: Span = Span::from_millis(50);
+/// An owner that says nothing is waiting for a third group, which more asking does not hurry.
+const INQUIRY_DOUBLINGS: u8 = 2;
 
 pub struct Guest {
     /// Who waits for our vote.
@@ -36,6 +38,7 @@ enum Stage {
     Prepared {
         prepare: PrepareNumber,
         asked: Option<Sent>,
+        inquiries: u8,
         /// An earlier leader may have voted for a rider whose credits we have yet to hear of.
         committed: Option<Timestamp>,
     },
@@ -47,7 +50,7 @@ impl Guest {
     }
 
     pub fn inherited(prepare: PrepareNumber) -> Self {
-        Self::new(None, Stage::Prepared { prepare, asked: None, committed: None })
+        Self::new(None, Stage::Prepared { prepare, asked: None, inquiries: 0, committed: None })
     }
 
     #[inline]
@@ -247,7 +250,7 @@ impl<B: Book> Leader<'_, B> {
         };
         let stamp = self.ledger.prepared(prepare).stamp;
         let asked = Some(self.lane.sent_now(attempt.owner));
-        guest.stage = Stage::Prepared { prepare, asked, committed: None };
+        guest.stage = Stage::Prepared { prepare, asked, inquiries: 0, committed: None };
         if let Some(committed) = result {
             self.lane.counters.results_ahead += u64::from(committed.is_some());
             self.resolve(attempt, committed);
@@ -333,10 +336,15 @@ impl<B: Book> Leader<'_, B> {
     pub(super) fn sweep_guests(&mut self) {
         let participant = self.group();
         for (attempt, guest) in &mut self.tenure.guests {
-            if let Stage::Prepared { prepare, asked, .. } = &mut guest.stage
-                && self.lane.should_resend(attempt.owner, *asked, timing::INQUIRY)
+            if let Stage::Prepared { prepare, asked, inquiries, .. } = &mut guest.stage
+                && self.lane.should_resend(
+                    attempt.owner,
+                    *asked,
+                    timing::INQUIRY * (1 << *inquiries),
+                )
             {
                 self.lane.counters.inquiries += 1;
+                *inquiries = (*inquiries + 1).min(INQUIRY_DOUBLINGS);
                 let (serial, identity) =
                     (attempt.serial, self.ledger.prepared(*prepare).body.identity());
                 let inquiry = LedgerMessage::Inquire { serial, participant, identity };

@@ -64,10 +64,9 @@ impl Replica {
     }
 
     fn beat(&mut self, lane: &mut Lane) {
-        let heard = self.electorate().filter(|&it| self.heard_within(lane, it, timing::QUORUM));
-        if heard.count() <= self.electorate().count() / 2
-            && lane.now - self.led_since > timing::QUORUM
-        {
+        let patience = timing::QUORUM + lane.links.lags.usual();
+        let heard = self.electorate().filter(|&it| self.heard_within(lane, it, patience));
+        if heard.count() <= self.electorate().count() / 2 && lane.now - self.led_since > patience {
             lane.counters.quorum_lost += 1;
             lane.note(self.group, self.term(), "stepping down: no majority answers");
             self.raft.raft.become_follower(self.term(), INVALID_ID);
@@ -122,8 +121,9 @@ impl Replica {
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Lane) {
-        self.election_at =
-            lane.now + timing::ELECTION + timing::ELECTION_STAGGER * self.place_in_line(lane);
+        let wait = timing::ELECTION + timing::ELECTION_STAGGER * self.place_in_line(lane);
+        // Where all are slow, so would the next leader be, and a change would only add to it.
+        self.election_at = lane.now + wait + lane.links.lags.usual();
     }
 
     /// After a start there may be no leader to wait for, so the first in line tries at once. If

@@ -68,6 +68,8 @@ impl Scene {
         let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
         let header = Header {
             burden: Default::default(),
+            echo: Default::default(),
+            backlog_ms: 0,
             from_boot: 1,
             to_boot: 0,
             sequence: 0,

@@ -31,6 +31,22 @@ pub struct Header {
     pub earliest: Timestamp,
     pub fitness: Fitness,
     pub burden: Burden,
+    pub echo: Echo,
+    /// How much longer than usual the sender's entries take to commit.
+    pub backlog_ms: u16,
+}
+
+/// For timing the round trip: see `Pace`. Each is in wrapping milliseconds of one lane's time.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Echo {
+    pub sent: u16,
+    /// When the receiver sent its last frame, plus the time since that arrived.
+    pub yours: u16,
+}
+
+impl Echo {
+    /// For `yours`. A real time that happens to be this only costs a sample.
+    pub const NONE: u16 = 0;
 }
 
 /// How much a lane has to do: see `Balance`.
@@ -61,7 +77,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 44;
+    pub const BYTES: usize = 50;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -1,6 +1,8 @@
-//! What a lane is told of its load. A turn takes no simulated time, so the load is made up: each
-//! byte that the lane sends or receives has a price. The engine counts its work in another way, and
-//! so its forecasts are only roughly right, as on a real machine.
+//! A turn takes no simulated time, so the use of CPU is made up: each byte that is sent or received
+//! has a price. A [`Meter`] only tells a lane of it, and a [`Core`] makes frames wait for it.
+//!
+//! The engine counts its work in another way, and so its forecasts are only roughly right, as on a
+//! real machine.
 
 use meridian_engine::{Load, Percent};
 use meridian_time::{Span, Timestamp};
@@ -36,4 +38,25 @@ impl Meter {
 pub fn crowded(load: Percent, withheld: Percent) -> Load {
     let wanted = if withheld > 0 { (load * 100 / (100 - withheld)).min(100) } else { load };
     Load { wanted, withheld }
+}
+
+/// Takes a node's frames one at a time, in and out alike, so whatever is sent twice costs twice.
+#[derive(Default)]
+pub struct Core {
+    per_byte: Span,
+    starved_until: Timestamp,
+    free_at: Timestamp,
+}
+
+impl Core {
+    pub fn starve(&mut self, per_byte: Span, until: Timestamp) {
+        (self.per_byte, self.starved_until) = (per_byte, until);
+    }
+
+    /// When a frame that comes now is through. What is left when the starving ends takes no time.
+    pub fn pass(&mut self, now: Timestamp, bytes: usize) -> Timestamp {
+        let done = self.free_at.max(now) + self.per_byte * bytes as i64;
+        self.free_at = done.min(self.starved_until).max(now);
+        self.free_at
+    }
 }

@@ -94,6 +94,12 @@ pub enum Fault {
         node: NodeId,
         withheld: Percent,
     },
+    /// Each byte that the node sends or receives really takes so long, and frames queue for it.
+    Starve {
+        node: NodeId,
+        per_byte: Span,
+        length: Span,
+    },
     /// The node finishes no checkpoint, although its log is written as ever.
     StuckBooks {
         node: NodeId,
@@ -187,6 +193,9 @@ impl World {
             }
             Fault::Crowded { node, withheld } => {
                 self.nodes[usize::from(node)].cpu_withheld = withheld;
+            }
+            Fault::Starve { node, per_byte, length } => {
+                self.nodes[usize::from(node)].core.starve(per_byte, now + length);
             }
             Fault::StuckBooks { node, length } => {
                 self.nodes[usize::from(node)].books_stuck_until = now + length;

@@ -249,7 +249,13 @@ impl World {
                 machine.oscillator.set_drift(raw(self.now), machine.healthy_drift_ppb);
             }
             Event::Frame { from, lane, frame } => {
-                self.deliver(at(lane), Input::Frame { from, frame: frame.into() });
+                let read_at = self.nodes[usize::from(node)].core.pass(self.now, frame.len());
+                let input = Input::Frame { from, frame: frame.into() };
+                if read_at > self.now {
+                    self.schedule_for(node, read_at, Event::Input { lane, input });
+                } else {
+                    self.deliver(at(lane), input);
+                }
             }
             Event::Input { lane, input } => self.deliver(at(lane), input),
             Event::Turn { lane, due } => self.turn(at(lane), due),

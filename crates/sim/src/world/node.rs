@@ -9,7 +9,7 @@ use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
-use super::cpu::{Meter, crowded};
+use super::cpu::{Core, Meter, crowded};
 use super::{Cut, Event, Fault, Loss, World};
 use crate::Safeguard;
 use crate::dice::{micros, millis};
@@ -29,6 +29,7 @@ pub struct Node {
     /// What a byte costs its lanes, and until when. Otherwise it is nothing.
     pub cpu_per_byte: (Span, Timestamp),
     pub cpu_withheld: Percent,
+    pub core: Core,
 }
 
 pub struct Process {
@@ -209,7 +210,8 @@ impl World {
             traffic.frames += 1;
             traffic.bytes += frame.len() as u64;
         }
-        let delay = self.delay_between(from.node, to.node);
+        let leaves = self.nodes[usize::from(from.node)].core.pass(self.now, frame.len());
+        let delay = (leaves - self.now) + self.delay_between(from.node, to.node);
         let [first, copy] =
             self.network.arrivals((from.node, to.node), self.now, delay, &mut self.dice);
         if let Some(at) = copy {

@@ -1,0 +1,159 @@
+//! How much slower than usual each peer is, so that timeouts stretch and fronts hold back.
+//!
+//! A fixed timeout takes a long queue for a loss, and then adds to the queue: questions are sent
+//! again, leaders are searched for and attempts are aborted, all by the nodes that can least afford
+//! it. So every frame tells of two queues, and no message is spent on either:
+//!
+//! - The *lag* is in the round trip, with every relay and inbox on it. A frame echoes the time of
+//!   the last one that came the other way, as in TCP.
+//! - The *backlog* is in the sender's logs. A leader with time to spare may have a follower with none.
+//!
+//! Both are zero in a healthy cluster. A peer that has died tells of neither, so it is found out as
+//! quickly as ever.
+
+use meridian_model::Endpoint;
+use meridian_time::{Monotonic, Span};
+
+use crate::timing;
+use crate::wire::{Echo, Header};
+
+/// What a peer last told fades by a second in this many.
+const FADING: i64 = 4;
+/// By then nothing is left of it, and its last frame is no longer echoed.
+const FORGOTTEN: Span = Span::from_nanos(timing::LAG_MAX.as_nanos() * FADING);
+/// A longer round trip is taken for the echo of an earlier boot's frame.
+const ROUND_TRIP_MS_MAX: i16 = 20_000;
+/// In frames: how quickly one peer's round trip is believed to fall, and that of all to change.
+const FALL: i64 = 4;
+const SMOOTHING: i64 = 64;
+
+/// What one peer's frames have told.
+#[derive(Default)]
+pub struct Pace {
+    /// When the last came, and how far its time was then ahead of ours.
+    heard: Option<(Monotonic, u16)>,
+    round_trip: Span,
+    backlog: Span,
+}
+
+impl Pace {
+    pub fn echo(&self, now: Monotonic) -> Echo {
+        let (sent, heard) = (millis(now), self.heard.filter(|&(at, _)| now - at < FORGOTTEN));
+        Echo { sent, yours: heard.map_or(Echo::NONE, |(_, ahead)| sent.wrapping_add(ahead)) }
+    }
+
+    /// Returns the round trip that it shows, if any.
+    fn hear(&mut self, echo: Echo, now: Monotonic) -> Option<Span> {
+        self.round_trip = self.faded(self.round_trip, now);
+        self.heard = Some((now, echo.sent.wrapping_sub(millis(now))));
+        // Rounding can put it a little below zero.
+        let sample = millis(now).wrapping_sub(echo.yours) as i16;
+        if echo.yours == Echo::NONE || !(-2..=ROUND_TRIP_MS_MAX).contains(&sample) {
+            return None;
+        }
+        let sample = Span::from_millis(sample.into()).clamp(Span::ZERO, timing::LAG_MAX);
+        self.round_trip = sample.max(towards(self.round_trip, sample, FALL));
+        Some(sample)
+    }
+
+    fn faded(&self, span: Span, now: Monotonic) -> Span {
+        let lost = self.heard.map_or(0, |(at, _)| (now - at).as_nanos() / FADING);
+        (span - Span::from_nanos(lost)).max(Span::ZERO)
+    }
+}
+
+/// The lane's view of all its peers, and of itself.
+pub struct Lags {
+    /// A round trip or a commit that takes no longer than this counts for nothing.
+    healthy: Span,
+    /// It stands in for peers that are seldom heard, and shows the lane's own slowness.
+    usual_round_trip: Span,
+    own_backlog: Span,
+    /// After this nobody's delay is unbearable, unless there is news.
+    laggard_until: Monotonic,
+}
+
+impl Lags {
+    pub fn new(healthy: Span) -> Self {
+        let (usual_round_trip, own_backlog) = (Span::ZERO, Span::ZERO);
+        Self { healthy, usual_round_trip, own_backlog, laggard_until: Monotonic::ZERO }
+    }
+
+    pub fn hear(&mut self, pace: &mut Pace, header: &Header, now: Monotonic) {
+        if let Some(sample) = pace.hear(header.echo, now) {
+            self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
+        }
+        pace.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);
+        self.note(pace.round_trip + pace.backlog, now);
+    }
+
+    /// `age` is that of the oldest entry which the lane has proposed and not yet committed.
+    pub fn set_own_backlog(&mut self, age: Span, now: Monotonic) {
+        self.own_backlog = self.excess(age).min(timing::LAG_MAX);
+        self.note(self.own_backlog, now);
+    }
+
+    pub fn own_backlog(&self) -> Span {
+        self.own_backlog
+    }
+
+    /// The lag to peers in general.
+    pub fn usual(&self) -> Span {
+        self.excess(self.usual_round_trip)
+    }
+
+    #[inline]
+    pub fn any_unbearable(&self, now: Monotonic) -> bool {
+        now < self.laggard_until
+    }
+
+    fn note(&mut self, delay: Span, now: Monotonic) {
+        if delay > timing::DELAY_BEARABLE {
+            self.laggard_until = now + FORGOTTEN;
+        }
+    }
+
+    /// A peer may not have been heard since everything became slow.
+    pub fn of(&self, pace: Option<&Pace>, now: Monotonic) -> Span {
+        let own = pace.map_or(Span::ZERO, |pace| pace.faded(pace.round_trip, now));
+        self.excess(own.max(self.usual_round_trip))
+    }
+
+    fn excess(&self, took: Span) -> Span {
+        (took - self.healthy).max(Span::ZERO)
+    }
+}
+
+impl super::Lane {
+    /// How much longer than usual a leader takes to answer what it must first commit.
+    pub fn delay_at(&self, leader: Endpoint) -> Span {
+        if leader == self.config.me {
+            return self.links.lags.own_backlog;
+        }
+        let pace = self.links.pace(leader);
+        let backlog = pace.map_or(Span::ZERO, |pace| pace.faded(pace.backlog, self.now));
+        self.links.lags.of(pace, self.now) + backlog
+    }
+}
+
+/// Of a lane's own time. They wrap, and only differences mean anything.
+fn millis(now: Monotonic) -> u16 {
+    (now.as_nanos() / 1_000_000) as u16
+}
+
+fn towards(old: Span, new: Span, steps: i64) -> Span {
+    old + Span::from_nanos((new - old).as_nanos() / steps)
+}
+
+#[test]
+fn the_round_trip_leaves_out_the_time_between_a_frame_and_the_next_one_back() {
+    let at = |ms| Monotonic::ZERO + Span::from_millis(ms);
+    let (mut ours, mut theirs) = (Pace::default(), Pace::default());
+    // Our time wraps on the way, and theirs is nothing like it.
+    assert_eq!(theirs.hear(ours.echo(at(65_000)), at(700)), None);
+    let sample = ours.hear(theirs.echo(at(2_700)), at(65_000 + 300 + 2_000 + 100));
+    assert_eq!(sample, Some(Span::from_millis(400)));
+    let lags = Lags::new(Span::from_millis(100));
+    assert_eq!(lags.of(Some(&ours), at(67_800)), Span::from_millis(200));
+    assert_eq!(lags.of(Some(&ours), at(70_000)), Span::ZERO);
+}
