@@ -124,4 +124,27 @@ mod tests {
             assert_eq!(lows.short_of(needed, Timestamp::from_nanos(stamp)), newest);
         }
     }
+
+    #[test]
+    fn surveys_that_each_settle_what_they_saw_find_the_same_lows_as_one_over_all() {
+        let (mut random, at) = (SmallRng::seed_from_u64(2), Timestamp::from_nanos);
+        for _ in 0..2_000 {
+            let (mut stepwise, mut whole, mut balance) = (Lows::new(at(0)), Lows::new(at(0)), 0);
+            for round in (1..40).step_by(4) {
+                for _ in 0..random.random_range(1..5) {
+                    let posting =
+                        (at(round + random.random_range(0..4)), random.random_range(-5..=5));
+                    stepwise.posted(posting.0, posting.1);
+                    whole.posted(posting.0, posting.1);
+                    balance += posting.1;
+                }
+                stepwise.survey(balance, [].into_iter());
+                stepwise.settle(at(round + 4));
+            }
+            whole.survey(balance, [].into_iter());
+            for needed in i128::from(balance) - 30..=balance.into() {
+                assert_eq!(stepwise.short_of(needed, at(0)), whole.short_of(needed, at(0)));
+            }
+        }
+    }
 }
