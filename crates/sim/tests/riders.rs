@@ -1,5 +1,6 @@
 //! Riders must never wait for each other in a circle. Only the leader that opened an attempt may
-//! give it up, so a circle that outlived its openers would block its wallets for ever.
+//! give it up, so a circle that outlived its openers would block its wallets for ever. Nor may
+//! a debit wait for something that has already happened.
 
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Options, Shape, Violation, World};
@@ -86,6 +87,39 @@ fn a_debit_that_was_admitted_and_lost_does_not_ride_on_its_own_credit() -> Resul
         story.world.inject(Fault::Stop { node, notice: MOMENT * 20, length: Span::from_secs(1) });
     }
     story.world.run_for(Span::from_secs(30))?;
+    assert_eq!(story.world.unsettled(), None);
+    story.world.judge()
+}
+
+/// A lively wallet puts a decline off until the clock says that it is overdue, and looks only once.
+#[test]
+fn a_waiter_is_declined_although_its_leaders_clock_went_back() -> Result<(), Violation> {
+    let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
+    let mut story = Story { world: World::new(shape, 1, Options::default()), transfers: 0 };
+    story.world.run_for(Span::from_secs(5))?;
+    let [a, b] = [0, 1].map(|group| story.world.leader_of(group).unwrap());
+    let (alice, bob, carol) = (story.wallet(0, 0), story.wallet(1, 0), story.wallet(0, 1));
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+    for wallet in [alice, bob, carol] {
+        story.ask(a, Request::Open { terms, wallets: vec![wallet] })?;
+    }
+    story.world.run_for(Span::from_secs(1))?;
+
+    // Alice's second payment waits for her first, and a little money comes meanwhile.
+    story.cut(&[b], &[a], true, MOMENT * 5);
+    story.send(a, &[(alice, -100), (bob, 100)])?;
+    story.send(a, &[(alice, -50), (carol, 50)])?;
+    let waiter = story.world.calls().len() - 1;
+    story.world.run_for(MOMENT)?;
+    story.send(a, &[(carol, -1), (alice, 1)])?;
+    assert_eq!(story.count("debits_parked"), 1);
+
+    let by = Span::from_millis(-30);
+    story.world.inject(Fault::Delusion { node: a, by, length: MOMENT * 4 });
+    story.world.run_for(Span::from_secs(30))?;
+    let reply = story.world.calls()[waiter].reply();
+    let declined = Verdict::Declined { wallet: alice };
+    assert!(matches!(reply, Some(Reply::Transfer(it)) if it.verdict == declined), "{reply:?}");
     assert_eq!(story.world.unsettled(), None);
     story.world.judge()
 }

@@ -455,9 +455,10 @@ impl<B: Book> Leader<'_, B> {
     fn horizon(&self) -> Horizon {
         let starving = self.lane.profile.starving;
         let round = Span::from_nanos(starving.as_nanos() / 3);
+        let overdue = self.lane.clock.map_or(Timestamp::MAX, |own| own.latest - round);
         Horizon {
             lately: self.tenure.floor - starving * 2,
-            overdue: self.lane.clock.map_or(Timestamp::MAX, |own| own.latest - round),
+            overdue: overdue.max(self.tenure.holds.rung),
         }
     }
 

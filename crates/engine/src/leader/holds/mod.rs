@@ -130,6 +130,8 @@ pub struct Holds {
     pub woken: Vec<Slot>,
     /// The stamps and wallets of new waiters. Some have no claim to wait for, but only the time.
     alarms: VecDeque<(Timestamp, Slot)>,
+    /// The highest that has rung. None rings twice, so it stays overdue even if the clock goes back.
+    pub rung: Timestamp,
 }
 
 impl Holds {
@@ -143,6 +145,7 @@ impl Holds {
             loans: FxHashMap::default(),
             woken: vec![],
             alarms: VecDeque::new(),
+            rung: Timestamp::ZERO,
         }
     }
 

@@ -60,7 +60,8 @@ impl Holds {
 
     /// Wakes the wallets whose waiters have become overdue.
     pub fn ring_alarms(&mut self, horizon: Horizon) {
-        while let Some((_, slot)) = self.alarms.pop_front_if(|first| first.0 <= horizon.overdue) {
+        while let Some((stamp, slot)) = self.alarms.pop_front_if(|it| it.0 <= horizon.overdue) {
+            self.rung = self.rung.max(stamp);
             if let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) {
                 crowd.wake(slot, &mut self.woken);
             }
