@@ -122,11 +122,15 @@ impl Cadence {
     }
 
     pub fn pace(&self) -> Duration {
-        let least = if self.is_heavy.load(Relaxed) { HEAVY_PACE } else { Duration::ZERO };
+        let least = if self.is_heavy() { HEAVY_PACE } else { Duration::ZERO };
         self.fixed.pace.unwrap_or_else(|| self.between(|it| it.pace).max(least))
     }
 
     /// Whether requests come so fast that the waves have been lengthened.
+    pub fn is_heavy(&self) -> bool {
+        self.is_heavy.load(Relaxed)
+    }
+
     pub fn set_heavy(&self, is_heavy: bool) {
         self.is_heavy.store(is_heavy, Relaxed);
     }

@@ -50,8 +50,9 @@ impl Slack {
         if self.is_spent() { wait } else { Duration::ZERO }
     }
 
-    pub fn slow_from(&self, wave: Duration) -> Duration {
-        if self.is_spent() { SLOW } else { SLOW.saturating_sub(wave) }
+    /// `added` is what spending the slack adds to a transfer.
+    pub fn slow_from(&self, added: Duration) -> Duration {
+        if self.is_spent() { SLOW } else { SLOW.saturating_sub(added) }
     }
 
     pub fn count(&self, transfers: u32, slow: u32) {

@@ -73,7 +73,9 @@ impl Work for Driver {
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();
-        self.callers.slow_from = lanes.slack.slow_from(crate::cadence::WAVE);
+        // Under a heavy load transfers skip no waves, so spending the slack adds much less.
+        let added = if cadence.is_heavy() { slack::LINGER } else { crate::cadence::WAVE };
+        self.callers.slow_from = lanes.slack.slow_from(added);
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         if self.mail.status_wanted || self.turns == 0 {
