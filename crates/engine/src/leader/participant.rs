@@ -26,7 +26,7 @@ pub struct Guest {
     /// Who waits for our vote.
     coordinator: Option<Endpoint>,
     stage: Stage,
-    place: Place,
+    pub place: Place,
 }
 
 enum Stage {

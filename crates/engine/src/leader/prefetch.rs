@@ -6,6 +6,7 @@
 
 use meridian_model::prefetch_whole;
 
+use super::holds::Place;
 use super::{Tenure, Then};
 use crate::ledger::{Ledger, PrepareNumber};
 use crate::ports::{Book, Serial, Slot};
@@ -20,16 +21,17 @@ impl Tenure {
             prefetch_whole(&**attempt);
         } else if let Some((prepare, identity)) = attempt.about_to_end() {
             self.transfers.get(&identity).inspect(|underway| prefetch_whole(&***underway));
-            self.prefetch_postings(ledger, prepare);
+            self.prefetch_postings(ledger, prepare, Place::default());
         }
     }
 
     /// For a Resolve.
     #[inline]
     pub fn prefetch_guest(&self, ledger: &Ledger<impl Book>, attempt: AttemptId, step: u8) {
-        match self.guests.get(&attempt).and_then(|guest| guest.prepare()) {
+        let Some(guest) = self.guests.get(&attempt) else { return };
+        match guest.prepare() {
             Some(prepare) if step == 0 => ledger.state.prepared.prefetch(prepare),
-            Some(prepare) => self.prefetch_postings(ledger, prepare),
+            Some(prepare) => self.prefetch_postings(ledger, prepare, guest.place),
             None => {}
         }
     }
@@ -51,11 +53,11 @@ impl Tenure {
     }
 
     #[inline]
-    fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber) {
+    fn prefetch_postings(&self, ledger: &Ledger<impl Book>, prepare: PrepareNumber, place: Place) {
         let Some(prepared) = ledger.state.prepared.get(prepare) else { return };
         prepared.body.for_each_posting(|posting| {
             ledger.book.prefetch(posting.slot);
-            self.holds.prefetch(posting.slot);
+            self.holds.prefetch_claim(posting.slot, place);
         });
     }
 }

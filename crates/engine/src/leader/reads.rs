@@ -31,8 +31,25 @@ enum Obstacle {
 type Place = (Timestamp, Caller);
 
 struct BlockedRead {
-    query: Box<Query>,
+    query: Kept,
     since: Monotonic,
+}
+
+/// Under a heavy load half of all reads wait, nearly all for one popular wallet. Those need no box.
+enum Kept {
+    Balance(WalletId),
+    Other(Box<Query>),
+}
+
+impl Kept {
+    fn new(query: &Query) -> Self {
+        match query {
+            Query::Balances { wallets, wait: true } if wallets.len() == 1 => {
+                Self::Balance(wallets[0])
+            }
+            _ => Self::Other(Box::new(query.clone())),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -135,7 +152,7 @@ impl<B: Book> Leader<'_, B> {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
-                let read = BlockedRead { query: Box::new(query.clone()), since: self.lane.now };
+                let read = BlockedRead { query: Kept::new(query), since: self.lane.now };
                 let is_new = self.tenure.reads.insert(obstacle, (at, caller), read);
                 self.lane.counters.reads_blocked += u64::from(is_new);
             }
@@ -171,7 +188,13 @@ impl<B: Book> Leader<'_, B> {
             Obstacle::Other => true,
         });
         for ((at, caller), read) in due {
-            match self.try_read(at, &read.query) {
+            let query = match read.query {
+                Kept::Balance(wallet) => {
+                    &Query::Balances { wallets: [wallet].into_iter().collect(), wait: true }
+                }
+                Kept::Other(ref query) => query,
+            };
+            match self.try_read(at, query) {
                 Ok((after, answer)) => self.answer(caller, after, answer),
                 Err(_) if expired(&read) => self.answer(caller, at, Answer::Again),
                 Err(obstacle) => drop(self.tenure.reads.insert(obstacle, (at, caller), read)),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::{Admission, prefetch_beyond};
+use meridian_model::{Admission, prefetch_beyond, prefetch_whole};
 use meridian_time::Timestamp;
 
 use super::lows::Lows;
@@ -71,6 +71,13 @@ impl Crowd {
         prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
         self.live_claims += 1;
         Place(self.passed.wrapping_add(self.claims.len() as u32 - 1))
+    }
+
+    #[inline]
+    pub fn prefetch(&self, place: Place) {
+        self.claims
+            .get(place.0.wrapping_sub(self.passed) as usize)
+            .inspect(|&it| prefetch_whole(it));
     }
 
     #[inline]

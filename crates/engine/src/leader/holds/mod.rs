@@ -163,6 +163,16 @@ impl Holds {
         self.holds.get(&slot).inspect(|&hold| meridian_model::prefetch_whole(hold));
     }
 
+    /// For a claim that is about to be released.
+    #[inline]
+    pub fn prefetch_claim(&self, slot: Slot, place: Place) {
+        match self.holds.get(&slot) {
+            Some(Hold::Crowded(crowd)) => crowd.prefetch(place),
+            Some(lone) => meridian_model::prefetch_whole(lone),
+            None => {}
+        }
+    }
+
     fn crowd(&self, slot: Slot) -> Option<&Crowd> {
         self.holds.get(&slot)?.crowd()
     }
