@@ -124,23 +124,29 @@ fn a_starved_cluster_carries_what_it_can_and_is_quick_again_at_once() -> Result<
     stage.world.judge()
 }
 
-/// Its leader can do about half. Some of the others need that node too, and wait for it.
+/// Its leader can do about half. Some of the others need that node too, and wait for it. So do
+/// the reads of a wallet that is paying the merchant.
 #[test]
 fn a_starved_merchant_holds_up_only_its_own_customers() -> Result<(), Violation> {
     let mut stage = Stage::new()?;
     let leader = stage.world.leader_of(stage.world.topology().sharding.group_of(MERCHANT)).unwrap();
-    stage.starve(leader..leader + 1, Span::from_nanos(1_000), 8);
+    stage.starve(leader..leader + 1, Span::from_nanos(2_000), 8);
     stage.offer(8)?;
     stage.world.run_for(SECOND * 2)?;
 
     let others = stage.sent_in(3..7).filter(|call| !names_merchant(call));
-    assert!(percent(others, |call| is_served_within(call, QUICK)) >= 90);
+    assert!(percent(others.clone(), |call| is_served_within(call, QUICK)) >= 90);
+    let transfers = others.filter(|call| matches!(call.request, Request::Transfer(_)));
+    let quick = percent(transfers, |call| is_served_within(call, QUICK));
+    assert!(quick >= 95, "{quick}% were quick");
     let customers = stage.sent_in(3..7).filter(|call| names_merchant(call));
     let served = |call: &Call| is_served_within(call, SECOND * 3);
     let goodput = percent(customers.clone(), served);
     assert!(goodput >= 35, "{goodput}% were served");
     assert!(percent(customers, |call| served(call) || is_refused(call)) >= 98);
-    Ok(())
+    assert!(stage.count("shed_for_delay") > 0, "the merchant was not short of CPU");
+    stage.world.run_for(SECOND * 5)?;
+    stage.world.judge()
 }
 
 /// Here the delay is distance, which is steady and takes no load.
@@ -174,5 +180,6 @@ fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violati
     let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
     let served = percent(reads, |call| is_served_within(call, SECOND * 2));
     assert!(served >= 90, "{served}% were served");
-    Ok(())
+    stage.world.run_for(SECOND * 7)?;
+    stage.world.judge()
 }
