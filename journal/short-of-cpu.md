@@ -6,7 +6,7 @@ Our guess was that admission's window never closed far enough. That was wrong.
 ## Reproducing it
 
 - **Simulated.** `Fault::Starve` makes a node's frames queue for a price on each byte. 66 nodes in three regions get 6,000 transfers and as many
-  reads a second, a fifth of them for one merchant, and nothing is tried twice. `crates/sim/tests/overload.rs` keeps four such scenes.
+  reads a second, a fifth of them for one merchant, and nothing is tried twice. `crates/sim/tests/overload.rs` keeps such scenes.
 - **Real.** 90 or 180 processes in three regions on 12 cores, with `--wan-ms 60`, `--direct-peers 8`, the thriftiest cadence and `peak` on 1M wallets.
   For 12 s they are confined to fewer cores.
 
@@ -22,7 +22,7 @@ Our guess was that admission's window never closed far enough. That was wrong.
 
 Each shortage's first second is left out. † With the new fault added. ‡ Its third and fourth rows, and the simulated ones, are of drafts just before it. § Just before it.
 
-The real runs are single ones on a shared machine, and **they are noisy**: one build at 180 nodes gave about 7,000 and about 20,000 in two runs of the same
+600 processes on VMs are in [scale.md](../docs/scale.md). The real runs here are single ones on a shared machine, and **they are noisy**: one build at 180 nodes gave about 7,000 and about 20,000 in two runs of the same
 case. We first took that for the effect of a setting, until the order of the runs was reversed.
 
 ## What was wrong
@@ -47,6 +47,10 @@ far away. They filled its window, and closing it starved the rest without reliev
 
 **Refusing by the present delay alone.** All the load came back as soon as a queue had drained, and every few seconds up to 8% of all requests
 ran into their deadline. With a memory of 2 s, none did after the start. The price is a second or two more of refusals after a shortage.
+
+**Letting a lag fade four times as fast.** A node that had only been paused answered its old questions, and so seemed 2 s behind when its groups came back.
+With nine nodes the longest wait rose from 0.56 to 2.3 s. Faster fading cured that in the simulator, but fronts then forgot a starved leader while its queue was still long, and
+`overload.rs` failed. Now a peer's lag is forgotten when it announces a new term, and the longest wait is 0.56 s again.
 
 ## What is still poor
 

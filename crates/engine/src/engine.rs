@@ -221,7 +221,7 @@ impl<D: Disk> Engine<D> {
             Message::Witnessed { round, asker, reading: Some(reading) } => {
                 self.front.witnessed(lane, from, round, asker, reading);
             }
-            Message::Leading { group, term } => lane.routes.hear_announcement(group, from, term),
+            Message::Leading { group, term } => lane.hear_announcement(group, from, term),
             Message::NotLeading { group, heir } => lane.redirect(group, from, heir),
             Message::Answer { group, call, after, ref mut answer } => {
                 let answer = std::mem::replace(answer, Answer::Again);

@@ -183,3 +183,19 @@ fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violati
     stage.world.run_for(SECOND * 7)?;
     stage.world.judge()
 }
+
+/// Its first answers are seconds late, but by the time that it leads again that is long over.
+#[test]
+fn a_node_that_was_only_paused_is_refused_no_work() -> Result<(), Violation> {
+    let mut stage = Stage::new()?;
+    stage.offer(1)?;
+    stage.world.inject(Fault::Pause { node: 30, length: SECOND * 2 });
+    stage.offer(2)?;
+    // Clients would have gone elsewhere, but these have queued up at the node.
+    stage.offer(1)?;
+    let shed = stage.count("shed_for_delay");
+    stage.offer(4)?;
+    assert_eq!(stage.count("handovers"), 1);
+    assert_eq!((shed, stage.count("shed_for_delay")), (0, 0));
+    Ok(())
+}

@@ -97,7 +97,7 @@ impl Lags {
         if let Some(sample) = pace.hear(header.echo, now) {
             self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
         }
-        if self.of(Some(pace), now) > timing::YOUNG {
+        if self.excess(pace.round_trip) > timing::YOUNG {
             pace.slow_at = Some(now);
         }
         pace.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);

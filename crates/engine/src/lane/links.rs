@@ -162,6 +162,12 @@ impl Links {
         now - first >= patience
     }
 
+    /// For a peer that has just won an election. If it was paused, its first answers were seconds
+    /// late, and nothing may have come from it since. If it is really slow, that will soon show.
+    pub fn forget_pace(&mut self, peer: Endpoint) {
+        self.links.entry(peer).and_modify(|link| link.pace = Pace::default());
+    }
+
     pub fn pace(&self, peer: Endpoint) -> Option<&Pace> {
         self.links.get(&peer).map(|link| &link.pace)
     }

@@ -76,14 +76,6 @@ impl Routes {
         self.routes[group as usize].leader
     }
 
-    pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
-        let known = &mut self.announced[group as usize];
-        if known.is_none_or(|(_, newest)| term > newest) {
-            *known = Some((leader.node, term));
-        }
-        self.learn(group, leader);
-    }
-
     pub fn learn(&mut self, group: GroupId, leader: Endpoint) {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {
@@ -160,6 +152,15 @@ impl Lane {
             Some(heir) if self.routes.leader(group) == Some(peer) => self.routes.learn(group, heir),
             _ => self.doubt(group, peer),
         }
+    }
+
+    pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
+        let known = &mut self.routes.announced[group as usize];
+        if known.is_none_or(|(_, newest)| term > newest) {
+            *known = Some((leader.node, term));
+            self.links.forget_pace(leader);
+        }
+        self.routes.learn(group, leader);
     }
 
     /// Tells every lane of the cluster that we have begun to lead the group.
