@@ -5,28 +5,25 @@
 //! completes it. It counts the tries that were sent and not ruled out by a node's word: a transfer
 //! that fails with any such try is unknown, whatever the last one said.
 
+mod retries;
+
 use std::collections::VecDeque;
 use std::mem;
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{
-    Failure, Invalid, LEGS_MAX, NodeId, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply,
-};
+use meridian_model::{Invalid, LEGS_MAX, NodeId, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply};
 use meridian_time::{Monotonic, Span};
+use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use rand::{Rng, SeedableRng};
 
-use super::alarms::{Alarm, Alarms};
+use super::alarms::Alarms;
 use super::courtesy::Courtesy;
 use super::link::{Link, State, Try};
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
-use crate::retry::{Budget, FREE_MOVES, NEARBY_TRIES, backoff};
+use crate::retry::Budget;
 use crate::routes::{Destination, Routes};
 use crate::{Cause, Error, Options};
-
-/// In the last such part of its deadline, an item is unlikely to be answered in time.
-const LAST_SHARE: i64 = 10;
 
 /// How often silence and overdue tries are looked for while there is work.
 const TICK: Span = Span::from_millis(10);
@@ -308,7 +305,12 @@ impl<T> Dispatcher<T> {
                     wires.ask_routes(node);
                 }
             }
-            Event::Routes(hints) => self.routes.learn(&hints),
+            Event::Routes(hints) => {
+                self.routes.learn(&hints);
+                for key in mem::take(&mut self.parked) {
+                    self.move_or_park(key);
+                }
+            }
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {
                 self.link(node).heard(now);
@@ -349,117 +351,6 @@ impl<T> Dispatcher<T> {
         }
         let Pending { tag, item, .. } = self.table.remove(key).expect("it was just found");
         self.completed.push(Completion { tag, item, result });
-    }
-
-    /// A try that was sent to `node`, perhaps not the newest, ended without an answer.
-    fn try_failed(&mut self, node: NodeId, key: Key, cause: Cause) {
-        let now = self.now;
-        if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
-            pending.open_tries = pending.open_tries.saturating_sub(1);
-        }
-        if cause.blames_node() {
-            self.link(node).shun(now);
-        }
-        let move_now = cause.blames_node();
-        self.retry(node, key, cause, move_now);
-    }
-
-    /// Gives up on the try `key` at `node`, if it is current, and decides what comes next.
-    fn retry(&mut self, node: NodeId, key: Key, cause: Cause, move_now: bool) {
-        if !self.table.is_current(key) {
-            return;
-        }
-        let move_now = move_now && self.any_usable();
-        let key = self.table.next_try(key);
-        let pending = self.table.get_mut(key).expect("the key is current");
-        pending.failures += 1;
-        pending.paid = false;
-        self.courtesy.out -= usize::from(mem::take(&mut pending.resumed));
-        let wait = backoff(pending.failures, &cause, &mut self.rng);
-        // Another node would only pass the work on to the overloaded one.
-        let overloaded = matches!(
-            cause,
-            Cause::Node(Failure::Refused(meridian_model::Refusal::Overloaded { .. }))
-        );
-        pending.avoid = (!overloaded).then_some(node);
-        pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
-        if overloaded && pending.failures == 1 {
-            self.courtesy.first_try_refused();
-        }
-        let hopeless = cause.is_permanent() || self.now >= pending.deadline;
-        // A try that the deadline cut short says less than the failure before it.
-        if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
-            pending.last_cause = Some(Box::new(cause));
-        }
-        if hopeless {
-            return self.give_up(key);
-        }
-        if pending.failures == 1 {
-            self.alarms.set(pending.deadline, Alarm::Deadline, key);
-        }
-        if move_now && pending.failures <= FREE_MOVES {
-            self.enqueue(key);
-        } else {
-            let alarm = if overloaded { Alarm::Resume } else { Alarm::Retry };
-            self.alarms.set(self.now + wait, alarm, key);
-        }
-    }
-
-    fn give_up(&mut self, key: Key) {
-        let Some(Pending { tag, item, open_tries, last_cause, resumed, .. }) =
-            self.table.remove(key)
-        else {
-            return;
-        };
-        self.courtesy.out -= usize::from(resumed);
-        let in_doubt = open_tries > 0 && matches!(item, Item::Transfer(_));
-        let error = last_cause.map_or(Cause::NoAnswer, |cause| *cause).into_error(in_doubt);
-        self.completed.push(Completion { tag, item, result: Err(error) });
-    }
-
-    fn ring_alarms(&mut self) {
-        while let Some(due) = self.alarms.take_due(self.now) {
-            for (alarm, key) in due {
-                match alarm {
-                    Alarm::Deadline => self.give_up(key),
-                    Alarm::Retry => self.parked.push_back(key),
-                    Alarm::Resume => self.refused.push_back(key),
-                }
-            }
-        }
-    }
-
-    fn retry_parked(&mut self) {
-        while self.retry_one(false) {}
-        while self.retry_one(true) {}
-    }
-
-    /// If the budget allows, and from either end. The oldest are about to miss their deadline. The
-    /// newest can still be quick, and should not all wait out an old backlog.
-    ///
-    /// One that expires on its way never returns its token, and at the old end of a long backlog
-    /// they all would. So those go last.
-    fn retry_one(&mut self, of_refused: bool) -> bool {
-        let queue = if of_refused { &mut self.refused } else { &mut self.parked };
-        while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
-        while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
-        let has_room = !of_refused || self.courtesy.has_room();
-        if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
-            return false;
-        }
-        let oldest = self.table.get_mut(queue[0]).expect("the key is current");
-        let has_time = (oldest.deadline - self.now) * LAST_SHARE > self.deadline;
-        let key = if has_time && self.rng.random() { queue.pop_front() } else { queue.pop_back() };
-        let key = key.expect("it is not empty");
-        let pending = self.table.get_mut(key).expect("the key is current");
-        (pending.paid, pending.resumed) = (true, of_refused);
-        self.courtesy.out += usize::from(of_refused);
-        self.enqueue(key);
-        true
-    }
-
-    fn any_usable(&self) -> bool {
-        self.routes.active().iter().any(|&node| self.links[usize::from(node)].is_usable(self.now))
     }
 
     /// Takes overdue tries from `node`, and all of them if it has fallen silent.

@@ -1,0 +1,145 @@
+//! What becomes of an item whose try has failed: it moves, backs off, waits for budget, or ends.
+
+use std::mem;
+
+use meridian_model::{Failure, NodeId};
+use rand::Rng;
+
+use super::Dispatcher;
+use super::Pending;
+use crate::Cause;
+use crate::pipeline::alarms::Alarm;
+use crate::pipeline::table::Key;
+use crate::pipeline::{Completion, Item};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, backoff};
+
+/// In the last such part of its deadline, an item is unlikely to be answered in time.
+const LAST_SHARE: i64 = 10;
+
+impl<T> Dispatcher<T> {
+    /// A try that was sent to `node`, perhaps not the newest, ended without an answer.
+    pub(super) fn try_failed(&mut self, node: NodeId, key: Key, cause: Cause) {
+        let now = self.now;
+        if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
+            pending.open_tries = pending.open_tries.saturating_sub(1);
+        }
+        if cause.blames_node() {
+            self.link(node).shun(now);
+        }
+        let move_now = cause.blames_node();
+        self.retry(node, key, cause, move_now);
+    }
+
+    /// Gives up on the try `key` at `node`, if it is current, and decides what comes next.
+    pub(super) fn retry(&mut self, node: NodeId, key: Key, cause: Cause, move_now: bool) {
+        if !self.table.is_current(key) {
+            return;
+        }
+        let move_now = move_now && self.any_usable();
+        let key = self.table.next_try(key);
+        let pending = self.table.get_mut(key).expect("the key is current");
+        pending.failures += 1;
+        pending.paid = false;
+        self.courtesy.out -= usize::from(mem::take(&mut pending.resumed));
+        let wait = backoff(pending.failures, &cause, &mut self.rng);
+        // Another node would only pass the work on to the overloaded one.
+        let overloaded = matches!(
+            cause,
+            Cause::Node(Failure::Refused(meridian_model::Refusal::Overloaded { .. }))
+        );
+        pending.avoid = (!overloaded).then_some(node);
+        pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
+        if overloaded && pending.failures == 1 {
+            self.courtesy.first_try_refused();
+        }
+        let hopeless = cause.is_permanent() || self.now >= pending.deadline;
+        // A try that the deadline cut short says less than the failure before it.
+        if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
+            pending.last_cause = Some(Box::new(cause));
+        }
+        if hopeless {
+            return self.give_up(key);
+        }
+        if pending.failures == 1 {
+            self.alarms.set(pending.deadline, Alarm::Deadline, key);
+        }
+        if move_now && pending.failures <= FREE_MOVES {
+            self.enqueue(key);
+        } else {
+            let alarm = if overloaded { Alarm::Resume } else { Alarm::Retry };
+            self.alarms.set(self.now + wait, alarm, key);
+        }
+    }
+
+    fn give_up(&mut self, key: Key) {
+        let Some(Pending { tag, item, open_tries, last_cause, resumed, .. }) =
+            self.table.remove(key)
+        else {
+            return;
+        };
+        self.courtesy.out -= usize::from(resumed);
+        let in_doubt = open_tries > 0 && matches!(item, Item::Transfer(_));
+        let error = last_cause.map_or(Cause::NoAnswer, |cause| *cause).into_error(in_doubt);
+        self.completed.push(Completion { tag, item, result: Err(error) });
+    }
+
+    pub(super) fn ring_alarms(&mut self) {
+        while let Some(due) = self.alarms.take_due(self.now) {
+            for (alarm, key) in due {
+                match alarm {
+                    Alarm::Deadline => self.give_up(key),
+                    Alarm::Retry => self.move_or_park(key),
+                    Alarm::Resume => self.refused.push_back(key),
+                }
+            }
+        }
+    }
+
+    /// An item that was only sent before its leader moved is not a wasted retry, and needs no token.
+    /// After the loss of a region there are far more of those than tokens.
+    pub(super) fn move_or_park(&mut self, key: Key) {
+        if !self.table.is_current(key) {
+            return;
+        }
+        let pending = self.table.get_mut(key).expect("the key is current");
+        if pending.failures == 1 && self.routes.pick(pending.destination, |_| true) != pending.avoid
+        {
+            self.enqueue(key);
+        } else {
+            self.parked.push_back(key);
+        }
+    }
+
+    pub(super) fn retry_parked(&mut self) {
+        while self.retry_one(false) {}
+        while self.retry_one(true) {}
+    }
+
+    /// If the budget allows, and from either end. The oldest are about to miss their deadline. The
+    /// newest can still be quick, and should not all wait out an old backlog.
+    ///
+    /// One that expires on its way never returns its token, and at the old end of a long backlog
+    /// they all would. So those go last.
+    fn retry_one(&mut self, of_refused: bool) -> bool {
+        let queue = if of_refused { &mut self.refused } else { &mut self.parked };
+        while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
+        while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
+        let has_room = !of_refused || self.courtesy.has_room();
+        if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
+            return false;
+        }
+        let oldest = self.table.get_mut(queue[0]).expect("the key is current");
+        let has_time = (oldest.deadline - self.now) * LAST_SHARE > self.deadline;
+        let key = if has_time && self.rng.random() { queue.pop_front() } else { queue.pop_back() };
+        let key = key.expect("it is not empty");
+        let pending = self.table.get_mut(key).expect("the key is current");
+        (pending.paid, pending.resumed) = (true, of_refused);
+        self.courtesy.out += usize::from(of_refused);
+        self.enqueue(key);
+        true
+    }
+
+    pub(super) fn any_usable(&self) -> bool {
+        self.routes.active().iter().any(|&node| self.links[usize::from(node)].is_usable(self.now))
+    }
+}
