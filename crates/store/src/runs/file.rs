@@ -43,9 +43,6 @@ pub struct RunFolder {
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
     unwanted: Unwanted,
     pub sieves: Arc<Sieves>,
-    /// Held while a whole piece is written. However many runs are being made, the log's next sync
-    /// then finds only one of their pieces in the device's queue.
-    bulk_turn: Mutex<()>,
     /// Whether a client has read from a run since a writer last looked, and when one last saw so.
     asked: AtomicBool,
     asked_at: Mutex<Option<Instant>>,
@@ -80,7 +77,6 @@ impl RunFolder {
             unclaimed,
             unwanted,
             sieves: Arc::new(Sieves::new(filter_bytes, counters.clone())),
-            bulk_turn: Mutex::default(),
             asked: AtomicBool::new(false),
             asked_at: Mutex::default(),
             counters,
@@ -292,7 +288,6 @@ impl FileWriter {
         let (offset, path) = (self.file.bytes, &self.file.path);
         let piece = &self.piece.bytes()[..std::mem::take(&mut self.filled)];
         let end = offset + piece.len() as u64;
-        let turn = (piece.len() == PIECE_BYTES).then(|| self.folder.bulk_turn.lock());
         if piece.len() == PIECE_BYTES && !self.is_cached {
             let bypass = self.bypass.take().map_or_else(|| Bypass::open(path, true), Ok);
             self.bypass.insert(bypass.in_file(path)?).write(piece, offset).in_file(path)?;
@@ -302,7 +297,6 @@ impl FileWriter {
                 system::write_back(&self.descriptor, offset, piece.len()).in_file(path)?;
             }
         }
-        drop(turn);
         self.checksum.update(piece);
         self.file.bytes = end;
         self.folder.counters.book_bytes_written.add(piece.len() as u64);
