@@ -43,10 +43,13 @@ impl Sharding {
     /// One of the shards of the wallet's home region, which is `wallet % regions`.
     #[inline]
     pub fn shard_of(&self, wallet: WalletId) -> ShardId {
+        let pick = |shards: u32| (((scatter(wallet) >> 32) * u64::from(shards)) >> 32) as u32;
+        // The same, without two divisions. A transfer comes here a dozen times.
+        if self.regions == 1 {
+            return pick(self.shards);
+        }
         let region = (wallet % u64::from(self.regions)) as u32;
-        let in_region = (self.shards - region).div_ceil(self.regions);
-        let pick = ((scatter(wallet) >> 32) * u64::from(in_region)) >> 32;
-        region + self.regions * pick as u32
+        region + self.regions * pick((self.shards - region).div_ceil(self.regions))
     }
 
     #[inline]

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use meridian_engine::FEW_NODES;
 
 use crate::Node;
+use crate::host::Machine;
 
 const fn micros(micros: u64) -> Duration {
     Duration::from_micros(micros)
@@ -21,6 +22,8 @@ const fn micros(micros: u64) -> Duration {
 pub const WAVE: Duration = micros(4_500);
 const LINGER: [Duration; 2] = [micros(900), micros(2_000)];
 const PACE: [Duration; 2] = [micros(250), micros(2_000)];
+/// The least pace under a heavy load, where a wake-up brings more work than this anyway.
+const HEAVY_PACE: Duration = micros(600);
 const PER_WRITE: [Duration; 2] = [micros(50), micros(500)];
 
 const WEIGHING: Duration = Duration::from_millis(200);
@@ -52,6 +55,7 @@ pub struct Cadence {
     /// The bits of a number from 0, which is brisk, to 1.
     thrift: AtomicU32,
     is_pressed: AtomicBool,
+    is_heavy: AtomicBool,
 }
 
 impl Cadence {
@@ -82,12 +86,18 @@ impl Cadence {
         self.fixed.wave.is_none() && !self.is_pressed()
     }
 
-    pub fn linger(&self) -> Duration {
-        self.fixed.linger.unwrap_or_else(|| self.between(LINGER))
+    pub fn linger(&self, least: Duration) -> Duration {
+        self.fixed.linger.unwrap_or_else(|| self.between(LINGER).max(least))
     }
 
     pub fn pace(&self) -> Duration {
-        self.fixed.pace.unwrap_or_else(|| self.between(PACE))
+        let least = if self.is_heavy.load(Relaxed) { HEAVY_PACE } else { Duration::ZERO };
+        self.fixed.pace.unwrap_or_else(|| self.between(PACE).max(least))
+    }
+
+    /// Whether requests come so fast that the waves have been lengthened.
+    pub fn set_heavy(&self, is_heavy: bool) {
+        self.is_heavy.store(is_heavy, Relaxed);
     }
 
     pub fn per_write(&self) -> Duration {
@@ -112,25 +122,13 @@ impl Cadence {
 
 /// A host that does not tell its idle time is taken to have plenty.
 pub async fn follow_host(node: Arc<Node>) {
-    let mut last = None;
-    while let Some((idle, cores)) =
-        std::fs::read_to_string("/proc/stat").ok().and_then(|text| idle_time(&text))
-    {
-        let now = Instant::now();
-        if let Some((then, idle_then)) = last.replace((now, idle)) {
-            let spare = idle.saturating_sub(idle_then).div_duration_f32((now - then) * cores);
-            node.cadence.weigh(1.0 - spare, node.cluster.load().active_nodes().count());
-        }
+    let Some(mut machine) = Machine::watch() else { return };
+    loop {
+        let began = Instant::now();
         tokio::time::sleep(WEIGHING).await;
+        let spare = machine.since_last().idle.div_duration_f32(began.elapsed() * machine.cores);
+        node.cadence.weigh(1.0 - spare, node.cluster.load().active_nodes().count());
     }
-}
-
-/// The time that all cores have spent idle or waiting for a disk, and how many there are.
-fn idle_time(stat: &str) -> Option<(Duration, u32)> {
-    let mut lines = stat.lines().take_while(|line| line.starts_with("cpu"));
-    let columns = lines.next()?.split_whitespace().skip(4).take(2);
-    let hundredths: Option<u64> = columns.map(|ticks| ticks.parse::<u64>().ok()).sum();
-    Some((Duration::from_millis(10 * hundredths?), lines.count().max(1) as u32))
 }
 
 #[cfg(test)]
@@ -153,7 +151,7 @@ mod tests {
         assert!((settle(&cadence, 48, 0.2, 1.0) - BUSY_WANTED).abs() < 0.05);
         assert_eq!(cadence.wave(), WAVE);
         settle(&cadence, 48, 0.2, 0.1);
-        assert_eq!((cadence.pace(), cadence.linger()), (PACE[0], LINGER[0]));
+        assert_eq!((cadence.pace(), cadence.linger(Duration::ZERO)), (PACE[0], LINGER[0]));
     }
 
     #[test]
@@ -163,11 +161,5 @@ mod tests {
         assert_eq!(cadence.thrift(), 0.0);
         settle(&cadence, 6, 1.0, 0.0);
         assert_eq!((cadence.wave(), cadence.thrift()), (WAVE / 2, 1.0));
-    }
-
-    #[test]
-    fn stolen_time_is_not_idle() {
-        let stat = "cpu  10 0 20 300 40 0 0 999 0 0\ncpu0 5\ncpu1 5\nintr 7\n";
-        assert_eq!(idle_time(stat), Some((Duration::from_millis(3_400), 2)));
     }
 }

@@ -13,6 +13,7 @@
 
 mod cadence;
 mod crew;
+mod host;
 mod lane;
 mod leave;
 mod observe;
@@ -72,3 +73,6 @@ struct Node {
     files_refused: AtomicU64,
     last_survey: tokio::sync::Mutex<Option<observe::Survey>>,
 }
+
+pub fn x(bit: u32) -> bool { static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap())); *X >> bit & 1 == 1 }
+#[macro_export] macro_rules! n { ($k:expr, $d:expr) => {{ static X: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| std::env::var($k).map_or($d, |v| v.parse().unwrap())); *X }} }

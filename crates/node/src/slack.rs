@@ -1,8 +1,9 @@
-//! Whether transfers have latency to spare for a longer wait at the door.
+//! Whether transfers have latency to spare, to be spent on CPU.
 //!
-//! Under a light load nearly all of the cost is the waves', and not the requests'. Transfers that
-//! take only every second wave halve their share of that. They may while they stay well inside
-//! their 25 ms, and a busy host, a slow disk or a contended wallet soon ends it.
+//! Much of a node's cost is the waves', and not the requests'. Transfers that take only every
+//! second wave halve their share of that, and those that wait a little longer for the log share
+//! fewer entries and syncs. They may while they stay well inside their 25 ms, and a busy host, a
+//! slow disk or a contended wallet soon ends it.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
@@ -18,6 +19,10 @@ const WEIGHING: Duration = Duration::from_millis(50);
 /// How long there must have been slack. It doubles each time that spending it proves too much.
 const PATIENCE_MIN: Duration = Duration::from_millis(200);
 const PATIENCE_MAX: Duration = Duration::from_secs(10);
+/// Long enough for the transfers that went to a witness to join the others' entry.
+pub const LINGER: Duration = Duration::from_micros(1_700);
+/// Long enough for the other nodes' entries of a wave to share a sync with our own.
+pub const SYNC_PATIENCE: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
 pub struct Slack {
@@ -40,6 +45,11 @@ impl Slack {
         self.is_spent.load(Relaxed)
     }
 
+    /// The wait, or none while there is no slack.
+    pub fn affords(&self, wait: Duration) -> Duration {
+        if self.is_spent() { wait } else { Duration::ZERO }
+    }
+
     pub fn slow_from(&self, wave: Duration) -> Duration {
         if self.is_spent() { SLOW } else { SLOW.saturating_sub(wave) }
     }
@@ -51,6 +61,9 @@ impl Slack {
 
     /// Called at every wave. Without `is_wanted` no slack is spent.
     pub fn weigh(&self, now: Instant, is_wanted: bool) {
+        if !is_wanted {
+            self.is_spent.store(false, Relaxed);
+        }
         let record = &mut *self.record.lock();
         if record.weighed_at.is_some_and(|at| now.saturating_duration_since(at) < WEIGHING) {
             return;

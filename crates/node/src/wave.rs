@@ -32,8 +32,6 @@ const REQUESTS_MAX: usize = 16_384;
 /// takes longer to cross than the period, so the next would run into it.
 const HEAVY_PER_S: f64 = 145_000.0;
 const LIGHTER_PER_S: f64 = 130_000.0;
-/// Up to this many a second, transfers may take only every second wave: see [`crate::slack`].
-const LIGHT_PER_S: f64 = 60_000.0;
 /// The share of the last wave in that rate.
 const NEWEST: f64 = 0.05;
 /// For each client in a period.
@@ -110,20 +108,30 @@ pub fn submit(lanes: &Lanes, lane: usize, submission: Submission) {
     })
 }
 
+/// Whether transfers that are submitted now may have to wait longer than other requests.
+pub fn transfers_skip_waves(lanes: &Lanes) -> bool {
+    with_door(|door| door.skips_waves(lanes)) == Some(true)
+}
+
 impl Door {
     /// Lets a wave go. Returns whether it was too small for there to be another.
     fn open(&mut self, lanes: &Lanes, is_even: bool) -> bool {
         let is_quiet = self.requests < self.tempo.requests_min();
         // Never twice in a row: a thread that runs late, or a clock that stands, may meet no even wave.
-        let takes_all = is_even || is_quiet || self.has_skipped || !lanes.slack.is_spent();
+        let takes_all = is_even || is_quiet || self.has_skipped || !self.skips_waves(lanes);
         self.has_skipped = !takes_all;
         lanes.submit_all(self.held.extract_if(.., |it| takes_all || !it.1.is_all_transfers()));
         self.opens_at = None;
         let last = std::mem::replace(&mut self.counted_from, Instant::now());
         self.period = self.tempo.count_wave(self.requests, last.elapsed());
-        let is_light = self.tempo.per_s < LIGHT_PER_S && self.tempo.cadence.is_wave_free();
-        lanes.slack.weigh(self.counted_from, is_light);
+        self.tempo.cadence.set_heavy(self.tempo.is_heavy && !is_quiet);
+        lanes.slack.weigh(self.counted_from, !is_quiet && self.tempo.cadence.is_wave_free());
         is_quiet
+    }
+
+    /// A heavy load's waves are long already.
+    fn skips_waves(&self, lanes: &Lanes) -> bool {
+        lanes.slack.is_spent() && !self.tempo.is_heavy
     }
 
     fn count(&mut self, requests: usize, now: Instant) {

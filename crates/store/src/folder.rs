@@ -15,7 +15,7 @@ use crate::failure::{Outcome, damaged, ensure};
 use crate::system::sync_folder;
 
 /// Rises with any change to what is stored, the engine's records and checkpoints included.
-const FORMAT: u32 = 11;
+const FORMAT: u32 = 12;
 const LABEL: &str = "label";
 const DRAFT_LABEL: &str = "label.draft";
 pub(crate) const LOG: &str = "log";

@@ -37,3 +37,5 @@ pub use failure::{EXIT_DISK_FAILED, OpenError};
 pub use folder::{Kind, Label};
 pub use stats::Stats;
 pub use store::{Disk, Log, Options, Store};
+
+pub fn x(bit: u32) -> bool { static X: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("X").map_or(0, |v| v.parse().unwrap())); *X >> bit & 1 == 1 }

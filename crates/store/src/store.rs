@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use std::thread;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -232,7 +233,12 @@ pub struct Log {
 impl Log {
     /// Queues the batch and returns.
     pub fn persist(&self, batch: LogBatch) {
-        self.open.services.log.persist(batch, self.persisted.clone());
+        self.persist_in_company(batch, Duration::ZERO);
+    }
+
+    /// If the batch is the first of a write, the log waits this long for others to join it.
+    pub fn persist_in_company(&self, batch: LogBatch, patience: Duration) {
+        self.open.services.log.persist(batch, patience, self.persisted.clone());
     }
 }
 

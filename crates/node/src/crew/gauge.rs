@@ -3,8 +3,6 @@
 //! CPU time alone would make a starved machine look idle. So the time that the crew's threads spent
 //! waiting for a core counts too, and so does their part of what a hypervisor gave to other guests.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -12,9 +10,12 @@ use std::time::Duration;
 use meridian_engine::{Load, Percent};
 use parking_lot::Mutex;
 
+use crate::host::{Machine, Schedule, ThreadTime};
+
 const PERIOD: Duration = Duration::from_millis(100);
 /// The kernel counts the machine's time in hundredths of a second, so several periods are pooled.
 const MACHINE_MEMORY: f64 = 0.7;
+const MACHINE_TICK: f64 = 0.01;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
@@ -29,52 +30,27 @@ struct Tally {
     /// Since the loads were last worked out: the time, and the seconds of it in each lane's turns.
     period: Duration,
     in_turns: Vec<f64>,
-    /// Of nanoseconds running and waiting to, for each thread.
-    threads: Vec<Totals<2>>,
-    /// Of the machine's time: see [`Tally::stretch`].
-    machine: Option<Totals<8>>,
+    threads: Vec<Schedule>,
+    machine: Option<Machine>,
+    /// Of the machine's recent time, in seconds.
     used: f64,
     stolen: f64,
-}
-
-/// The running totals at the start of a file in `/proc`.
-struct Totals<const N: usize>(File, [u64; N]);
-
-impl<const N: usize> Totals<N> {
-    fn open(path: &str) -> Option<Self> {
-        let mut totals = Self(File::open(path).ok()?, [0; N]);
-        totals.growth();
-        Some(totals)
-    }
-
-    fn growth(&mut self) -> [f64; N] {
-        let mut text = [0; 192];
-        let length = self.0.read_at(&mut text, 0).unwrap_or(0);
-        let words = str::from_utf8(&text[..length]).unwrap_or("").split_ascii_whitespace();
-        let mut numbers = words.filter_map(|word| word.parse::<u64>().ok());
-        self.1.each_mut().map(|total| {
-            let now = numbers.next().unwrap_or(*total);
-            now.saturating_sub(std::mem::replace(total, now)) as f64
-        })
-    }
 }
 
 impl Tally {
     /// How much longer than its CPU time a computation has lately taken because of other guests.
     fn stretch(&mut self) -> f64 {
-        let growth = self.machine.as_mut().map(Totals::growth).unwrap_or_default();
-        let [user, nice, system, _idle, _waiting, interrupts, soft_interrupts, stolen] = growth;
-        self.used =
-            self.used * MACHINE_MEMORY + user + nice + system + interrupts + soft_interrupts;
-        self.stolen = self.stolen * MACHINE_MEMORY + stolen;
-        1.0 + self.stolen / self.used.max(1.0)
+        let time = self.machine.as_mut().map(Machine::since_last).unwrap_or_default();
+        self.used = self.used * MACHINE_MEMORY + time.used.as_secs_f64();
+        self.stolen = self.stolen * MACHINE_MEMORY + time.stolen.as_secs_f64();
+        1.0 + self.stolen / self.used.max(MACHINE_TICK)
     }
 }
 
 impl Gauge {
     pub fn new(lanes: usize) -> Self {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
-        let (in_turns, machine) = (vec![0.0; lanes], Totals::open("/proc/stat"));
+        let (in_turns, machine) = (vec![0.0; lanes], Machine::watch());
         Self {
             loads: (0..lanes).map(|_| AtomicU16::new(0)).collect(),
             withheld: AtomicU16::new(0),
@@ -85,7 +61,7 @@ impl Gauge {
 
     /// Each thread of the crew calls it once.
     pub fn watch_this_thread(&self) {
-        self.tally.lock().threads.extend(Totals::open("/proc/thread-self/schedstat"));
+        self.tally.lock().threads.extend(Schedule::of_this_thread());
     }
 
     pub fn load(&self, lane: usize) -> Load {
@@ -102,8 +78,8 @@ impl Gauge {
         if tally.period < PERIOD {
             return;
         }
-        let add = |(a, b), [running, waiting]: [f64; 2]| (a + running / 1e9, b + waiting / 1e9);
-        let (running, waiting) = tally.threads.iter_mut().map(Totals::growth).fold((0.0, 0.0), add);
+        let add = |(a, b), ThreadTime { running, waiting }| (a + running.as_secs_f64(), b + waiting.as_secs_f64());
+        let (running, waiting) = tally.threads.iter_mut().map(Schedule::since_last).fold((0.0, 0.0), add);
         let wanted = running * tally.stretch() + waiting;
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
         self.withheld.store((100.0 * withheld).round() as Percent, Relaxed);

@@ -10,6 +10,7 @@
 
 mod arrivals;
 mod gauge;
+mod perch;
 mod plan;
 mod relief;
 
@@ -31,6 +32,7 @@ use crate::cadence::Cadence;
 use crate::pace::Pacer;
 use arrivals::Arrivals;
 use gauge::Gauge;
+use perch::Perch;
 use plan::{Planner, SOCKETS, Worker};
 pub use relief::Relief;
 
@@ -191,9 +193,12 @@ impl Crew {
     fn work_as_hand(&self, worker: Worker, cadence: &Cadence) {
         tighten_timers();
         self.gauge.watch_this_thread();
-        let mut pacer = Pacer::new();
+        let (mut pacer, mut perch) = (Pacer::new(), Perch::for_this_thread().filter(|_| crate::x(0)));
         loop {
             let (due, _) = self.round(worker);
+            if let Some(perch) = &mut perch {
+                perch.review(Instant::now());
+            }
             pacer.rest(cadence.pace());
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
@@ -249,6 +254,11 @@ impl Crew {
 
     fn follow(&self, plan: &[Worker]) {
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
+    }
+
+    /// Whether the sockets' thread turns all the lanes, and is likely to go on so.
+    pub fn is_gathered(&self) -> bool {
+        self.seats[0].worker.load(Relaxed) == SOCKETS && !self.arrivals.are_a_burst()
     }
 
     pub fn relief(&self) -> Option<Relief> {

@@ -154,7 +154,7 @@ impl Callers {
         if let ReplyTo::Stream { slot, tags, unanswered } = &mut waiting.reply_to {
             let stream = &mut self.streams[*slot];
             if stream.replies.is_empty() {
-                stream.replies.reserve(stream.unanswered.min(64));
+                stream.replies.reserve(stream.unanswered.min(256));
                 self.answered.push(*slot);
             }
             prefetch_end(&stream.replies);

@@ -15,6 +15,7 @@ use super::{Callers, Lanes, Report};
 use crate::cadence::Cadence;
 use crate::crew::Work;
 use crate::peers::Transport;
+use crate::slack;
 use crate::wave::Waves;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
@@ -67,7 +68,8 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         let cadence = &self.node.cadence;
-        self.engine.set_linger(cadence.linger().into(), cadence.is_pressed());
+        let linger = cadence.linger(lanes.slack.affords(slack::LINGER));
+        self.engine.set_linger(linger.into(), cadence.is_pressed());
         let wait = self.engine.turn(reading, inputs, &mut effects);
 
         let turned = Instant::now();
@@ -92,7 +94,8 @@ impl Work for Driver {
     /// The log and the clients' threads start on what they are given at once. So they are given all
     /// the round's work together, which then shares a sync and a packet.
     fn flush(&mut self) {
-        self.batches.drain(..).for_each(|batch| self.log.persist(batch));
+        let patience = self.node.lanes.slack.affords(slack::SYNC_PATIENCE);
+        self.batches.drain(..).for_each(|batch| self.log.persist_in_company(batch, patience));
         if std::mem::take(&mut self.has_replied) {
             self.callers.end_turn();
             let (transfers, slow) = std::mem::take(&mut self.callers.transfers);

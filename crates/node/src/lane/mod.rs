@@ -91,9 +91,15 @@ impl Lanes {
     }
 
     /// For a batch: like [`Self::of_request`], but it passes over a lane that has too much to do.
+    ///
+    /// While one thread turns all the lanes, one of them takes all the reads. A wave's reads then
+    /// need one witness and one frame to each group, and not one of each for every lane.
     pub fn dealer(&self) -> impl Fn(&Request) -> usize {
-        let relief = self.crew.relief();
+        let (relief, is_gathered) = (self.crew.relief(), self.crew.is_gathered());
         move |request| {
+            if is_gathered && matches!(request, Request::Balances { .. }) {
+                return 0;
+            }
             let own = self.of_request(request);
             relief.filter(|relief| relief.lane == own).map_or(own, |relief| relief.stand_in)
         }

@@ -12,7 +12,7 @@ use std::task::{Context, Poll};
 
 use futures_util::{Stream, StreamExt};
 use meridian_api::{AnswersBuilder, pb};
-use meridian_model::{Reply, Request};
+use meridian_model::{Invalid, Reply, Request};
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
 
@@ -23,6 +23,8 @@ use crate::wave;
 const UNANSWERED_MAX: usize = 1 << 18;
 /// A lane takes a submission whole, so a huge batch must not become one long turn.
 const SUBMISSION_ITEMS_MAX: usize = 512;
+/// Batches are gathered until they hold this many, which still fit in the processor's cache.
+const DEALT_ITEMS_MAX: usize = 4_096;
 
 pub struct Exchange {
     lanes: Arc<Lanes>,
@@ -57,23 +59,46 @@ impl Exchange {
         }
     }
 
-    fn deal(&mut self, batch: pb::Batch) -> Result<(), Status> {
-        if batch.has_transfers() {
-            self.may_transfer.clone()?;
+    /// Takes what has come, as far as there is room for it.
+    fn receive(&mut self, context: &mut Context) -> Result<Vec<pb::Batch>, Status> {
+        let (mut received, mut items) = (Vec::new(), 0);
+        while let Some(batches) = &mut self.batches
+            && let Poll::Ready(batch) = batches.poll_next_unpin(context)
+        {
+            let Some(batch) = batch.transpose()? else {
+                self.batches = None;
+                break;
+            };
+            if batch.has_transfers() {
+                self.may_transfer.clone()?;
+            }
+            self.pinged |= batch.ping;
+            items += batch.items().max(1);
+            received.push(batch);
+            if items >= DEALT_ITEMS_MAX || self.unanswered + items >= UNANSWERED_MAX {
+                // Answer some before reading on, but do read on: silence looks like death.
+                context.waker().wake_by_ref();
+                break;
+            }
         }
-        self.pinged |= batch.ping;
-        let (items, full) = (batch.items(), self.unanswered >= UNANSWERED_MAX);
+        Ok(received)
+    }
+
+    /// Batches that came together are dealt together, so that a lane gets few and full submissions.
+    fn deal(&mut self, batches: Vec<pb::Batch>) -> Result<(), Status> {
+        let items: usize = batches.iter().map(pb::Batch::items).sum();
+        let full = self.unanswered >= UNANSWERED_MAX;
         let share = (items / self.lanes.count() * 5 / 4 + 4).min(SUBMISSION_ITEMS_MAX);
         let mut hands: Vec<(Vec<u64>, Vec<Request>)> =
             vec![Default::default(); 2 * self.lanes.count()];
         // Transfers that may wait longer at the door go in a hand of their own.
-        let are_apart = self.lanes.slack.is_spent();
+        let are_apart = wave::transfers_skip_waves(&self.lanes);
         let submit = |hand: usize, (tags, requests)| {
             let lane = hand / 2;
             wave::submit(&self.lanes, lane, Submission::batch(self.outlet.clone(), tags, requests));
         };
         let (lane_for, mut failed) = (self.lanes.dealer(), Tagged::new());
-        batch.for_each_request(|tag, request| match request {
+        let mut place = |tag, request: Result<Request, Invalid>| match request {
             Err(invalid) => failed.push((tag, Reply::Failed(invalid.into()))),
             Ok(_) if full => failed.push((tag, Reply::Failed(OVERLOADED.into()))),
             Ok(request) => {
@@ -91,7 +116,8 @@ impl Exchange {
                     submit(hand, std::mem::take(&mut hands[hand]));
                 }
             }
-        })?;
+        };
+        batches.into_iter().try_for_each(|batch| batch.for_each_request(&mut place))?;
         drop(lane_for);
         for (number, hand) in hands.into_iter().enumerate().filter(|(_, hand)| !hand.0.is_empty()) {
             submit(number, hand);
@@ -126,18 +152,9 @@ impl Stream for Exchange {
     type Item = Result<pb::Answers, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
-        while let Some(batches) = &mut self.batches
-            && let Poll::Ready(batch) = batches.poll_next_unpin(context)
-        {
-            match batch {
-                Some(batch) => self.deal(batch?)?,
-                None => self.batches = None,
-            }
-            if self.unanswered >= UNANSWERED_MAX {
-                // Answer some before reading on, but do read on: silence looks like death.
-                context.waker().wake_by_ref();
-                break;
-            }
+        let batches = self.receive(context)?;
+        if !batches.is_empty() {
+            self.deal(batches)?;
         }
         let mut answers = self.pack(context);
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {

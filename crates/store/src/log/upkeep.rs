@@ -72,7 +72,7 @@ impl LogFiles {
             if excess > u64::from(!wants_spare) {
                 let oldest = self.empty_oldest(writer, closing)?;
                 self.files.recycle(oldest, self.file_bytes, closing)?;
-            } else if wants_spare && self.counters.log_bytes_written.get() > self.file_bytes / 16 {
+            } else if wants_spare && !crate::x(1) && self.counters.log_bytes_written.get() > self.file_bytes / 16 {
                 // A node that writes less never needs a second file.
                 self.files.make_spare(self.file_bytes, closing)?;
             } else {

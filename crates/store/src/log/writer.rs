@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
@@ -32,7 +32,8 @@ const FRAME_BYTES_MAX: usize = 4 << 20;
 pub type Persisted = Arc<dyn Fn(u64) + Send + Sync>;
 
 enum Job {
-    Batch(LogBatch, Persisted),
+    /// With how long it may wait for others to share its sync.
+    Batch(LogBatch, Duration, Persisted),
     Manifest { group: GroupId, manifest: Vec<u8>, written: SyncSender<()> },
     Carry { carry: Carry, written: SyncSender<()> },
     Close,
@@ -109,14 +110,19 @@ impl Tail {
 
     fn write_until_closed(mut self, queue: &Receiver<Job>) {
         let mut lanes: Vec<(Persisted, u64)> = Vec::new();
-        let (mut waiting, mut put_off) = (Vec::new(), None);
+        let (mut waiting, mut put_off, mut is_behind) = (Vec::new(), None, false);
         while let Some(first) = put_off.take().or_else(|| queue.recv().ok())
             && !matches!(first, Job::Close)
         {
             self.turn_over_if_due().or_stop(&self.log.folder);
+            if let Job::Batch(_, patience, _) = first
+                && !is_behind
+            {
+                thread::sleep(patience);
+            }
             for (place, job) in std::iter::once(first).chain(queue.try_iter()).enumerate() {
                 match job {
-                    Job::Batch(batch, persisted) => {
+                    Job::Batch(batch, _, persisted) => {
                         lanes.retain(|(lane, _)| !Arc::ptr_eq(lane, &persisted));
                         lanes.push((persisted, batch.number));
                         self.add(batch);
@@ -133,7 +139,8 @@ impl Tail {
                     }
                     Job::Close => put_off = Some(job),
                 }
-                if put_off.is_some() || self.frame.len() >= FRAME_BYTES_MAX {
+                is_behind = self.frame.len() >= FRAME_BYTES_MAX;
+                if put_off.is_some() || is_behind {
                     break;
                 }
             }
@@ -162,8 +169,8 @@ impl Writer {
         Ok(Self { jobs, thread: Mutex::new(Some(thread)) })
     }
 
-    pub fn persist(&self, batch: LogBatch, persisted: Persisted) {
-        self.jobs.send(Job::Batch(batch, persisted)).expect("the log's writer outlives its lanes");
+    pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {
+        self.jobs.send(Job::Batch(batch, patience, persisted)).expect("the log's writer outlives its lanes");
     }
 
     /// Returns once the manifest is durable, and with it every batch queued before.

@@ -288,6 +288,8 @@ impl FileWriter {
         let (offset, path) = (self.file.bytes, &self.file.path);
         let piece = &self.piece.bytes()[..std::mem::take(&mut self.filled)];
         let end = offset + piece.len() as u64;
+        static TURN: Mutex<()> = Mutex::new(());
+        let _turn = (crate::x(2) && piece.len() == PIECE_BYTES).then(|| TURN.lock());
         if piece.len() == PIECE_BYTES && !self.is_cached {
             let bypass = self.bypass.take().map_or_else(|| Bypass::open(path, true), Ok);
             self.bypass.insert(bypass.in_file(path)?).write(piece, offset).in_file(path)?;

@@ -8,9 +8,9 @@
 //!
 //! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that.
 
+mod block;
 mod file;
 mod filter;
-mod leaf;
 mod run;
 mod sieve;
 mod table;
@@ -34,7 +34,7 @@ use crate::cache::{PIECE_BYTES, Patience};
 use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable, Wallets};
 pub use file::RunFolder;
-use run::{Run, Summary, Table};
+use run::{POSTINGS, Run, Summary};
 use sieve::Sieve;
 use table::Cursor;
 
@@ -58,7 +58,7 @@ struct Manifest {
 pub struct Bookmarks {
     /// Its place in the postings of each run. An audit goes through the slots in order, and so
     /// reads each block once.
-    cursors: Vec<Cursor>,
+    cursors: Vec<Cursor<6>>,
     /// Each run's ids and sieve, side by side and under no lock, as of so many narrowings.
     sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
     narrowings: u64,
@@ -132,7 +132,7 @@ impl RunArchive {
         patience: Patience,
     ) -> io::Result<i64> {
         if marks.cursors.is_empty() {
-            marks.cursors.extend(self.runs.iter().map(|run| run.cursor(Table::Postings)));
+            marks.cursors.extend(self.runs.iter().map(|run| run.cursor(POSTINGS)));
         }
         self.reaching(after).try_fold(0i64, |sum, (number, run)| {
             Ok(sum.wrapping_add(run.sum_above(

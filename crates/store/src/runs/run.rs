@@ -1,5 +1,6 @@
 //! One run: what a stretch of checkpoints added to a book, sorted into five tables and a filter.
 
+use std::hint::select_unpredictable;
 use std::io;
 use std::sync::Arc;
 
@@ -10,43 +11,30 @@ use meridian_time::Timestamp;
 
 use super::file::{RunFile, Source, Stream};
 use super::filter::Filter;
-use super::leaf::Column;
 use super::sieve::{Share, Sieves};
-use super::table::{Cursor, Layout, Root};
+use super::table::{Cursor, Root};
 use crate::book::Firsts;
 use crate::cache::{PIECE_BYTES, Patience};
-use crate::codec::{self, Input, Opening, POSITION_BYTES, POSTING_KEY_BYTES};
-use crate::failure::{Outcome, ensure};
+use crate::codec::{self, Input, Opening};
+use crate::failure::{Outcome, damaged, ensure};
 use crate::memory::Wallets;
 
+/// Its place among a run's roots. Each of its rows has `N` numbers, and perhaps a tail.
 #[derive(Clone, Copy)]
-pub enum Table {
-    /// First slot → [`Opening`].
-    Openings,
-    /// Slot and position → the sum of this posting and the wallet's later ones in the run. So one
-    /// seek gives the sum above any position, and a posting's change is a difference of two rows.
-    Postings,
-    /// First slot → for many wallets, the step to the slot and the sum of its postings. It is a few
-    /// bytes a wallet, and all that a start has to read besides the openings.
-    Totals,
-    /// Position → decision.
-    Decisions,
-    /// An identity's hash and its decision's timestamp, which with the identity is its position.
-    Identities,
-}
+pub struct Table<const N: usize>(pub usize);
 
-impl Table {
-    pub const fn layout(self) -> Layout {
-        use Column::*;
-        let (key_bytes, value_bytes, columns): (_, _, &[_]) = match self {
-            Self::Openings | Self::Totals => (4, None, &[U32]),
-            Self::Postings => (POSTING_KEY_BYTES, Some(8), &[U32, U64, U64, U64, U64, U64]),
-            Self::Decisions => (POSITION_BYTES, None, &[U64; 4]),
-            Self::Identities => (16, Some(0), &[U64; 2]),
-        };
-        Layout { key_bytes, value_bytes, columns }
-    }
-}
+/// First slot → [`Opening`].
+pub const OPENINGS: Table<1> = Table(0);
+/// Slot, position, and the sum of this posting and the wallet's later ones in the run. So one seek
+/// gives the sum above any position, and a posting's change is a difference of two rows.
+pub const POSTINGS: Table<6> = Table(1);
+/// First slot → for many wallets, the step to the slot and the sum of its postings. It is a few
+/// bytes a wallet, and all that a start has to read besides the openings.
+pub const TOTALS: Table<1> = Table(2);
+/// Position → decision.
+pub const DECISIONS: Table<4> = Table(3);
+/// An identity's hash and its decision's timestamp, which with the identity is its position.
+pub const IDENTITIES: Table<2> = Table(4);
 
 /// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -74,21 +62,42 @@ pub struct Run {
     pub file: RunFile,
 }
 
-/// Sums that are near each other stay so, on either side of zero.
+/// It keeps the order, and numbers that are near each other stay so on either side of zero.
 #[inline]
-pub fn spell_sum(sum: i64) -> [u8; 8] {
-    (sum ^ i64::MIN).to_be_bytes()
+pub fn unsign(number: i64) -> u64 {
+    (number ^ i64::MIN) as u64
+}
+
+#[inline]
+fn sign(number: u64) -> i64 {
+    number as i64 ^ i64::MIN
+}
+
+#[inline]
+pub fn position_row(Position { timestamp, identity }: Position) -> [u64; 4] {
+    [unsign(timestamp.as_nanos()), identity.owner, (identity.id >> 64) as u64, identity.id as u64]
+}
+
+fn position_of([timestamp, owner, high, low]: [u64; 4]) -> Position {
+    let identity = Identity { owner, id: u128::from(high) << 64 | u128::from(low) };
+    Position { timestamp: Timestamp::from_nanos(sign(timestamp)), identity }
+}
+
+#[inline]
+pub fn posting_row(slot: Slot, position: Position, sum: i64) -> [u64; 6] {
+    let [timestamp, owner, high, low] = position_row(position);
+    [slot.into(), timestamp, owner, high, low, unsign(sum)]
 }
 
 /// The sum in the cursor's row, or nothing if the wallet has no more postings.
 #[inline]
-pub fn remaining(cursor: &Cursor, slot: &[u8]) -> i64 {
-    match cursor.row() {
-        Some((key, sum)) if key[..4] == slot[..4] => {
-            i64::from_be_bytes(sum.try_into().expect("the layout fixes the length")) ^ i64::MIN
-        }
-        _ => 0,
-    }
+pub fn remaining(postings: &Cursor<6>, slot: u64) -> i64 {
+    let own = |&[found, .., sum]: &[u64; 6]| select_unpredictable(found == slot, sign(sum), 0);
+    postings.numbers().map_or(0, own)
+}
+
+fn slot_of(number: u64) -> io::Result<Slot> {
+    number.try_into().map_err(|_| damaged("a slot is out of range"))
 }
 
 impl Run {
@@ -103,35 +112,28 @@ impl Run {
         self.file.source(Patience::ReadAhead)
     }
 
-    pub fn cursor(&self, table: Table) -> Cursor {
-        Cursor::new(table.layout(), self.summary.roots[table as usize])
-    }
-
-    /// A cursor at the first row at or above `key`.
-    pub fn seek(&self, table: Table, key: &[u8]) -> io::Result<Cursor> {
-        let mut cursor = self.cursor(table);
-        cursor.seek(self.source(), key)?;
-        Ok(cursor)
+    pub fn cursor<const N: usize>(&self, table: Table<N>) -> Cursor<N> {
+        Cursor::new(self.summary.roots[table.0])
     }
 
     /// A cursor at the first row, for going through them all.
-    pub fn scan(&self, table: Table) -> io::Result<Cursor> {
+    pub fn scan<const N: usize>(&self, table: Table<N>) -> io::Result<Cursor<N>> {
         let mut cursor = self.cursor(table).streaming(&self.file)?;
-        cursor.seek(self.source(), &[])?;
+        cursor.seek(self.source(), &[0; N])?;
         Ok(cursor)
     }
 
     pub fn restore(&self, wallets: &mut Wallets) -> io::Result<()> {
-        let mut openings = self.scan(Table::Openings)?;
-        while let Some((key, value)) = openings.row() {
-            wallets.restore_opening(&Opening::decode(Input(key).slot()?, value)?)?;
+        let mut openings = self.scan(OPENINGS)?;
+        while let Some(([first], encoded)) = openings.row() {
+            wallets.restore_opening(&Opening::decode(slot_of(first)?, encoded)?)?;
             openings.advance(self.source())?;
         }
         // Totals lie far apart, among the postings.
-        let (mut totals, sparsely) = (self.cursor(Table::Totals), self.source().sparsely());
-        totals.seek(sparsely, &[])?;
-        while let Some((key, value)) = totals.row() {
-            let (mut slot, mut input) = (Input(key).slot()?, Input(value));
+        let (mut totals, sparsely) = (self.cursor(TOTALS), self.source().sparsely());
+        totals.seek(sparsely, &[0])?;
+        while let Some(([first], encoded)) = totals.row() {
+            let (mut slot, mut input) = (slot_of(first)?, Input(encoded));
             while !input.0.is_empty() {
                 slot = slot.wrapping_add(input.unsigned()? as Slot);
                 wallets.restore_total(slot, self.summary.newest, input.signed()?)?;
@@ -144,31 +146,29 @@ impl Run {
     /// Leaves `postings` at the wallet's first posting above `after`, if it has one.
     pub fn sum_above(
         &self,
-        postings: &mut Cursor,
+        postings: &mut Cursor<6>,
         slot: Slot,
         after: Position,
         patience: Patience,
     ) -> io::Result<i64> {
-        let (key, source) = (codec::posting_key(slot, after), self.file.source(patience));
+        let (key, source) = (posting_row(slot, after, i64::MIN), self.file.source(patience));
         postings.seek(source, &key)?;
-        if postings.row().is_some_and(|(found, _)| found == key) {
+        if postings.numbers().is_some_and(|found| found[..5] == key[..5]) {
             postings.advance(source)?;
         }
-        Ok(remaining(postings, &key))
+        Ok(remaining(postings, slot.into()))
     }
 
     pub fn statement(&self, slot: Slot, firsts: &mut Firsts<i64>) -> io::Result<()> {
-        let mut postings = self.cursor(Table::Postings);
+        let mut postings = self.cursor(POSTINGS);
         let mut sum = self.sum_above(&mut postings, slot, firsts.after, Patience::Wait)?;
-        let slot = slot.to_be_bytes();
-        while let Some(position) = postings.row().and_then(|(key, _)| key.strip_prefix(&slot)) {
-            let position = Input(position).position()?;
-            if firsts.ends_before(position) {
-                break;
-            }
+        while let Some(&[found, position @ .., _]) = postings.numbers()
+            && found == u64::from(slot)
+            && !firsts.ends_before(position_of(position))
+        {
             postings.advance(self.source())?;
-            let rest = remaining(&postings, &slot);
-            firsts.offer(position, sum.wrapping_sub(rest));
+            let rest = remaining(&postings, found);
+            firsts.offer(position_of(position), sum.wrapping_sub(rest));
             sum = rest;
         }
         Ok(())
@@ -180,13 +180,12 @@ impl Run {
         identity: Identity,
         patience: Patience,
     ) -> io::Result<Option<Decision>> {
-        let (hash, source) = (hash.to_be_bytes(), self.file.source(patience));
-        let (mut hashes, mut decisions) =
-            (self.cursor(Table::Identities), self.cursor(Table::Decisions));
-        hashes.seek(source, &hash)?;
-        while let Some(timestamp) = hashes.row().and_then(|(key, _)| key.strip_prefix(&hash)) {
-            let position = Position { timestamp: Input(timestamp).timestamp()?, identity };
-            let key = codec::position_key(position);
+        let source = self.file.source(patience);
+        let (mut hashes, mut decisions) = (self.cursor(IDENTITIES), self.cursor(DECISIONS));
+        hashes.seek(source, &[hash, 0])?;
+        while let Some(&[_, timestamp]) = hashes.numbers().filter(|found| found[0] == hash) {
+            let position = Position { timestamp: Timestamp::from_nanos(sign(timestamp)), identity };
+            let key = position_row(position);
             decisions.seek(source, &key)?;
             if let Some((_, encoded)) = decisions.row().filter(|(found, _)| *found == key) {
                 return codec::decision(position, encoded).map(Some);
@@ -197,13 +196,12 @@ impl Run {
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Commit>) -> io::Result<()> {
-        let mut decisions = self.seek(Table::Decisions, &codec::position_key(firsts.after))?;
-        while let Some((key, encoded)) = decisions.row() {
-            let position = Input(key).position()?;
-            if firsts.ends_before(position) {
-                break;
-            }
-            firsts.offer_decision(position, encoded)?;
+        let mut decisions = self.cursor(DECISIONS);
+        decisions.seek(self.source(), &position_row(firsts.after))?;
+        while let Some((position, encoded)) = decisions.row()
+            && !firsts.ends_before(position_of(position))
+        {
+            firsts.offer_decision(position_of(position), encoded)?;
             decisions.advance(self.source())?;
         }
         Ok(())

@@ -1,78 +1,23 @@
 //! A sorted table inside a run: a B-tree that is built from the leaves up and never changed.
 //!
-//! A leaf is rows, packed by `leaf.rs`. An inner block is, for each child, its last key and a
-//! [`Pointer`]. The checksum of a block is in the pointer to it, so the root's, in the manifest,
-//! vouches for the whole table and also catches a block that is sound but in the wrong place.
+//! A leaf is a [`Block`] of rows. An inner block has a row for each child, with its last row's numbers
+//! and a [`Pointer`] for a tail. The checksum of a block is in the pointer to it, so the root's, in the
+//! manifest, vouches for the whole table and also catches a block that is sound but in the wrong place.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::block::{Block, Draft};
 use super::file::{FileWriter, RunFile, Source, Stream};
-use super::leaf::{Column, Packer};
-use crate::codec::{self, Input};
 use crate::failure::{Outcome, ensure};
 
 /// A block is closed once it has this much. Smaller ones make a lookup cheaper and a scan dearer.
-const BLOCK_BYTES: usize = 4_096;
+const BLOCK_BYTES: usize = 5 << 10;
 /// Well above a block that ends in the largest row.
-pub const BLOCK_BYTES_MAX: u32 = 256 << 10;
+const BLOCK_BYTES_MAX: u32 = 256 << 10;
 const POINTER_BYTES: usize = 16;
 const HEIGHT_MAX: u8 = 12;
-
-/// A row is a key that sorts as bytes, and a value.
-#[derive(Clone, Copy)]
-pub struct Layout {
-    pub key_bytes: usize,
-    /// `None` if each value comes with its length.
-    pub value_bytes: Option<usize>,
-    /// The numbers that a row starts with: all of the key, and any part of a value of fixed length.
-    pub columns: &'static [Column],
-}
-
-impl Layout {
-    pub const COLUMNS_MAX: usize = 6;
-
-    pub fn row_bytes(self) -> Option<usize> {
-        Some(self.key_bytes + self.value_bytes?)
-    }
-
-    fn of_inner_blocks(self) -> Self {
-        Self { value_bytes: Some(POINTER_BYTES), ..self }
-    }
-
-    /// The value of the row at `at`, as its start and end.
-    #[inline]
-    fn value(self, block: &[u8], at: usize) -> io::Result<(usize, usize)> {
-        let mut input = Input(&block[at..]);
-        input.bytes(self.key_bytes)?;
-        let length = match self.value_bytes {
-            Some(length) => length,
-            None => input.unsigned()? as usize,
-        };
-        let start = block.len() - input.0.len();
-        Ok((start, start + input.bytes(length)?.len()))
-    }
-
-    /// The offset of the first row at or above `key`, or the block's length.
-    fn search(self, block: &[u8], key: &[u8]) -> io::Result<usize> {
-        let is_below = |at: usize| block.get(at..at + self.key_bytes).is_some_and(|row| row < key);
-        let Some(value_bytes) = self.value_bytes else {
-            let mut at = 0;
-            while is_below(at) {
-                at = self.value(block, at)?.1;
-            }
-            return Ok(at);
-        };
-        let row_bytes = self.key_bytes + value_bytes;
-        let (mut low, mut high) = (0, block.len() / row_bytes);
-        while low < high {
-            let middle = low.midpoint(high);
-            if is_below(middle * row_bytes) { low = middle + 1 } else { high = middle }
-        }
-        Ok(low * row_bytes)
-    }
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Pointer {
@@ -89,68 +34,49 @@ pub struct Root {
     height: u8,
 }
 
-pub struct TableWriter {
-    layout: Layout,
+pub struct TableWriter<const N: usize> {
     /// The open block of each level, leaves first.
-    blocks: Vec<Vec<u8>>,
-    packer: Packer,
+    drafts: Vec<Draft<N>>,
+    packed: Vec<u8>,
 }
 
-impl TableWriter {
-    pub fn new(layout: Layout) -> Self {
-        Self { layout, blocks: vec![Vec::new()], packer: Packer::default() }
+impl<const N: usize> TableWriter<N> {
+    pub fn new() -> Self {
+        Self { drafts: vec![Draft::new()], packed: Vec::new() }
     }
 
-    /// Keys must not fall. It is inlined so that the callers' fixed lengths make the copies cheap.
+    /// The numbers must not fall.
     #[inline(always)]
-    pub fn push(&mut self, file: &mut FileWriter, key: &[u8], value: &[u8]) -> io::Result<()> {
-        debug_assert_eq!(key.len(), self.layout.key_bytes);
-        let leaf = &mut self.blocks[0];
-        self.packer.starts.push(leaf.len());
-        leaf.extend_from_slice(key);
-        if self.layout.value_bytes.is_none() {
-            codec::put_unsigned(leaf, value.len() as u64);
-        }
-        leaf.extend_from_slice(value);
-        if leaf.len() >= BLOCK_BYTES { self.close(file, 0) } else { Ok(()) }
+    pub fn push(&mut self, file: &mut FileWriter, numbers: [u64; N], tail: &[u8]) -> io::Result<()> {
+        let leaf = &mut self.drafts[0];
+        leaf.push(numbers, tail);
+        if leaf.bytes() >= BLOCK_BYTES { self.close(file, 0) } else { Ok(()) }
     }
 
     fn close(&mut self, file: &mut FileWriter, level: usize) -> io::Result<()> {
-        if self.blocks.len() == level + 1 {
-            self.blocks.push(Vec::new());
+        let Some(last) = self.drafts[level].last() else { return Ok(()) };
+        let mut tail = [0; POINTER_BYTES];
+        borsh::to_writer(&mut tail[..], &self.write(file, level)?)?;
+        if self.drafts.len() == level + 1 {
+            self.drafts.push(Draft::new());
         }
-        let (block, key_bytes) = (&self.blocks[level], self.layout.key_bytes);
-        let last = match level {
-            0 => *self.packer.starts.last().expect("an empty leaf is not closed"),
-            _ => block.len() - key_bytes - POINTER_BYTES,
-        };
-        let pointer = self.write(file, level)?;
-        let [block, parent, ..] = &mut self.blocks[level..] else { unreachable!() };
-        parent.extend_from_slice(&block[last..last + key_bytes]);
-        pointer.serialize(parent)?;
-        block.clear();
-        if parent.len() >= BLOCK_BYTES { self.close(file, level + 1) } else { Ok(()) }
+        let parent = &mut self.drafts[level + 1];
+        parent.push(last, &tail);
+        if parent.bytes() >= BLOCK_BYTES { self.close(file, level + 1) } else { Ok(()) }
     }
 
     fn write(&mut self, file: &mut FileWriter, level: usize) -> io::Result<Pointer> {
-        if level > 0 {
-            return write_block(file, &self.blocks[level]);
-        }
-        self.packer.pack(self.layout, &self.blocks[0]);
-        self.packer.starts.clear();
-        write_block(file, &self.packer.packed)
+        self.drafts[level].pack(&mut self.packed);
+        write_block(file, &self.packed)
     }
 
     pub fn finish(mut self, file: &mut FileWriter) -> io::Result<Option<Root>> {
         let mut level = 0;
-        while level + 1 < self.blocks.len() {
-            if !self.blocks[level].is_empty() {
-                self.close(file, level)?;
-            }
+        while level + 1 < self.drafts.len() {
+            self.close(file, level)?;
             level += 1;
         }
-        let pointer =
-            (!self.blocks[level].is_empty()).then(|| self.write(file, level)).transpose()?;
+        let pointer = self.drafts[level].last().map(|_| self.write(file, level)).transpose()?;
         Ok(pointer.map(|pointer| Root { pointer, height: level as u8 }))
     }
 }
@@ -162,56 +88,52 @@ fn write_block(file: &mut FileWriter, block: &[u8]) -> io::Result<Pointer> {
     Ok(Pointer { offset, bytes, checksum: crc32fast::hash(block) })
 }
 
-#[derive(Clone, Default)]
-struct Level {
+#[derive(Clone)]
+struct Level<const N: usize> {
     /// Which block `block` is a checked copy of.
     pointer: Option<Pointer>,
-    block: Vec<u8>,
+    block: Block<N>,
     at: usize,
 }
 
-/// Reads a block and checks it.
-fn read_block(
-    source: Source,
-    stream: Option<&mut Stream>,
-    pointer: Pointer,
-    block: &mut Vec<u8>,
-) -> io::Result<()> {
-    let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
-    ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
-    block.resize(pointer.bytes as usize, 0);
-    match stream {
-        Some(stream) => stream.read(source.file, pointer.offset, block)?,
-        None => source.read(pointer.offset, block)?,
+impl<const N: usize> Level<N> {
+    /// Reads a block and checks it, unless it is the one at hand.
+    fn load(&mut self, source: Source, stream: Option<&mut Stream>, pointer: Pointer) -> io::Result<()> {
+        if self.pointer.take() != Some(pointer) {
+            let possible = (1..=BLOCK_BYTES_MAX).contains(&pointer.bytes);
+            ensure(possible, "a block has an impossible length").in_file(&source.file.path)?;
+            let bytes = self.block.room(pointer.bytes as usize);
+            match stream {
+                Some(stream) => stream.read(source.file, pointer.offset, bytes)?,
+                None => source.read(pointer.offset, bytes)?,
+            }
+            let holds = ensure(crc32fast::hash(bytes) == pointer.checksum, "a block fails its checksum");
+            holds.and_then(|()| self.block.parse()).in_file(&source.file.path)?;
+        }
+        (self.pointer, self.at) = (Some(pointer), 0);
+        Ok(())
     }
-    let holds = crc32fast::hash(block) == pointer.checksum;
-    ensure(holds, "a block fails its checksum").in_file(&source.file.path)
+
+    fn child(&self) -> io::Result<Pointer> {
+        borsh::from_slice(self.block.tail(self.at))
+    }
 }
 
 /// A place in a table. It keeps the blocks from the root to its leaf, so a seek near the last one
 /// reads nothing.
-pub struct Cursor {
-    layout: Layout,
+pub struct Cursor<const N: usize> {
     root: Option<Root>,
     /// The leaf first.
-    levels: Vec<Level>,
-    /// The value's place in the leaf. `None` past the end, and before the first seek.
-    value: Option<(usize, usize)>,
+    levels: Vec<Level<N>>,
+    /// `None` past the end, before the first seek and after an error.
+    numbers: Option<[u64; N]>,
     /// For the leaves of a table that is read whole.
     stream: Option<Stream>,
-    packer: Packer,
 }
 
-impl Cursor {
-    pub fn new(layout: Layout, root: Option<Root>) -> Self {
-        Self {
-            layout,
-            root,
-            levels: Vec::new(),
-            value: None,
-            stream: None,
-            packer: Packer::default(),
-        }
+impl<const N: usize> Cursor<N> {
+    pub fn new(root: Option<Root>) -> Self {
+        Self { root, levels: Vec::new(), numbers: None, stream: None }
     }
 
     /// For a cursor that will go through all of the table.
@@ -219,92 +141,79 @@ impl Cursor {
         Ok(Self { stream: Stream::open(file)?, ..self })
     }
 
-    /// The key and the value.
     #[inline]
-    pub fn row(&self) -> Option<(&[u8], &[u8])> {
-        let (start, end) = self.value?;
-        let Level { block, at, .. } = &self.levels[0];
-        Some((&block[*at..at + self.layout.key_bytes], &block[start..end]))
+    pub fn numbers(&self) -> Option<&[u64; N]> {
+        self.numbers.as_ref()
+    }
+
+    #[inline]
+    pub fn row(&self) -> Option<([u64; N], &[u8])> {
+        self.numbers.map(|numbers| (numbers, self.levels[0].block.tail(self.levels[0].at)))
     }
 
     /// Moves to the first row at or above `key`.
-    pub fn seek(&mut self, source: Source, key: &[u8]) -> io::Result<()> {
-        if self.value.take().is_some() {
+    pub fn seek(&mut self, source: Source, key: &[u64; N]) -> io::Result<()> {
+        if self.numbers.take().is_some() {
             let leaf = &mut self.levels[0];
-            leaf.at = self.layout.search(&leaf.block, key)?;
-            if 0 < leaf.at && leaf.at < leaf.block.len() {
-                return self.land();
+            leaf.at = leaf.block.search(key);
+            if 0 < leaf.at && leaf.at < leaf.block.rows() {
+                self.numbers = Some(leaf.block.numbers(leaf.at));
+                return Ok(());
             }
         }
         let Some(Root { pointer, height }) = self.root else { return Ok(()) };
         ensure(height <= HEIGHT_MAX, "a table has an impossible height")?;
-        self.levels.resize(usize::from(height) + 1, Level::default());
-        self.descend(source, height.into(), pointer, key)
+        let unread = Level { pointer: None, block: Block::empty(), at: 0 };
+        self.levels.resize(usize::from(height) + 1, unread);
+        self.descend(source, height.into(), pointer, Some(key))
     }
 
+    /// Without a key it goes to the first row.
     fn descend(
         &mut self,
         source: Source,
         top: usize,
         mut pointer: Pointer,
-        key: &[u8],
+        key: Option<&[u64; N]>,
     ) -> io::Result<()> {
-        for number in (0..=top).rev() {
-            let layout = if number == 0 { self.layout } else { self.layout.of_inner_blocks() };
-            self.load(source, number, pointer)?;
-            let level = &mut self.levels[number];
-            if !key.is_empty() {
-                level.at = layout.search(&level.block, key)?;
+        for (number, level) in self.levels[..=top].iter_mut().enumerate().rev() {
+            match number {
+                0 => level.load(source, self.stream.as_mut(), pointer)?,
+                _ => level.load(source.sparsely(), None, pointer)?,
             }
-            if level.at == level.block.len() {
-                return Ok(());
-            }
-            if number > 0 {
-                pointer = self.child(number)?;
-            }
-        }
-        self.land()
-    }
-
-    fn load(&mut self, source: Source, number: usize, pointer: Pointer) -> io::Result<()> {
-        let level = &mut self.levels[number];
-        if level.pointer.take() != Some(pointer) {
-            if number == 0 {
-                read_block(source, self.stream.as_mut(), pointer, &mut self.packer.packed)?;
-                self.packer.unpack(self.layout, &mut level.block).in_file(&source.file.path)?;
+            level.at = key.map_or(0, |key| level.block.search(key));
+            if level.at == level.block.rows() {
+                break;
+            } else if number == 0 {
+                self.numbers = Some(level.block.numbers(level.at));
             } else {
-                read_block(source.sparsely(), None, pointer, &mut level.block)?;
+                pointer = level.child()?;
             }
         }
-        (level.pointer, level.at) = (Some(pointer), 0);
         Ok(())
     }
 
-    fn child(&self, level: usize) -> io::Result<Pointer> {
-        let Level { block, at, .. } = &self.levels[level];
-        let (start, end) = self.layout.of_inner_blocks().value(block, *at)?;
-        borsh::from_slice(&block[start..end])
-    }
-
-    #[inline]
-    fn land(&mut self) -> io::Result<()> {
-        self.value = Some(self.layout.value(&self.levels[0].block, self.levels[0].at)?);
-        Ok(())
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self, source: Source) -> io::Result<()> {
-        let Some((_, end)) = self.value.take() else { return Ok(()) };
-        self.levels[0].at = end;
-        if end < self.levels[0].block.len() { self.land() } else { self.next_leaf(source) }
+        let Some(numbers) = &mut self.numbers else { return Ok(()) };
+        let leaf = &mut self.levels[0];
+        leaf.at += 1;
+        if leaf.at == leaf.block.rows() {
+            return self.next_leaf(source);
+        }
+        *numbers = leaf.block.numbers(leaf.at);
+        Ok(())
     }
 
+    #[inline(never)]
     fn next_leaf(&mut self, source: Source) -> io::Result<()> {
+        self.numbers = None;
         for number in 1..self.levels.len() {
             let level = &mut self.levels[number];
-            level.at += self.layout.key_bytes + POINTER_BYTES;
-            if level.at < level.block.len() {
-                return self.descend(source, number - 1, self.child(number)?, &[]);
+            level.at += 1;
+            if level.at < level.block.rows() {
+                let child = level.child()?;
+                return self.descend(source, number - 1, child, None);
             }
         }
         Ok(())
@@ -320,10 +229,9 @@ mod tests {
     use crate::runs::RunFolder;
     use crate::testing::mutations;
 
-    const LAYOUTS: [Layout; 2] = [
-        Layout { key_bytes: 4, value_bytes: Some(200), columns: &[Column::U32] },
-        Layout { key_bytes: 4, value_bytes: None, columns: &[Column::U32] },
-    ];
+    /// How long each row's tail is.
+    type Tails = fn(u32) -> usize;
+    const TAILS: [Tails; 3] = [|_| 200, |row| row as usize % 3 * 150, |_| 0];
 
     fn folder() -> (tempfile::TempDir, Arc<RunFolder>) {
         let temporary = tempfile::tempdir().unwrap();
@@ -332,11 +240,16 @@ mod tests {
         (temporary, folder)
     }
 
-    /// The keys are the even numbers.
-    fn write_table(file: &mut FileWriter, layout: Layout, rows: u32) -> Option<Root> {
-        let mut table = TableWriter::new(layout);
-        for row in 0..rows {
-            table.push(file, &(2 * row).to_be_bytes(), &[row as u8; 200]).unwrap();
+    /// The first numbers are the even ones, and the second take every width.
+    fn row_of(row: u32, tails: Tails) -> ([u64; 2], Vec<u8>) {
+        let second = meridian_model::scatter(row.into()) >> (row / 320 * 8 % 64);
+        ([2 * u64::from(row), second], vec![row as u8; tails(row)])
+    }
+
+    fn write_table(file: &mut FileWriter, tails: Tails, rows: u32) -> Option<Root> {
+        let mut table = TableWriter::new();
+        for (numbers, tail) in (0..rows).map(|row| row_of(row, tails)) {
+            table.push(file, numbers, &tail).unwrap();
         }
         table.finish(file).unwrap()
     }
@@ -344,26 +257,26 @@ mod tests {
     #[test]
     fn seeks_and_scans_agree_with_the_rows_at_every_shape_of_tree() {
         let (_temporary, folder) = folder();
-        // A leaf holds 20 or 21 of these rows, and an inner block 205 children.
-        for rows in [0, 1, 20, 21, 22, 42, 4_100, 4_101, 4_305, 4_306, 9_000] {
-            for layout in LAYOUTS {
+        // A leaf holds 24 rows with the long tails or 320 with none, and an inner block 160 children.
+        for rows in [0, 1, 23, 24, 25, 48, 320, 321, 3_839, 3_840, 3_841, 3_864, 3_865, 9_000] {
+            for tails in TAILS {
                 let mut file = folder.create(0).unwrap();
-                let mut cursor = Cursor::new(layout, write_table(&mut file, layout, rows));
+                let mut cursor = Cursor::new(write_table(&mut file, tails, rows));
                 let reader = file.reader().unwrap();
                 let reader = reader.source(Wait);
-                let found = |cursor: &Cursor| {
-                    cursor.row().map(|(key, value)| (Input(key).slot().unwrap(), value[199]))
-                };
-                let expected = |row: u32| (row < rows).then_some((2 * row, row as u8));
-                cursor.seek(reader, &[]).unwrap();
+                let found = |cursor: &Cursor<2>| cursor.row().map(|row| (row.0, row.1.to_vec()));
+                let expected = |row: u32| (row < rows).then(|| row_of(row, tails));
+                cursor.seek(reader, &[0, 0]).unwrap();
                 for row in 0..=rows {
                     assert_eq!(found(&cursor), expected(row));
                     cursor.advance(reader).unwrap();
                 }
                 let keys = 2 * rows + 2;
                 for key in (0..keys).chain((0..500).map(|step| step * 7_919 % keys)) {
-                    cursor.seek(reader, &key.to_be_bytes()).unwrap();
+                    cursor.seek(reader, &[key.into(), 0]).unwrap();
                     assert_eq!(found(&cursor), expected(key.div_ceil(2)));
+                    cursor.seek(reader, &[key.into(), u64::MAX]).unwrap();
+                    assert_eq!(found(&cursor), expected(key / 2 + 1));
                 }
             }
         }
@@ -373,9 +286,9 @@ mod tests {
     #[test]
     fn mutated_blocks_never_panic() {
         let (_temporary, folder) = folder();
-        for (layout, rows) in LAYOUTS.into_iter().flat_map(|layout| [(layout, 3), (layout, 90)]) {
+        for (tails, rows) in TAILS.into_iter().flat_map(|tails| [(tails, 3), (tails, 90)]) {
             let mut file = folder.create(0).unwrap();
-            let root = write_table(&mut file, layout, rows).unwrap();
+            let root = write_table(&mut file, tails, rows).unwrap();
             let mut block = vec![0; root.pointer.bytes as usize];
             file.reader().unwrap().source(Wait).read(root.pointer.offset, &mut block).unwrap();
             let mutants: Vec<_> = mutations(&block, 3_000)
@@ -384,9 +297,9 @@ mod tests {
             let reader = file.reader().unwrap();
             let reader = reader.source(Wait);
             let read = |mutant: &Root| {
-                let mut cursor = Cursor::new(layout, Some(*mutant));
-                for key in [&[][..], &[0, 0, 0, 3], &[0, 0, 0, 99], &[0xff; 4]] {
-                    cursor.seek(reader, key)?;
+                let mut cursor = Cursor::new(Some(*mutant));
+                for key in [0, 3, 99, u64::MAX] {
+                    cursor.seek(reader, &[key, 0])?;
                     while cursor.row().is_some() {
                         cursor.advance(reader)?;
                     }

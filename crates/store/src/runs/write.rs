@@ -3,33 +3,61 @@
 use std::io;
 use std::sync::Arc;
 
-use meridian_engine::Slot;
 use meridian_model::TransferId;
 use meridian_time::Timestamp;
 
 use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter::FilterWriter;
-use super::run::{Run, Summary, Table, remaining, spell_sum};
+use super::run::{
+    DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table, position_row, posting_row, remaining, unsign,
+};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
-use crate::codec::{self, Input, POSTING_KEY_BYTES};
+use crate::codec;
 use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
 
 struct RunWriter {
     file: FileWriter,
-    tables: [TableWriter; 5],
     summary: Summary,
-    /// The row of totals being filled, with its first slot and its last.
-    totals: (Vec<u8>, Slot, Slot),
+}
+
+/// Gathers the wallets' totals into rows.
+struct Totals {
+    table: TableWriter<1>,
+    row: Vec<u8>,
+    /// The row's first slot and its last.
+    slots: (u64, u64),
+}
+
+impl Totals {
+    fn new() -> Self {
+        Self { table: TableWriter::new(), row: Vec::new(), slots: (0, 0) }
+    }
+
+    #[inline]
+    fn push(&mut self, file: &mut FileWriter, slot: u64, total: i64) -> io::Result<()> {
+        if self.row.is_empty() {
+            self.slots = (slot, slot);
+        }
+        codec::put_unsigned(&mut self.row, slot - std::mem::replace(&mut self.slots.1, slot));
+        codec::put_signed(&mut self.row, total);
+        if self.row.len() >= TOTALS_ROW_BYTES { self.close_row(file) } else { Ok(()) }
+    }
+
+    fn close_row(&mut self, file: &mut FileWriter) -> io::Result<()> {
+        if !self.row.is_empty() {
+            self.table.push(file, [self.slots.0], &self.row)?;
+            self.row.clear();
+        }
+        Ok(())
+    }
 }
 
 impl RunWriter {
     fn new(file: FileWriter, level: u8) -> Self {
-        use Table::*;
-        let tables = [Openings, Postings, Totals, Decisions, Identities];
         let summary = Summary {
             level,
             bytes: 0,
@@ -41,52 +69,55 @@ impl RunWriter {
             filter_offset: 0,
             roots: [None; 5],
         };
-        let tables = tables.map(|table| TableWriter::new(table.layout()));
-        Self { file, tables, summary, totals: Default::default() }
+        Self { file, summary }
     }
 
-    #[inline(always)]
-    fn push(&mut self, table: Table, key: &[u8], value: &[u8]) -> io::Result<()> {
+    fn table<const N: usize>(
+        &mut self,
+        table: Table<N>,
+        fill: impl FnOnce(&mut TableWriter<N>, &mut Self) -> io::Result<()>,
+    ) -> io::Result<()> {
         // Any new transfer may look among the identities, whether or not clients read the past.
-        self.file.is_cached |= matches!(table, Table::Identities);
-        self.tables[table as usize].push(&mut self.file, key, value)
-    }
-
-    #[inline]
-    fn push_total(&mut self, slot: Slot, total: i64) -> io::Result<()> {
-        let (row, first, last) = &mut self.totals;
-        if row.is_empty() {
-            (*first, *last) = (slot, slot);
-        }
-        codec::put_unsigned(row, u64::from(slot - std::mem::replace(last, slot)));
-        codec::put_signed(row, total);
-        if row.len() >= TOTALS_ROW_BYTES { self.close_totals() } else { Ok(()) }
-    }
-
-    fn close_totals(&mut self) -> io::Result<()> {
-        let (row, first, _) = &mut self.totals;
-        if !row.is_empty() {
-            self.tables[Table::Totals as usize].push(&mut self.file, &first.to_be_bytes(), row)?;
-            row.clear();
-        }
+        self.file.is_cached |= table.0 == IDENTITIES.0;
+        let mut writer = TableWriter::new();
+        fill(&mut writer, self)?;
+        self.summary.roots[table.0] = writer.finish(&mut self.file)?;
         Ok(())
     }
 
-    fn finish(mut self) -> io::Result<Run> {
-        self.close_totals()?;
-        let Self { mut file, tables, mut summary, .. } = self;
-        for (root, table) in summary.roots.iter_mut().zip(tables) {
-            *root = table.finish(&mut file)?;
-        }
+    /// The totals are written along with the postings.
+    fn postings(
+        &mut self,
+        fill: impl FnOnce(&mut TableWriter<6>, &mut Totals, &mut Self) -> io::Result<()>,
+    ) -> io::Result<()> {
+        let mut totals = Totals::new();
+        self.table(POSTINGS, |postings, run| fill(postings, &mut totals, run))?;
+        totals.close_row(&mut self.file)?;
+        self.summary.roots[TOTALS.0] = totals.table.finish(&mut self.file)?;
+        Ok(())
+    }
+
+    fn merge<const N: usize>(&mut self, table: Table<N>, runs: &[Arc<Run>]) -> io::Result<()> {
+        let mut inputs = Inputs::new(runs, table)?;
+        self.table(table, |merged, run| {
+            while let Some((numbers, tail)) = inputs.lowest().row() {
+                merged.push(&mut run.file, numbers, tail)?;
+                inputs.advance()?;
+            }
+            Ok(())
+        })
+    }
+
+    fn finish(self) -> io::Result<Run> {
+        let Self { mut file, mut summary } = self;
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;
         let written = written.source(Patience::Wait);
-        let root = summary.roots[Table::Identities as usize];
-        let mut hashes = Cursor::new(Table::Identities.layout(), root);
+        let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
         let mut filter = FilterWriter::new(&mut file, summary.decisions)?;
-        hashes.seek(written, &[])?;
-        while let Some((key, _)) = hashes.row() {
-            filter.push(&mut file, u64::from_be_bytes(Input(key).array()?))?;
+        hashes.seek(written, &[0, 0])?;
+        while let Some(&[hash, _]) = hashes.numbers() {
+            filter.push(&mut file, hash)?;
             hashes.advance(written)?;
         }
         summary.filter_offset = filter.finish(&mut file)?;
@@ -103,88 +134,100 @@ pub fn from_memtable(
     hasher: IdentityHasher,
 ) -> io::Result<Run> {
     let mut run = RunWriter::new(file, 0);
-    for opening in &memtable.openings {
-        run.push(Table::Openings, &opening.first.to_be_bytes(), &opening.encode())?;
-    }
-    memtable.postings.by_wallet(|slot, postings| {
-        let mut sum = postings.iter().fold(0i64, |sum, (_, change)| sum.wrapping_add(*change));
-        run.push_total(slot, sum)?;
-        for &(position, change) in postings {
-            run.push(Table::Postings, &codec::posting_key(slot, position), &spell_sum(sum))?;
-            run.summary.newest = run.summary.newest.max(position.timestamp);
-            sum = sum.wrapping_sub(change);
-        }
-        io::Result::Ok(())
+    run.table(OPENINGS, |table, run| {
+        let mut openings = memtable.openings.iter();
+        openings.try_for_each(|it| table.push(&mut run.file, [it.first.into()], &it.encode()))
     })?;
-    for (position, encoded) in memtable.decisions.by_position() {
-        run.push(Table::Decisions, &codec::position_key(position), encoded)?;
-        let summary = &mut run.summary;
-        summary.decisions += 1;
-        summary.newest = summary.newest.max(position.timestamp);
-        summary.lowest_id = summary.lowest_id.min(position.identity.id);
-        summary.highest_id = summary.highest_id.max(position.identity.id);
-    }
-    for (hash, timestamp) in memtable.decisions.by_hash(hasher) {
-        let key = [hash.to_be_bytes(), codec::timestamp_key(timestamp)];
-        run.push(Table::Identities, key.as_flattened(), &[])?;
-    }
+    run.postings(|table, totals, RunWriter { file, summary }| {
+        memtable.postings.by_wallet(|slot, postings| {
+            let mut sum = postings.iter().fold(0i64, |sum, (_, change)| sum.wrapping_add(*change));
+            totals.push(file, slot.into(), sum)?;
+            for &(position, change) in postings {
+                table.push(file, posting_row(slot, position, sum), &[])?;
+                summary.newest = summary.newest.max(position.timestamp);
+                sum = sum.wrapping_sub(change);
+            }
+            Ok(())
+        })
+    })?;
+    run.table(DECISIONS, |table, RunWriter { file, summary }| {
+        memtable.decisions.by_position().try_for_each(|(position, encoded)| {
+            summary.decisions += 1;
+            summary.newest = summary.newest.max(position.timestamp);
+            summary.lowest_id = summary.lowest_id.min(position.identity.id);
+            summary.highest_id = summary.highest_id.max(position.identity.id);
+            table.push(file, position_row(position), encoded)
+        })
+    })?;
+    run.table(IDENTITIES, |table, run| {
+        let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
+        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, unsign(at.as_nanos())], &[]))
+    })?;
     run.finish()
 }
 
 /// The same table of several runs, read as one.
-struct Inputs<'a> {
+struct Inputs<'a, const N: usize> {
     runs: &'a [Arc<Run>],
-    cursors: Vec<Cursor>,
-    /// The start of each cursor's key, which nearly always decides the order alone.
+    cursors: Box<[Cursor<N>; FAN_IN]>,
+    /// The first two numbers at each cursor, which nearly always decide the order alone.
     prefixes: [u128; FAN_IN],
-    /// A tournament. The inputs are the second half, and place n has the lower of 2n and 2n + 1.
-    lower: [usize; 2 * FAN_IN],
+    /// A knockout tournament for the lowest row. Match n is between the winners of 2n and 2n + 1, and
+    /// from [`FAN_IN`] on those are the inputs. A new row has only to play its input's old opponents.
+    losers: [usize; FAN_IN],
+    winner: usize,
 }
 
 #[inline]
-fn prefix(cursor: &Cursor) -> u128 {
-    let Some((key, _)) = cursor.row() else { return u128::MAX };
-    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; 16];
-        padded[..key.len()].copy_from_slice(key);
-        padded
-    }))
+fn prefix<const N: usize>(cursor: &Cursor<N>) -> u128 {
+    let join = |row: &[u64; N]| u128::from(row[0]) << 64 | u128::from(*row.get(1).unwrap_or(&0));
+    cursor.numbers().map_or(u128::MAX, join)
 }
 
-impl<'a> Inputs<'a> {
-    fn new(runs: &'a [Arc<Run>], table: Table) -> io::Result<Self> {
+impl<'a, const N: usize> Inputs<'a, N> {
+    fn new(runs: &'a [Arc<Run>], table: Table<N>) -> io::Result<Self> {
         let cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
-        let prefixes = std::array::from_fn(|input| prefix(&cursors[input]));
-        let lower = std::array::from_fn(|place| place % FAN_IN);
-        let mut inputs = Self { runs, cursors, prefixes, lower };
-        (1..FAN_IN).rev().for_each(|place| inputs.play(place));
+        let cursors: Box<[_; FAN_IN]> = cursors.try_into().ok().expect("a merge has so many runs");
+        let prefixes = cursors.each_ref().map(prefix);
+        let mut inputs = Self { runs, cursors, prefixes, losers: [0; FAN_IN], winner: 0 };
+        let mut winners: [_; 2 * FAN_IN] = std::array::from_fn(|place| place % FAN_IN);
+        for game in (1..FAN_IN).rev() {
+            (winners[game], inputs.losers[game]) = inputs.play(winners[2 * game], winners[2 * game + 1]);
+        }
+        inputs.winner = winners[1];
         Ok(inputs)
     }
 
-    #[inline]
-    fn play(&mut self, place: usize) {
-        let (a, b) = (self.lower[2 * place] % FAN_IN, self.lower[2 * place + 1] % FAN_IN);
-        let mut a_is_lower = self.prefixes[a] < self.prefixes[b];
+    /// Returns the winner and the loser.
+    #[inline(always)]
+    fn play(&self, a: usize, b: usize) -> (usize, usize) {
+        let (a, b) = (a % FAN_IN, b % FAN_IN);
+        let mut a_wins = self.prefixes[a] < self.prefixes[b];
         if self.prefixes[a] == self.prefixes[b] {
-            let (a, b) = (self.cursors[a].row(), self.cursors[b].row());
-            a_is_lower = a.is_some_and(|a| b.is_none_or(|b| a.0 <= b.0));
+            let (a, b) = (self.cursors[a].numbers(), self.cursors[b].numbers());
+            a_wins = a.is_some_and(|a| b.is_none_or(|b| a <= b));
         }
-        self.lower[place] = std::hint::select_unpredictable(a_is_lower, a, b);
+        std::hint::select_unpredictable(a_wins, (a, b), (b, a))
     }
 
-    /// Which input has the lowest row, and that row.
+    /// It has no row only if none has.
     #[inline]
-    fn lowest(&self) -> Option<(usize, &[u8], &[u8])> {
-        let input = self.lower[1];
-        self.cursors[input].row().map(|(key, value)| (input, key, value))
+    fn lowest(&self) -> &Cursor<N> {
+        &self.cursors[self.winner % FAN_IN]
     }
 
-    #[inline]
-    fn advance(&mut self, input: usize) -> io::Result<()> {
+    /// Passes the lowest row, and returns the cursor that had it.
+    #[inline(always)]
+    fn advance(&mut self) -> io::Result<&Cursor<N>> {
+        let input = self.winner % FAN_IN;
         self.cursors[input].advance(self.runs[input].source())?;
         self.prefixes[input] = prefix(&self.cursors[input]);
-        (1..=FAN_IN.ilog2()).for_each(|round| self.play((FAN_IN + input) >> round));
-        Ok(())
+        let mut winner = input;
+        for game in (0..FAN_IN.ilog2()).map(|round| (FAN_IN + input) >> (round + 1)) {
+            (winner, self.losers[game]) = self.play(winner, self.losers[game]);
+        }
+        self.winner = winner;
+        Ok(&self.cursors[input])
     }
 }
 
@@ -197,33 +240,30 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
         summary.lowest_id = summary.lowest_id.min(input.lowest_id);
         summary.highest_id = summary.highest_id.max(input.highest_id);
     }
-    merge_postings(&mut run, Inputs::new(runs, Table::Postings)?)?;
-    for table in [Table::Openings, Table::Decisions, Table::Identities] {
-        let mut inputs = Inputs::new(runs, table)?;
-        while let Some((input, key, value)) = inputs.lowest() {
-            run.push(table, key, value)?;
-            inputs.advance(input)?;
-        }
-    }
+    let inputs = Inputs::new(runs, POSTINGS)?;
+    run.postings(|table, totals, run| merge_postings(inputs, table, totals, &mut run.file))?;
+    run.merge(OPENINGS, runs)?;
+    run.merge(DECISIONS, runs)?;
+    run.merge(IDENTITIES, runs)?;
     run.finish()
 }
 
 /// What remains of a wallet in the merged run is the sum of what remains of it in each input.
-fn merge_postings(run: &mut RunWriter, mut inputs: Inputs) -> io::Result<()> {
+fn merge_postings(
+    mut inputs: Inputs<6>,
+    table: &mut TableWriter<6>,
+    totals: &mut Totals,
+    file: &mut FileWriter,
+) -> io::Result<()> {
     let (mut wallet, mut sum) = (None, 0i64);
-    while let Some((input, key, _)) = inputs.lowest() {
-        let key: [u8; POSTING_KEY_BYTES] = Input(key).array()?;
-        let slot = Input(&key).slot()?;
+    while let Some(&[slot, timestamp, owner, high, low, _]) = inputs.lowest().numbers() {
         if wallet.replace(slot) != Some(slot) {
-            let heads = inputs.prefixes.iter().zip(&inputs.cursors);
-            let own = heads.filter(|(prefix, _)| (**prefix >> 96) as Slot == slot);
-            sum = own.fold(0, |sum, (_, cursor)| sum.wrapping_add(remaining(cursor, &key)));
-            run.push_total(slot, sum)?;
+            sum = inputs.cursors.iter().map(|it| remaining(it, slot)).fold(0, i64::wrapping_add);
+            totals.push(file, slot, sum)?;
         }
-        run.push(Table::Postings, &key, &spell_sum(sum))?;
-        sum = sum.wrapping_sub(remaining(&inputs.cursors[input], &key));
-        inputs.advance(input)?;
-        sum = sum.wrapping_add(remaining(&inputs.cursors[input], &key));
+        table.push(file, [slot, timestamp, owner, high, low, unsign(sum)], &[])?;
+        sum = sum.wrapping_sub(remaining(inputs.lowest(), slot));
+        sum = sum.wrapping_add(remaining(inputs.advance()?, slot));
     }
     Ok(())
 }

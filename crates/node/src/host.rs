@@ -1,0 +1,94 @@
+//! What Linux tells of the time that the machine and its threads have spent.
+//!
+//! Only cost and the choice of leaders depend on it, so a kernel that tells nothing is no error.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::time::Duration;
+
+/// The running totals at the start of a file in `/proc`.
+struct Totals<const N: usize>(File, [u64; N]);
+
+impl<const N: usize> Totals<N> {
+    fn open(path: &str) -> Option<Self> {
+        let mut totals = Self(File::open(path).ok()?, [0; N]);
+        totals.growth();
+        Some(totals)
+    }
+
+    fn growth(&mut self) -> [u64; N] {
+        let mut text = [0; 192];
+        let length = self.0.read_at(&mut text, 0).unwrap_or(0);
+        let words = str::from_utf8(&text[..length]).unwrap_or("").split_ascii_whitespace();
+        let mut numbers = words.filter_map(|word| word.parse::<u64>().ok());
+        self.1.each_mut().map(|total| {
+            let now = numbers.next().unwrap_or(*total);
+            now.saturating_sub(std::mem::replace(total, now))
+        })
+    }
+}
+
+/// Over all cores. The kernel counts it in hundredths of a second.
+#[derive(Debug, Default, PartialEq)]
+pub struct MachineTime {
+    pub used: Duration,
+    /// Waiting for a disk counts too.
+    pub idle: Duration,
+    /// What a hypervisor gave to other guests.
+    pub stolen: Duration,
+}
+
+pub struct Machine {
+    totals: Totals<8>,
+    /// Whether or not this process may use them all.
+    pub cores: u32,
+}
+
+impl Machine {
+    pub fn watch() -> Option<Self> {
+        Self::watch_file("/proc/stat")
+    }
+
+    fn watch_file(path: &str) -> Option<Self> {
+        let text = std::fs::read_to_string(path).ok()?;
+        let cores = text.lines().skip(1).take_while(|line| line.starts_with("cpu")).count();
+        Some(Self { totals: Totals::open(path)?, cores: cores.max(1) as u32 })
+    }
+
+    pub fn since_last(&mut self) -> MachineTime {
+        let [user, nice, system, idle, disk, interrupts, soft_interrupts, stolen] =
+            self.totals.growth().map(|hundredths| Duration::from_millis(10 * hundredths));
+        let used = user + nice + system + interrupts + soft_interrupts;
+        MachineTime { used, idle: idle + disk, stolen }
+    }
+}
+
+pub struct ThreadTime {
+    pub running: Duration,
+    /// For a core to run on.
+    pub waiting: Duration,
+}
+
+pub struct Schedule(Totals<2>);
+
+impl Schedule {
+    pub fn of_this_thread() -> Option<Self> {
+        Totals::open("/proc/thread-self/schedstat").map(Self)
+    }
+
+    pub fn since_last(&mut self) -> ThreadTime {
+        let [running, waiting] = self.0.growth().map(Duration::from_nanos);
+        ThreadTime { running, waiting }
+    }
+}
+
+#[test]
+fn stolen_time_is_neither_used_nor_idle() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let write = |totals| std::fs::write(&file, format!("cpu  {totals}\ncpu0 5\ncpu1 5\nintr 7\n"));
+    write("1 0 0 100 0 0 0 0 0 0").unwrap();
+    let mut machine = Machine::watch_file(file.path().to_str().unwrap()).unwrap();
+    write("11 0 20 400 40 0 0 999 0 0").unwrap();
+    let [used, idle, stolen] = [300, 3_400, 9_990].map(Duration::from_millis);
+    assert_eq!((machine.since_last(), machine.cores), (MachineTime { used, idle, stolen }, 2));
+}
