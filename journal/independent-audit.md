@@ -6,7 +6,7 @@ and the `.proto` files.
 
 It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
 It was [repeated](#the-repeat-on-the-final-code), and then [again after the new log, waves and handover](#after-the-new-log-waves-and-handover),
-and [after haste, riding and lending](#after-haste-riding-and-lending), which is the run on today's code.
+[after haste, riding and lending](#after-haste-riding-and-lending), and [after shared reads and shedding](#after-shared-reads-and-shedding), which is the run on today's code.
 
 ## Method
 
@@ -241,7 +241,8 @@ process said "in use by another process" and ended, as documented, so that node 
 
 ## After haste, riding and lending
 
-A fourth outsider audited `f5ea33f`. [The final checks](final-checks.md#the-independent-audit) have the runs, one of which failed.
+A fourth outsider audited `f5ea33f`, and found no wrong answer in 49.4M tries. One run of ten failed, because the audit said `release` before slow nodes
+had started. That step was replaced in `4279018`, and another outsider checked the change.
 P1 to P5 are as they were, and so are their rules. This auditor read the engine to aim the load, which is new: requests to random nodes are seldom hasty.
 
 | promise | check |
@@ -267,3 +268,27 @@ fault, and changed it twice. The count was wrong in any case: it compared the cl
 - A circle of riders across a change of leader. [Review](review.md) found one by reading. The audit's trial runs on the code that had it did not.
 - Whether the new episodes would catch haste or the followers' votes done wrongly. The self-test shows only that each rule can fail.
 - All else that the last audit left out, except waves across regions.
+
+## After shared reads and shedding
+
+A fifth outsider added the crowded load and its 16 episodes. [The final checks](final-checks.md#the-independent-audit) have the runs.
+P1 to P5 are as they were, and so are their rules. This auditor too read the engine to aim the load.
+
+| promise | check |
+|---|---|
+| Reads that share a question each get their own snapshot's answer | Bursts of twelve reads reach one node. They differ in a second wallet, in whether they wait, or in a nanosecond, and the favourite wallet is paid 1,800 times a second or more. Its leader is killed, paused, frozen, handed over, or not heard. |
+| Stretched timeouts change no answer, and a request that is shed has no effect | The favourite's leader, its followers, or all nodes share a core with 40 busy loops. Meanwhile a replica is killed, frozen or rewound. No outcome may rest on refused tries alone. |
+| **A cluster serves again after a shortage of CPU** (new check) | Ten seconds after it, under the same load, each node answers 99% of its transfers and of its reads. The documents name no time, so this is the one for a region cut. |
+| P5 holds for thin wallets that are asked for far more than they hold | Twelve wallets take 900 to 2,400 transfers a second, with one or two debits, as owner or guest. Each decline must be justified at its position, and each transfer must get an outcome in the end. |
+| Totals are whole, though added up a page at a time | 240,000 more wallets, in two currencies and on twenty sets of terms, with money moving between pages. |
+| `rebalance` changes no answer, and its moves end | The favourite changes, and as groups begin to move a node is killed, cut off or rewound, or all are killed. Once it is `--watch` that decides. The cluster must settle within 90 s. |
+
+**The first trial failed, through the new load.** It paired a wallet in EUR with one in SEK or NOK 13 times, and counted the nodes' `WRONG_CURRENCY` as wrong. Rivals now keep
+to one currency. The check of totals was also made quicker. It now comes after all other requests, which can only raise the number of wallets that it demands.
+
+### Not covered
+
+- That only the requests for a slow leader are shed, and in what share. A refusal is never wrong, and no rule covers the time of a shortage.
+- Which node `rebalance` picks, and that `--watch` holds still while a node is ill.
+- The cadence above 64 nodes or 145,000 requests a second, and the Rust client's new patience and routing.
+- All else that the last audit left out, except `rebalance`.

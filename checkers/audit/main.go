@@ -24,11 +24,13 @@ func main() {
 	log.SetFlags(log.Ltime)
 	var plan faults.Plan
 	cluster := flag.String("cluster", "", "the file of a cluster that has keys and no wallets")
-	rate := flag.Float64("rate", 5000, "new transfers a second")
-	aimed := flag.Float64("aimed", 0, "further transfers a second, sent to their leaders: half plain, and half among wallets that are nearly empty")
-	ballast := flag.Float64("ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
+	var rates load.Rates
+	flag.Float64Var(&rates.General, "rate", 5000, "new transfers a second")
+	flag.Float64Var(&rates.Aimed, "aimed", 0, "further transfers a second, sent to their leaders: half plain, and half among wallets that are nearly empty")
+	flag.Float64Var(&rates.Crowded, "crowded", 0, "further transfers a second, to one much-read wallet and among a few thin ones")
+	flag.Float64Var(&rates.Ballast, "ballast", 0, "unaffordable transfers of 1,000 legs a second, which are not recorded and fill the disks")
 	flag.StringVar(&plan.Binary, "meridian", "meridian", "the binary, for faults")
-	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, the aimed ones with \"aimed\", or a list. With none, record until interrupted, and leave the faults to others")
+	flag.StringVar(&plan.Episodes, "episodes", "", "`all` the general ones, those for a load with \"aimed\" or \"crowded\", or a list. With none, record until interrupted, and leave the faults to others")
 	flag.IntVar(&plan.Rounds, "rounds", 1, "how often to play each episode")
 	flag.Uint64Var(&plan.Seed, "seed", 1, "picks the episodes' order, victims and amounts")
 	flag.Usage = func() {
@@ -40,7 +42,7 @@ func main() {
 	var err error
 	switch verb, path := flag.Arg(0), flag.Arg(1); {
 	case flag.NArg() == 2 && verb == "record":
-		err = makeRecord(path, *cluster, *rate, *aimed, *ballast, plan)
+		err = makeRecord(path, *cluster, rates, plan)
 	case flag.NArg() == 2 && (verb == "check" || verb == "plant"):
 		err = judge(path, verb == "plant")
 	default:
@@ -53,7 +55,7 @@ func main() {
 }
 
 // makeRecord leaves the cluster's failures in the record, for the checker to report.
-func makeRecord(path, clusterFile string, rate, aimed, ballast float64, plan faults.Plan) error {
+func makeRecord(path, clusterFile string, rates load.Rates, plan faults.Plan) error {
 	out, err := record.Create(path)
 	if err != nil {
 		return err
@@ -62,7 +64,7 @@ func makeRecord(path, clusterFile string, rate, aimed, ballast float64, plan fau
 	if err != nil {
 		return err
 	}
-	traffic, err := load.New(cluster, rate, aimed)
+	traffic, err := load.New(cluster, rates)
 	if err != nil {
 		return err
 	}
@@ -73,7 +75,7 @@ func makeRecord(path, clusterFile string, rate, aimed, ballast float64, plan fau
 		defer release()
 		if plan.Episodes == "" {
 			<-interrupted.Done()
-		} else if err := plan.Play(interrupted, cluster, &traffic.Surge); err != nil {
+		} else if err := plan.Play(interrupted, cluster, &traffic.Dials); err != nil {
 			log.Print(err)
 			cluster.Broken("", "the episodes did not finish: %v", err)
 		}
@@ -81,7 +83,7 @@ func makeRecord(path, clusterFile string, rate, aimed, ballast float64, plan fau
 	}()
 	log.Print("load started")
 	tallied := cluster.TallyReach()
-	traffic.Run(loading, ballast)
+	traffic.Run(loading)
 	log.Print("settling")
 	if err := cluster.AwaitCaughtUp(); err != nil {
 		cluster.Broken("", "%v", err)

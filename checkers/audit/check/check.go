@@ -112,6 +112,7 @@ func Check(events []*record.Event) Report {
 	for _, e := range requests {
 		c.request(e)
 	}
+	c.audits(requests)
 	c.existence()
 	c.serves(requests)
 	c.modes(requests)

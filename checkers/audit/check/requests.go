@@ -3,7 +3,6 @@ package check
 import (
 	"slices"
 	"sort"
-	"strconv"
 
 	"meridian/checkers/audit/record"
 )
@@ -42,9 +41,6 @@ func (c *checker) request(e *record.Event) {
 	case record.OpAudit:
 		c.snapshot(e)
 		c.balances(e)
-		if e.Result == record.OK {
-			c.audit(e)
-		}
 	}
 }
 
@@ -115,40 +111,4 @@ func rows[T any](c *checker, e *record.Event, got, want []T, same func(a, b T) b
 		c.require(WholeLong, e.Count == uint64(len(got)), e, "`end` miscounts the rows")
 	}
 	c.require(WholeLong, slices.EqualFunc(got, want, same), e, []any{"rows", len(got), "for", len(want), "at", e.TS})
-}
-
-func (c *checker) audit(e *record.Event) {
-	listed := map[uint64]bool{}
-	for _, id := range e.Wallets {
-		listed[id] = true
-	}
-	if e.Listing {
-		c.require(Whole, len(listed) == len(e.Wallets) && e.Count == uint64(len(listed)), e, "each wallet is listed once")
-	}
-	// For each currency, the wallets that the snapshot must hold and those that it may.
-	type sum struct{ wallets, money int64 }
-	least, most := map[string]sum{}, map[string]sum{}
-	for id, w := range c.wallets {
-		must, may := w.seenAt <= e.TS, w.firstAsked <= e.TS
-		if e.Listing {
-			if must, may = listed[id], listed[id]; !listed[id] {
-				w.missed(e.TS, e)
-			}
-		}
-		currency := w.terms.Currency
-		if must {
-			least[currency] = sum{least[currency].wallets + 1, least[currency].money + w.terms.Opening}
-		}
-		if may {
-			most[currency] = sum{most[currency].wallets + 1, most[currency].money + w.terms.Opening}
-		}
-	}
-	for _, total := range e.Totals {
-		low, high := least[total.Currency], most[total.Currency]
-		delete(least, total.Currency)
-		money, err := strconv.ParseInt(total.Balance, 10, 64)
-		c.require(Conserved, err == nil && total.Balance == total.Opening && low.money <= money && money <= high.money, e, total)
-		c.require(Whole, low.wallets <= int64(total.Wallets) && int64(total.Wallets) <= high.wallets, e, total)
-	}
-	c.require(Conserved, len(least) == 0, e, "a currency has no total")
 }

@@ -167,6 +167,11 @@ func (c *Cluster) NoteServing(node string, from, to int64) {
 	c.out.Add(&record.Event{Op: record.OpServing, Node: node, Start: from, Nanos: to, End: c.TrueTime()})
 }
 
+// NoteReached adds to a count in the report, on which no verdict rests.
+func (c *Cluster) NoteReached(what string, count uint64) {
+	c.out.Add(&record.Event{Op: record.OpReached, Detail: what, Count: count})
+}
+
 // Broken records a violation that needs no checker to see.
 func (c *Cluster) Broken(node, format string, args ...any) {
 	c.Note(record.OpBroken, node, c.TrueTime(), fmt.Sprintf(format, args...))

@@ -8,15 +8,14 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"meridian/checkers/audit/record"
 )
 
 // The counters that show whether the load got to the paths that a light one never takes.
 var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "log_written_bytes",
 	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed", "bypasses",
 	"votes_from_followers", "results_ahead", "hasty", "hasty_returned", "hasty_refused", "rides", "rides_void", "past_declines", "hopes_met",
-	"careful_attempts", "attempts_inherited", "groups_lent"}
+	"careful_attempts", "attempts_inherited", "groups_lent", "reads_shared", "reads_moved_back", "shed_for_delay", "debits_parked",
+	"legs_parked", "rests", "attempts_timed_out"}
 
 // TallyReach watches the nodes until the function that it returns is called, and then records what
 // they say they did. No verdict rests on it. What a node did just before it died is missed.
@@ -54,10 +53,10 @@ func (c *Cluster) TallyReach() (finish func()) {
 		<-stopped
 		for _, counts := range counters {
 			for _, name := range rarePaths {
-				c.out.Add(&record.Event{Op: record.OpReached, Detail: "counter " + name, Count: counts[name]})
+				c.NoteReached("counter "+name, counts[name])
 			}
 		}
-		c.out.Add(&record.Event{Op: record.OpReached, Detail: "times that lanes spread to more threads, on this host", Count: spreads})
+		c.NoteReached("times that lanes spread to more threads, on this host", spreads)
 	}
 }
 
@@ -93,7 +92,7 @@ func (n *Node) TallyHaste(period time.Duration) {
 	}
 	for i := range last {
 		detail := fmt.Sprintf("hasty transfers %s a node whose clock was %s, and unaware", []string{"at", "beside"}[i], side)
-		n.cluster.out.Add(&record.Event{Op: record.OpReached, Detail: detail, Count: max(first[i], last[i]) - first[i]})
+		n.cluster.NoteReached(detail, max(first[i], last[i])-first[i])
 	}
 }
 

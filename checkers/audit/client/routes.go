@@ -29,7 +29,7 @@ func (c *Cluster) AskRoutes() {
 
 // LeaderOf is one of the nodes that claim the wallet's group, or else any node.
 func (c *Cluster) LeaderOf(wallet uint64) *Node {
-	group, nodes := c.groupOf(wallet), c.Nodes()
+	group, nodes := c.GroupOf(wallet), c.Nodes()
 	for _, i := range rand.Perm(len(nodes)) {
 		if leads := nodes[i].leads.Load(); leads != nil && (*leads)[group] && nodes[i].Connected() {
 			return nodes[i]
@@ -40,8 +40,8 @@ func (c *Cluster) LeaderOf(wallet uint64) *Node {
 
 func (c *Cluster) Regions() uint64 { return uint64(c.shape.Regions) }
 
-// groupOf places a wallet as every client must: SplitMix64's finaliser picks a shard of its region.
-func (c *Cluster) groupOf(wallet uint64) uint32 {
+// GroupOf places a wallet as every client must: SplitMix64's finaliser picks a shard of its region.
+func (c *Cluster) GroupOf(wallet uint64) uint32 {
 	hash := (wallet ^ wallet>>30) * 0xbf58476d1ce4e5b9
 	hash = (hash ^ hash>>27) * 0x94d049bb133111eb
 	hash ^= hash >> 31

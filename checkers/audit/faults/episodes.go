@@ -9,11 +9,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"meridian/checkers/audit/client"
+	"meridian/checkers/audit/load"
 	"meridian/checkers/audit/record"
 )
 
@@ -70,11 +70,11 @@ var withinModel = []episode{
 	{"lost-then-restart", func(s *scene) { s.kill(s.a, s.b); s.start(s.b); s.release(); s.replace(s.a) }},
 	{"too-uncertain", (*scene).tooUncertain},
 	{"surge-kill", func(s *scene) {
-		s.surge.Store(true)
+		s.dials.Surge.Store(true)
 		s.pause(1, 1)
 		s.kill(s.a)
 		s.pause(1, 1)
-		s.surge.Store(false)
+		s.dials.Surge.Store(false)
 		s.start(s.a)
 	}},
 	{"add-and-drain", (*scene).addAndDrain},
@@ -103,10 +103,10 @@ var withinModel = []episode{
 	}},
 	{"term-all", func(s *scene) { s.term(func() {}, s.nodes...); s.start(s.nodes...) }},
 	{"surge-term", func(s *scene) {
-		s.surge.Store(true)
+		s.dials.Surge.Store(true)
 		s.pause(1, 1)
 		s.term(func() {}, s.a)
-		s.surge.Store(false)
+		s.dials.Surge.Store(false)
 		s.start(s.a)
 	}},
 	{"stutter", (*scene).stutter},
@@ -138,22 +138,24 @@ var beyondModel = []episode{
 
 type Plan struct {
 	Binary   string
-	Episodes string // "all", "aimed", or names with commas between.
+	Episodes string // "all", "aimed", "crowded", or names with commas between.
 	Rounds   int
 	Seed     uint64
 }
 
 // Play runs each episode once a round, in an order drawn from the seed.
-func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.Bool) (err error) {
+func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dials) (err error) {
 	episodes := slices.Clone(withinModel)
 	forRegions := acrossRegions
 	switch p.Episodes {
 	case "all":
 	case "aimed":
 		episodes, forRegions = slices.Concat(aimed, spreading), aimedAcrossRegions
+	case "crowded":
+		episodes, forRegions = crowded, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, acrossRegions, aimed, spreading, aimedAcrossRegions, lending, beyondModel)
+		known := slices.Concat(withinModel, acrossRegions, aimed, spreading, aimedAcrossRegions, lending, crowded, beyondModel)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -172,7 +174,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, surge *atomic.B
 			err = failed
 		}
 	}()
-	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, surge: surge}, random: rand.New(rand.NewPCG(p.Seed, 0))}
+	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, dials: dials}, random: rand.New(rand.NewPCG(p.Seed, 0))}
 	s.awaitWhole()
 	if slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
 		episodes = append(episodes, forRegions...)

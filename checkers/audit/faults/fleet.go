@@ -9,11 +9,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
 	"meridian/checkers/audit/client"
+	"meridian/checkers/audit/load"
 )
 
 type member struct {
@@ -28,7 +28,7 @@ type member struct {
 type fleet struct {
 	binary  string
 	cluster *client.Cluster
-	surge   *atomic.Bool
+	dials   *load.Dials
 	nodes   []*member // Without the retired.
 	masters []*member
 }

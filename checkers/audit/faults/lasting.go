@@ -53,14 +53,14 @@ func (s *scene) region() []*member {
 // stutter makes turns look long, in bursts of load, so that lanes spread over threads and gather again.
 func (s *scene) stutter() {
 	for range 6 {
-		s.surge.Store(true)
+		s.dials.Surge.Store(true)
 		for _, node := range []*member{s.a, s.b, s.c} {
 			s.pause(0.02, 0.06)
 			s.signal(node, syscall.SIGSTOP)
 			s.pause(0.02, 0.06)
 			s.signal(node, syscall.SIGCONT)
 		}
-		s.surge.Store(false)
+		s.dials.Surge.Store(false)
 		s.pause(0.4, 1)
 	}
 }

@@ -35,7 +35,7 @@ func (s *scene) whileLending(strike func()) {
 	lent := func() uint64 { return s.node(s.a).Status(false).GetCounters()["groups_lent"] }
 	before := lent()
 	func() {
-		defer s.starve(s.a.Pid)()
+		defer s.starve(5, s.a.Pid)()
 		for began := time.Now(); lent() <= before && time.Since(began) < 8*time.Second; {
 			time.Sleep(5 * time.Millisecond)
 		}
@@ -48,26 +48,28 @@ func (s *scene) whileLending(strike func()) {
 	s.meridian("status", "--wait", "settled", "--timeout-s", "90")
 }
 
-// starve confines a process to one core, which it shares with five busy loops.
-func (s *scene) starve(pid int) (relieve func()) {
+// starve confines processes to one core, which they share with some busy loops.
+func (s *scene) starve(busyLoops int, pids ...int) (relieve func()) {
 	var all, one unix.CPUSet
-	must(unix.SchedGetaffinity(pid, &all))
+	must(unix.SchedGetaffinity(pids[0], &all))
 	for one.Count() == 0 {
 		if cpu := s.random.IntN(1024); all.IsSet(cpu) {
 			one.Set(cpu)
 		}
 	}
 	confine := func(cpus *unix.CPUSet) {
-		// The process may have been killed.
-		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			_ = unix.SchedSetaffinity(id, cpus)
+		for _, pid := range pids {
+			// The process may have been killed.
+			threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+			for _, thread := range threads {
+				id, _ := strconv.Atoi(thread.Name())
+				_ = unix.SchedSetaffinity(id, cpus)
+			}
 		}
 	}
 	confine(&one)
 	var loops []*exec.Cmd
-	for range 5 {
+	for range busyLoops {
 		// It ends with us in any case. A session of its own gets a full share from the scheduler.
 		loop := exec.Command("sh", "-c", "while kill -0 $PPID; do :; done")
 		loop.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -28,12 +28,25 @@ type intent struct {
 	doubted, declined, refused, final atomic.Bool
 }
 
+// Rates are of new transfers a second, and add up.
+type Rates struct {
+	General float64 // Half as many reads go with them.
+	Aimed   float64 // See aimed.go.
+	Crowded float64 // See crowded.go. Twice as many reads go with them.
+	Ballast float64
+}
+
+// Dials are how an episode steers the load.
+type Dials struct {
+	Surge     atomic.Bool   // Multiplies the rate on the streams while it is set.
+	Favourite atomic.Uint64 // The wallet that the crowded load pays and reads. It may be counted up.
+}
+
 type Load struct {
-	cluster     *client.Cluster
-	rate, aimed float64
-	founded     int64
-	// Surge multiplies the rate on the streams while it is set.
-	Surge atomic.Bool
+	Dials
+	cluster *client.Cluster
+	rates   Rates
+	founded int64
 
 	lastStamp  atomic.Int64
 	latecomers atomic.Uint64
@@ -46,14 +59,17 @@ type Load struct {
 	exchanges map[*client.Node]*client.Exchange
 }
 
-// New opens the wallets. The rate is of new transfers a second; half as many reads go with them.
-// The aimed rate comes on top: see aimed.go.
-func New(cluster *client.Cluster, rate, aimed float64) (*Load, error) {
-	l := &Load{cluster: cluster, rate: rate, aimed: aimed, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
+// New opens the wallets.
+func New(cluster *client.Cluster, rates Rates) (*Load, error) {
+	l := &Load{cluster: cluster, rates: rates, calls: make(chan struct{}, callsMax), exchanges: map[*client.Node]*client.Exchange{}}
 	opens := founding()
-	if aimed > 0 {
+	if rates.Aimed > 0 {
 		opens = append(opens, aimedFounding()...)
 	}
+	if rates.Crowded > 0 {
+		opens = append(opens, crowdedFounding()...)
+	}
+	l.Favourite.Store(popularFirst)
 	for _, open := range opens {
 		opened, err := l.insist(open, nil)
 		if err != nil {
@@ -70,14 +86,14 @@ func (l *Load) hotShare() float64 {
 	if l.Surge.Load() {
 		return 0
 	}
-	return min(0.3, hotPerSecond/l.rate)
+	return min(0.3, hotPerSecond/l.rates.General)
 }
 
 // Run returns when ctx is done and every request has ended.
-func (l *Load) Run(ctx context.Context, ballast float64) {
+func (l *Load) Run(ctx context.Context) {
 	var senders sync.WaitGroup
-	if ballast > 0 {
-		senders.Go(func() { l.cluster.Ballast(ctx, ballast, crowdFirst, crowdWallets) })
+	if l.rates.Ballast > 0 {
+		senders.Go(func() { l.cluster.Ballast(ctx, l.rates.Ballast, crowdFirst, crowdWallets) })
 	}
 	every := func(perSecond float64, surges bool, send func()) {
 		senders.Go(func() {
@@ -92,9 +108,9 @@ func (l *Load) Run(ctx context.Context, ballast float64) {
 			}
 		})
 	}
-	every(l.rate, true, func() { l.transfer(true) })
-	every(l.rate/2, false, func() { l.send(l.newRead(), true, nil) })
-	every(l.rate/50, false, func() { l.try(l.anIntent(chance(0.5)), true, 0) })
+	every(l.rates.General, true, func() { l.transfer(true) })
+	every(l.rates.General/2, false, func() { l.send(l.newRead(), true, nil) })
+	every(l.rates.General/50, false, func() { l.try(l.anIntent(chance(0.5)), true, 0) })
 	every(200, false, func() { l.transfer(false) })
 	every(200, false, func() { l.send(l.newRead(), false, nil) })
 	every(200, false, func() { l.send(record.Event{Op: record.OpNow}, false, nil) })
@@ -108,11 +124,19 @@ func (l *Load) Run(ctx context.Context, ballast float64) {
 	every(10, false, l.openLatecomer)
 	every(10, false, l.misbehave)
 	every(2, false, func() { _ = l.cluster.Refresh() }) // A failure is mended by the next.
-	if l.aimed > 0 {
-		every(l.aimed/2, true, l.payPlainly)
-		every(l.aimed/2/transfersInARound, false, l.passMoneyRound)
-		every(l.aimed/10, false, l.readCircle)
+	if l.rates.Aimed > 0 {
+		every(l.rates.Aimed/2, true, l.payPlainly)
+		every(l.rates.Aimed/2/transfersInARound, false, l.passMoneyRound)
+		every(l.rates.Aimed/10, false, l.readCircle)
 		every(20, false, l.misbehaveAtLeader)
+	}
+	if l.rates.Crowded > 0 {
+		every(0.6*l.rates.Crowded, false, l.payFavourite)
+		every(0.3*l.rates.Crowded, false, l.squeezeThin)
+		every(0.1*l.rates.Crowded, false, l.stirSleepers)
+		every(2*l.rates.Crowded/readsInBurst, false, l.readFavourite)
+	}
+	if l.rates.Aimed+l.rates.Crowded > 0 {
 		every(10, false, l.cluster.AskRoutes)
 	}
 	senders.Wait()
@@ -238,7 +262,8 @@ func (l *Load) resume(e *record.Event) {
 
 func (l *Load) audit() {
 	e := l.snapshot(record.OpAudit)
-	e.Listing = chance(0.5)
+	// With the sleepers a list is fifty times as long.
+	e.Listing = chance(0.5) && (l.rates.Crowded == 0 || chance(0.02))
 	l.send(e, false, nil)
 }
 

@@ -117,7 +117,7 @@ func rival(t *record.Transfer) *record.Transfer {
 		other.Reference += "!"
 	case kind == 1:
 		other.Owner = t.Legs[rand.N(len(t.Legs))].Wallet
-	case kind == 2 && t.Owner < lateFirst:
+	case kind == 2 && t.Owner < sleeperFirst: // From there on, wallets have other currencies than the crowd.
 		// Only the owner is shared, so the two meet on no other shard.
 		other = among(slices.Compact([]uint64{crowd(), t.Owner}))
 		if other.Identity = t.Identity; len(other.Legs) < 2 {
