@@ -118,6 +118,8 @@ impl Cadence {
     }
 
     pub fn linger(&self, least: Duration) -> Duration {
+        // Records then come at any time, and an entry for each turn would be most of the packets.
+        let least = if self.is_pressed() { self.wave() * 3 / 4 } else { least };
         self.fixed.linger.unwrap_or_else(|| self.between(|it| it.linger).max(least))
     }
 
