@@ -1,8 +1,9 @@
 //! Changing the nodes or the pins of a running cluster. Each change is a new epoch of the file.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
-use meridian_model::{GroupId, NodeId};
+use meridian_model::{GroupId, NodeId, Topology};
 
 use crate::{ClusterFile, Error, Node, Pin, Result};
 
@@ -28,6 +29,9 @@ const HOT_RECORD_SHARE: f64 = 0.5;
 
 /// A group leaves its node only for one that is this much better, since a move copies its data.
 const STAYING: f64 = 1.15;
+
+/// A node that takes this much longer than most is given fewer groups.
+const SLOW: f64 = 1.15;
 
 /// Whether a group's extra load has changed by more than noise would.
 fn has_changed(before: u16, now: f64) -> bool {
@@ -92,14 +96,18 @@ impl ClusterFile {
     ///
     /// A group that needs a node to itself limits the whole cluster, so when it first turns hot it
     /// also goes by `slowness`: how long each node takes over a piece of work, where 1 is usual.
+    /// A slow node is also left fewer of the ordinary groups.
     pub fn pins_for(&self, records: &[u64], slowness: &[f64], limit: usize) -> Vec<Lead> {
         let topology = self.topology();
         let mut sorted = records.to_vec();
         sorted.sort_unstable();
         let ordinary = sorted[(sorted.len() - 1) / 2].max(1) as f64;
+        let usual_share = u64::from(self.groups) / self.active_nodes().count() as u64;
+        let handicaps = self.handicaps(&topology, slowness, usual_share);
         let weigh = |(group, &records): (GroupId, &u64)| {
             let excess = (records as f64 / ordinary - 1.0).max(0.0);
-            let now = (excess * HOT_RECORD_SHARE).min(self.groups.into());
+            let handicap = handicaps.get(&group).unwrap_or(&0.0);
+            let now = (excess * HOT_RECORD_SHARE + handicap).min(self.groups.into());
             let before = self.pins.iter().rfind(|pin| pin.group == group);
             let before = before.map_or(0, |pin| pin.extra_load);
             (group, before, if has_changed(before, now) { now.round() as u16 } else { before })
@@ -109,11 +117,12 @@ impl ClusterFile {
         groups.sort_by_key(|&(_, _, extra_load)| Reverse(extra_load));
         let mut hot_load = vec![0; self.nodes.len()];
         let mut pins = Vec::new();
-        let usual_share = u64::from(self.groups) / self.active_nodes().count() as u64;
         for (group, before, extra_load) in groups {
             let leader = topology.placement[group as usize].wanted[0];
             let (mut node, size) = (leader, 1 + u64::from(extra_load));
-            if extra_load > 0 {
+            if handicaps.contains_key(&group) {
+                hot_load[usize::from(node)] += size;
+            } else if extra_load > 0 {
                 let home = topology.sharding.home_region(group);
                 let goes_by_speed = size > usual_share && u64::from(before) < usual_share;
                 let cost = |(id, it): (NodeId, &Node)| {
@@ -135,5 +144,22 @@ impl ClusterFile {
         }
         pins.truncate(limit);
         pins
+    }
+
+    /// One group of each slow node counts as that many more, so that placement deals the node fewer.
+    fn handicaps(
+        &self,
+        topology: &Topology,
+        slowness: &[f64],
+        usual_share: u64,
+    ) -> BTreeMap<GroupId, f64> {
+        let handicap = |(node, slowness): (NodeId, &f64)| {
+            let leads = |group: &GroupId| topology.placement[*group as usize].wanted[0] == node;
+            // A pinned one would stay anyway.
+            let pinned = self.pins.iter().rev().map(|pin| pin.group);
+            let group = pinned.chain(0..self.groups).find(leads)?;
+            Some((group, usual_share as f64 * (1.0 - 1.0 / slowness)))
+        };
+        (0..).zip(slowness).filter(|&(_, &it)| it > SLOW).filter_map(handicap).collect()
     }
 }

@@ -225,6 +225,24 @@ fn the_hottest_groups_go_to_the_fastest_of_equal_nodes_and_then_stay() {
 }
 
 #[test]
+fn a_slow_node_leads_fewer_groups_until_it_measures_like_the_others_again() {
+    let (records, mut slowness) = (vec![100; 288], vec![1.0; 48]);
+    let rebalanced = |cluster: ClusterFile, slowness: &[f64]| {
+        let pin = cluster.pins_for(&records, slowness, 8);
+        let next = cluster.with(&Change { pin, ..Change::default() }).unwrap();
+        assert_eq!(next.pins_for(&records, slowness, 8), []);
+        next
+    };
+    let led = |cluster: &ClusterFile| {
+        cluster.topology().placement.iter().filter(|group| group.wanted[0] == 5).count()
+    };
+    (slowness[5], slowness[6]) = (2.0, 1.1);
+    let spared = rebalanced(cluster(48, 1, 288, 1), &slowness);
+    assert_eq!((led(&spared), spared.pins.len()), (4, 1));
+    assert_eq!(led(&rebalanced(spared, &[1.0; 48])), 6);
+}
+
+#[test]
 fn noise_does_not_move_pinned_groups_about() {
     let mut cluster = cluster(4, 1, 28, 1);
     cluster.nodes[3].weight = 2;
