@@ -40,6 +40,7 @@ struct Nodes {
     nodes: Vec<Node>,
     events: Vec<(NodeId, Event)>,
     hints: pb::RoutesReply,
+    batches: usize,
 }
 
 impl Nodes {
@@ -95,6 +96,7 @@ impl Wires for Nodes {
     fn send(&mut self, id: NodeId, batch: pb::Batch) {
         let node = &mut self.nodes[usize::from(id)];
         node.received += batch.items();
+        self.batches += 1;
         batch.for_each_request(|tag, request| node.held.push((tag, request.unwrap()))).unwrap();
         if !matches!(node.mood, Mood::Paused | Mood::Dead | Mood::Finishing(_)) {
             self.answer(id);
@@ -130,7 +132,7 @@ impl World {
             now: Monotonic::ZERO,
             dispatcher: Dispatcher::new(Routes::new(topology.clone(), options.region), &options, 1),
             topology,
-            wires: Nodes { nodes, events: Vec::new(), hints: Default::default() },
+            wires: Nodes { nodes, events: Vec::new(), hints: Default::default(), batches: 0 },
             done: Vec::new(),
             on_the_way: VecDeque::new(),
         }
@@ -309,6 +311,23 @@ fn what_was_sent_to_a_leader_that_has_since_moved_follows_it_whatever_the_budget
     world.run(3_000, Vec::new);
     assert_eq!(world.done.len(), 100_000);
     world.slowest_success();
+}
+
+#[test]
+fn batches_gather_for_as_long_as_a_node_asks_within_a_limit() {
+    for (gather_micros, batches) in [(0, 100), (10_000, 10), (u32::MAX, 5)] {
+        let mut world = World::new();
+        world.set(0, Mood::Holding);
+        let item = world.transfer_to(0);
+        world.submit(item.clone());
+        let (before, asking) =
+            (world.wires.batches, pb::Answers { gather_micros, ..Default::default() });
+        for _ in 0..100 {
+            world.wires.events = vec![(0, Event::Answers(Box::new(asking.clone())))];
+            world.run(1, || vec![item.clone()]);
+        }
+        assert_eq!(world.wires.batches - before, batches);
+    }
 }
 
 #[test]
