@@ -8,6 +8,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [escrow](escrow.md): claims on a balance in place of locks.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
+- [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
 - [shared-groups](shared-groups.md): many shards in one Raft group.
 - [front-and-gate](front-and-gate.md): both clock rules in one place.
 - [hot-path](hot-path.md): where a lane's time goes.

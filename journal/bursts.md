@@ -65,3 +65,19 @@ A window of 16 ms in place of 40, to keep the lane's tables in its cache, made n
 Each audit scanned every wallet, and a node refused the 33rd at once. Strong audits of the totals now gather for a
 shared scan (`service/totals.rs`), in pages four times as large. With 200 a second over a million wallets, the median
 fell from 82 to 49 ms. We did not keep a running total instead: an audit that reads no balance could not fail.
+
+## Audits again
+200 audits a second still took four cores, and one audit of 40M wallets could tip a load of 360,000/s into [collapse](collapse.md).
+Every node ran two scans without a pause, and a scan looked up each wallet's terms and currency. Now the book adds up a run of wallets in one loop,
+a page has 16,384 of them, a node rests after a scan for twice as long as it took, and a client sends all its audits to one node. Every balance is still read.
+
+| at six times the usual rate | server cores | median audit, ms |
+|---|---|---|
+| `audits` (`calm` took 2.6) | 6.9 → 2.6 | 24 → 32 |
+| `tellers` | 3.0 → 1.3 | 10 → 17 |
+| `nation`, in runs that did not collapse | 7.7 → 7.0 | 1,046 → 321 |
+
+## One payer again
+`payroll` had a p99 of 27 to 32 ms in five runs. Turns of 512 requests gave 32 twice, other lanes as the front 27 and 31, and tables
+that stay large between bursts 23 to 29 in five (`dcc3792`). The last may be a gain, but is within the noise, and large tables slow the load between bursts.
+The lane's profile is flat, at under 3 µs a transfer. None was kept.

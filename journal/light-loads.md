@@ -25,3 +25,14 @@ Server cores, and p99 in ms of transfers and reads, as medians of three runs of 
 ## What it costs
 4.5 ms of a transfer's p99, and a few hundredths of the payments in `chains`, since more of them share a wave with their funding.
 Setting `--wave-us` turns it off.
+
+## A trickle
+Waves began at 12 requests in a period, so 3,000 transfers a second cost more than 30,000: each had its own sync and its own packets.
+A cluster of five nodes or fewer now tries waves at 3, and keeps them until 16 in a row have had no two requests. A client that waits for each answer
+meets that, and is then left alone for a second. Larger clusters were not measured and are as they were. Single runs of `trickle` on a busy VM:
+
+| transfers/s, and as many reads | server cores | p99 ms of transfers | of reads |
+|---|---|---|---|
+| 300 | 0.81 → 0.58 | 2.8 → 10.6 | 1.9 → 6.6 |
+| 1,000 | 1.06 → 0.64 | 2.8 → 10.8 | 1.6 → 6.4 |
+| 3,000 | 1.47 → 0.82 | 11.0 → 12.2 | 6.7 → 7.6 |

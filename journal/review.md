@@ -73,7 +73,7 @@ in the past), which pass. No way to lose data or give a wrong answer was found. 
 - **Transfers could be held at the door without end**, by my reading, if a thread always ran late or its clock stood, so that it met no even
   wave. They now never miss two in a row.
 - **Of twelve planted bugs, 2,000 seeds caught eight.** Three more now have a test: a second clock on the first machine, and a
-  follower that commits ahead in a later term or before its own sync. A late hasty copy of a rejected request has none.
+  follower that commits ahead in a later term or before its own sync. A late hasty copy of a rejected request had none. (It has now, in `second_clock.rs`.)
 
 | changed test | verdict |
 |---|---|
