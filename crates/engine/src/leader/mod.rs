@@ -98,6 +98,7 @@ pub struct Tenure {
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, and when each is next held to wait-die.
     patient: VecDeque<(Monotonic, AttemptId)>,
+    yielding: VecDeque<(Monotonic, AttemptId)>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -150,6 +151,7 @@ impl Tenure {
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
+            yielding: VecDeque::new(),
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
@@ -331,10 +333,9 @@ impl<B: Book> Leader<'_, B> {
                 self.ride_ended(rider);
             } else if let Some(slot) = self.tenure.holds.woken.pop() {
                 self.serve_queue(slot);
-            } else if let Some(slot) = self.tenure.holds.unsurveyed.pop() {
-                let short = self.tenure.holds.survey(&self.ledger.book, slot, self.tenure.floor);
-                short.into_iter().for_each(|waiter| self.retry(waiter));
-            } else if !self.review_hopes() {
+            } else if std::mem::take(&mut self.tenure.holds.has_drained) {
+ self.review_yielding();
+ } else if !self.review_hopes() {
                 break;
             }
         }
@@ -346,7 +347,15 @@ impl<B: Book> Leader<'_, B> {
     /// A waiter that leaves a queue wakes it again, for the next.
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        self.tenure.holds.review(slot, self.lane.now, time);
+        self.tenure.holds.review(&self.ledger.book, slot, self.lane.now, time);
+        if crate::knob!("DBG",0)==1 { self.tenure.holds.dbg(&self.ledger.book, slot, time, self.lane.counters.contended_votes); }
+        let mut rank = None;
+        while let Some(next) = self.tenure.holds.next_affordable(&self.ledger.book, slot, rank, self.lately()) {
+            self.retry(next.2);
+            rank = Some(next);
+        }
+        let short = self.tenure.holds.survey(&self.ledger.book, slot, self.tenure.floor);
+        short.into_iter().for_each(|waiter| self.retry(waiter));
         if let Some(waiter) = self.tenure.holds.first_waiter(slot) {
             self.retry(waiter);
         }
@@ -418,7 +427,12 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn rule(&self, bid: Bid) -> Ruling {
-        self.tenure.holds.rule(&self.ledger.book, bid, self.tenure.floor)
+        self.tenure.holds.rule(&self.ledger.book, bid, self.lately())
+    }
+
+    #[inline]
+    fn lately(&self) -> Timestamp {
+        (self.tenure.floor - self.lane.profile.starving * 2).max(self.ledger.state.closed - Span::from_millis(crate::knob!("MOVING",24)))
     }
 
     /// For a Begin or a Prepare just put in the batch.

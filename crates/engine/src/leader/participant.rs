@@ -28,6 +28,7 @@ pub struct Guest {
 enum Stage {
     Parked(Box<(Prepare, Few<Posting>)>),
     Fencing,
+    Yielding(Box<(Prepare, Few<Posting>)>),
     /// The result may come first: an abort, or a commit on the vote of one of our followers.
     Proposed {
         prepare: PrepareNumber,
@@ -54,7 +55,7 @@ impl Guest {
     pub fn prepare(&self) -> Option<PrepareNumber> {
         match self.stage {
             Stage::Proposed { prepare, .. } | Stage::Prepared { prepare, .. } => Some(prepare),
-            Stage::Parked(_) | Stage::Fencing => None,
+            Stage::Parked(_) | Stage::Yielding(_) | Stage::Fencing => None,
         }
     }
 
@@ -169,6 +170,12 @@ impl<B: Book> Leader<'_, B> {
                     Stage::Parked(Box::new((prepare.clone(), postings.iter().copied().collect())));
                 self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
             }
+            Ruling::Yield if crate::knob!("PARK",0) > 0 => {
+                self.tenure.yielding.push_back((self.lane.now + Span::from_millis(crate::knob!("PARK",0)), attempt));
+                let stage =
+                    Stage::Yielding(Box::new((prepare.clone(), postings.iter().copied().collect())));
+                self.tenure.guests.insert(attempt, Guest::new(coordinator, stage));
+            }
             Ruling::Wait | Ruling::Yield => self.vote(from, attempt, Vote::Contended),
             Ruling::Decline(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
@@ -204,15 +211,30 @@ impl<B: Book> Leader<'_, B> {
     /// held to wait-die only once it has waited for a round or two.
     pub(super) fn end_patience(&mut self) {
         let now = self.lane.now;
+        self.tenure.holds.has_drained = true;
         while let Some((_, attempt)) = self.tenure.patient.pop_front_if(|first| first.0 <= now) {
             let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
             let Some(Stage::Parked(parked)) = stage else { continue };
-            if self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
+            if !self.tenure.holds.is_stuck(&parked.1, now, Span::from_millis(crate::knob!("MOVE",0))) || self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
                 self.be_patient(attempt);
             } else {
                 self.lane.counters.patience_lost += 1;
                 self.evict_guest(attempt);
             }
+        }
+    }
+
+    pub(super) fn review_yielding(&mut self) {
+        for (until, attempt) in std::mem::take(&mut self.tenure.yielding) {
+            let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
+            let Some(Stage::Yielding(held)) = stage else { continue };
+            let yields = self.rule(bid(&held.0, &held.1)) == Ruling::Yield;
+            if yields && self.lane.now < until {
+                self.tenure.yielding.push_back((until, attempt));
+                continue;
+            }
+            let Some(Guest { coordinator: Some(from), stage: Stage::Yielding(held), .. }) = self.tenure.guests.remove(&attempt) else { unreachable!() };
+            if yields { self.vote(from, attempt, Vote::Contended) } else { self.admit_guest(from, &held.0, &held.1) }
         }
     }
 
@@ -326,6 +348,7 @@ impl<B: Book> Leader<'_, B> {
             // A commit of what we have not even proposed means that we no longer lead.
             _ if committed.is_some() => {}
             Stage::Parked(_) => drop(self.unpark_guest(attempt)),
+            Stage::Yielding(_) => drop(self.tenure.guests.remove(&attempt)),
             Stage::Fencing => {}
         }
     }

@@ -6,7 +6,8 @@ use meridian_model::prefetch_beyond;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::lows::Lows;
-use super::{Age, Loan, Place, Waiter};
+use super::queue::Queue;
+use super::{Age, Loan, Place};
 use crate::ledger::PrepareNumber;
 use crate::ports::Slot;
 
@@ -22,20 +23,13 @@ pub struct Claim {
 }
 
 #[derive(Clone, Copy)]
-pub struct Queued {
-    pub came: Monotonic,
-    /// Its request's stamp, and what it would do to this wallet.
-    pub stamp: Timestamp,
-    pub change: i64,
-    pub is_watched: bool,
-}
-
-#[derive(Clone, Copy)]
 pub struct Drain {
     /// The age of the waiter that starved. Younger credits yield.
     pub since: Timestamp,
     /// It ends when no waiter is older than this.
     pub began: Timestamp,
+    /// Set once it has dragged on. Then no debit passes an older one.
+    pub is_strict: bool,
 }
 
 #[derive(Default)]
@@ -54,8 +48,10 @@ pub struct Crowd {
     loans: BTreeMap<Timestamp, i64>,
     /// No claim below this has anything spare.
     spare_from: Timestamp,
-    pub queue: BTreeMap<(Age, Waiter), Queued>,
-    pub watched: usize,
+    pub queue: Queue,
+    pub is_woken: bool,
+ pub moved_at: Monotonic,
+ pub has_moved: bool,
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
     pub lows: Option<Box<Lows>>,
@@ -136,7 +132,7 @@ impl Crowd {
 
     /// Makes an empty one fit for another wallet.
     pub fn reset(&mut self) {
-        (self.lows, self.spare_from) = (None, Timestamp::ZERO);
+        (self.lows, self.spare_from, self.is_woken) = (None, Timestamp::ZERO, false);
     }
 
     fn side(&mut self, change: i64) -> &mut i128 {
@@ -144,20 +140,23 @@ impl Crowd {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.live_claims == 0
+        self.queue.is_empty() && self.live_claims == 0 && (crate::knob!("KEEP",1)==0 || self.lows.is_none())
     }
 
-    pub fn first(&self) -> Option<(Age, Waiter)> {
-        self.queue.first_key_value().map(|first| *first.0)
+    /// Puts the wallet on the list once, if anyone waits for it.
+    #[inline]
+    pub fn wake(&mut self, slot: Slot, woken: &mut Vec<Slot>) {
+        if (!self.queue.is_empty() || self.lows.is_some()) && !std::mem::replace(&mut self.is_woken, true) {
+            woken.push(slot);
+        }
     }
 
     pub fn pauses_credits_of(&self, age: Age) -> bool {
-        let is_older = |first: (Age, _)| first.0 < age;
-        self.drain.is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
+        self.drain.is_some_and(|drain| drain.since < age.0 || self.queue.has_older_than(age))
     }
 
     pub fn lets_wait(&self, age: Age) -> bool {
-        self.first().is_none_or(|first| age <= first.0)
+        (crate::knob!("LW",0)==0 || !self.queue.has_older_than(age))
             && self.claims.iter().all(|claim| !claim.is_open || age < claim.age)
     }
 }

@@ -7,6 +7,7 @@
 use meridian_time::{Span, Timestamp};
 
 const POSTINGS_MAX: usize = 16_384;
+const LOWS_MAX: usize = 1_024;
 
 pub struct Lows {
     /// Every posting at or above this is in `postings`.
@@ -34,8 +35,9 @@ impl Lows {
         self.postings.len() >= POSTINGS_MAX
     }
 
-    pub fn forget_below(&mut self, timestamp: Timestamp) {
-        self.from = self.from.max(timestamp);
+    /// The next surveys need not look below this again.
+    pub fn settle(&mut self, timestamp: Timestamp) {
+        self.from = self.from.max(timestamp - Span::NANOSECOND);
         self.postings.retain(|posting| posting.0 >= self.from);
     }
 
@@ -50,9 +52,9 @@ impl Lows {
         };
         changes.extend(self.postings.iter().map(counts_from));
         changes.sort_unstable();
-        self.lows.clear();
+        let earlier = std::mem::take(&mut self.lows);
         self.is_stale = false;
-        let mut lowest = most;
+        let mut lowest = i128::MAX;
         for tied in changes.chunk_by(|a, b| a.0 == b.0).rev() {
             let before = tied[0].0 - Span::NANOSECOND;
             if before < self.from {
@@ -64,6 +66,10 @@ impl Lows {
                 self.lows.push((before, most));
             }
         }
+        let still_tell = |low: &(Timestamp, i128)| low.0 < self.from && low.1 < lowest;
+        let earlier: Vec<_> = earlier.into_iter().filter(still_tell).collect();
+        self.lows.extend(earlier);
+        self.lows.truncate(LOWS_MAX);
     }
 
     /// The newest timestamp, at or above `stamp`, at which the wallet held less than `needed`.

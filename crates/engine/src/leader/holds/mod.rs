@@ -16,6 +16,7 @@
 mod age;
 mod crowd;
 mod lows;
+mod queue;
 
 use std::collections::hash_map::Entry;
 
@@ -27,8 +28,9 @@ use crate::ledger::{Posting, PrepareNumber};
 use crate::ports::{Book, Slot};
 use crate::wire::AttemptId;
 pub use age::{Age, Seniority};
-use crowd::{Claim, Crowd, Drain, Queued};
+use crowd::{Claim, Crowd, Drain};
 use lows::Lows;
+use queue::{Queued, Rank};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
@@ -112,8 +114,7 @@ pub struct Holds {
     loans: FxHashMap<Timestamp, Vec<Loan>>,
     /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
-    /// Wallets that may have a new low.
-    pub unsurveyed: Vec<Slot>,
+    pub has_drained: bool,
 }
 
 impl Holds {
@@ -126,7 +127,7 @@ impl Holds {
             spare: vec![],
             loans: FxHashMap::default(),
             woken: vec![],
-            unsurveyed: vec![],
+            has_drained: false,
         }
     }
 
@@ -147,7 +148,7 @@ impl Holds {
         self.holds.get(&slot)?.crowd()
     }
 
-    pub fn rule(&self, book: &impl Book, bid: Bid, floor: Timestamp) -> Ruling {
+    pub fn rule(&self, book: &impl Book, bid: Bid, lately: Timestamp) -> Ruling {
         let mut ruling = Ruling::Admit;
         for &Posting { slot, change } in bid.postings {
             let account = book.account(slot);
@@ -162,10 +163,16 @@ impl Holds {
                 return Ruling::Overflow(slot);
             }
             let Some(hold) = hold else { continue };
-            let behind_older = crowd.and_then(Crowd::first).is_some_and(|first| first.0 < bid.age);
+            let behind_older = crowd.is_some_and(|it| {
+                let is_strict = it.drain.is_some_and(|drain| drain.is_strict || (crate::knob!("YOUNG",0)==1 && bid.age.0 > drain.began));
+                (is_strict || self.admission == Admission::Locks) && it.queue.has_older_than(bid.age)
+            });
+            if crate::knob!("PREFER",0) > 0 && change < 0 && lately - bid.stamp > Span::from_millis(crate::knob!("PREFER",0)-1) && let Some(at) = crowd.and_then(|it| it.lows.as_ref()?.short_of(lowest - i128::from(change), bid.stamp)) {
+                ruling = ruling.max(Ruling::DeclineAt(slot, at)); continue
+            }
             // A claim that is stuck would hold up its riders, and theirs, in wallet after wallet.
             let is_moving =
-                || hold.oldest().is_some_and(|oldest| floor - oldest < self.starving * 2);
+                || hold.oldest().is_some_and(|oldest| oldest >= lately);
             ruling = ruling.max(match self.admission {
                 Admission::Locks if behind_older || hold.oldest().is_some() => Ruling::Wait,
                 Admission::Locks => Ruling::Admit,
@@ -246,8 +253,8 @@ impl Holds {
                 Entry::Occupied(entry) => {
                     let crowd = entry.into_mut().crowded(&mut self.spare);
                     place = crowd.add(claim);
-                    if crowd.watched > 0 || (spare > 0 && !crowd.queue.is_empty()) {
-                        self.woken.push(slot);
+                    if crowd.queue.watched > 0 || spare > 0 {
+                        crowd.wake(slot, &mut self.woken);
                     }
                 }
             }
@@ -262,9 +269,7 @@ impl Holds {
         for &Posting { slot, .. } in postings {
             let crowd = self.holds.get_mut(&slot).expect("it was claimed").crowded(&mut self.spare);
             crowd.forgo(stamp);
-            if !crowd.queue.is_empty() {
-                self.woken.push(slot);
-            }
+            crowd.wake(slot, &mut self.woken);
         }
     }
 
@@ -291,10 +296,7 @@ impl Holds {
                 }
                 Hold::Crowded(crowd) => {
                     crowd.remove(stamp, place, committed);
-                    if !crowd.queue.is_empty() {
-                        self.woken.push(slot);
-                        self.unsurveyed.push(slot);
-                    }
+                    crowd.wake(slot, &mut self.woken);
                     crowd.is_empty()
                 }
             };
@@ -327,14 +329,13 @@ impl Holds {
         for Posting { slot, change } in self.contested(bid.postings) {
             let empty = || Hold::Crowded(Box::default());
             let crowd = self.holds.entry(slot).or_insert_with(empty).crowded(&mut self.spare);
-            if crowd.watched > 0 {
-                self.woken.push(slot);
+            let Bid { stamp, is_watched, .. } = bid;
+            if crowd.queue.is_empty() { crowd.moved_at = now; }
+            let queued = Queued { came: now, stamp, amount: -i128::from(change), is_watched };
+            crowd.queue.insert(bid.age, waiter, queued);
+            if crowd.queue.watched > 0 {
+                crowd.wake(slot, &mut self.woken);
             }
-            crowd.queue.insert(
-                (bid.age, waiter),
-                Queued { came: now, stamp: bid.stamp, change, is_watched: bid.is_watched },
-            );
-            crowd.watched += usize::from(bid.is_watched);
             if self.admission == Admission::Escrow {
                 crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor)));
             }
@@ -344,10 +345,11 @@ impl Holds {
     pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
         for Posting { slot, .. } in self.contested(postings) {
             let crowd = self.holds.get_mut(&slot).expect("it was parked").crowded(&mut self.spare);
-            let queued = crowd.queue.remove(&(age, waiter)).expect("it was parked");
-            crowd.watched -= usize::from(queued.is_watched);
+            crowd.queue.remove(age, waiter);
+            crowd.has_moved = true;
+            self.has_drained |= crowd.queue.is_empty() && crowd.drain.is_some();
             if !crowd.queue.is_empty() {
-                self.woken.push(slot);
+                crowd.wake(slot, &mut self.woken);
             } else if crowd.is_empty() {
                 self.holds.remove(&slot);
             } else {
@@ -356,31 +358,59 @@ impl Holds {
         }
     }
 
-    /// Finds the wallet's lows, and returns the waiters that they decline.
+    /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
     pub fn survey(&mut self, book: &impl Book, slot: Slot, floor: Timestamp) -> Vec<Waiter> {
         let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return vec![] };
-        let Some(lows) = crowd.lows.as_mut().filter(|lows| lows.is_stale) else { return vec![] };
         let account = book.account(slot);
-        let lowest = -i128::from(account.terms.overdraft_limit);
-        // The newest low is always the one that is used, so the older ones would only cost time.
-        lows.forget_below(floor - self.starving * 2);
-        let open = crowd.claims.iter().filter(|claim| claim.is_open);
-        lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
-        let is_short = |it: &Queued| {
-            it.change < 0 && lows.short_of(lowest - i128::from(it.change), it.stamp).is_some()
-        };
-        crowd.queue.iter().filter(|waiter| is_short(waiter.1)).map(|waiter| waiter.0.1).collect()
+        let limit = i128::from(account.terms.overdraft_limit);
+        let most = i128::from(account.balance) + limit + crowd.credits;
+        let mut short: Vec<_> = crowd.queue.wanting_more_than(most).collect();
+        if let Some(lows) = crowd.lows.as_mut().filter(|lows| lows.is_stale) {
+            let open = crowd.claims.iter().filter(|claim| claim.is_open);
+            lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
+            lows.settle(crowd.claims.front().map_or(floor, |claim| claim.stamp).max(floor - self.starving * 2));
+            let was_short = |it: &Queued| {
+                it.amount <= most && lows.short_of(it.amount - limit, it.stamp).is_some()
+            };
+            short.extend(crowd.queue.oldest_first().filter(|it| was_short(it.2)).map(|it| it.1));
+        }
+        short
+    }
+
+    /// The smallest waiter after `rank` that there may be money for.
+    pub fn next_affordable(&self, book: &impl Book, slot: Slot, rank: Option<Rank>, lately: Timestamp) -> Option<Rank> {
+        let crowd = self.crowd(slot).filter(|_| self.admission == Admission::Escrow)?;
+        let account = book.account(slot);
+        let own = i128::from(account.balance) + i128::from(account.terms.overdraft_limit);
+        let free = own - (crowd.debits - crowd.lent) + if crowd.claims.front().is_some_and(|it| it.stamp >= lately) { crowd.spare } else { 0 };
+        if crate::knob!("OLD",1)==1 { crowd.queue.smallest_after(None).filter(|next| next.0 <= free)?; return crowd.queue.oldest_fit(rank, free) }
+        crowd.queue.smallest_after(rank).filter(|next| next.0 <= free)
+    }
+
+    pub fn dbg(&self, book: &impl Book, slot: Slot, time: Timestamp, _c: u64) {
+        let Some(c) = self.crowd(slot) else { return };
+        let a = book.account(slot);
+        eprintln!("DBG {} w{} bal {} deb {} cred {} spare {} q {} head {} drain {:?} oldest {:?}", time.as_nanos()/1_000_000%10000, a.wallet, a.balance, c.debits, c.credits, c.spare, c.queue.oldest_first().count(), c.queue.oldest_first().next().map_or(0,|it| (time-it.0.0).as_micros()/1000), c.drain.map(|d| ((time-d.since).as_micros()/1000, (time-d.began).as_micros()/1000)), c.claims.front().map(|it| (time-it.stamp).as_micros()/1000));
+    }
+    pub fn is_stuck(&self, postings: &[Posting], now: Monotonic, span: Span) -> bool {
+        self.contested(postings).any(|it| self.crowd(it.slot).is_none_or(|crowd| now - crowd.moved_at >= span))
     }
 
     /// Starts or ends the wallet's drain. What counts is the wait in this queue, and not the age: a
     /// transfer that has been held up elsewhere would spread the drain to each wallet it came to.
-    pub fn review(&mut self, slot: Slot, now: Monotonic, time: Timestamp) {
+    pub fn review(&mut self, book: &impl Book, slot: Slot, now: Monotonic, time: Timestamp) {
         let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return };
-        let Some((&(age, _), first)) = crowd.queue.first_key_value() else { return };
-        let since = age.0;
-        let starves = self.admission == Admission::Escrow && now - first.came > self.starving;
+        crowd.is_woken = false;
+        if std::mem::take(&mut crowd.has_moved) { crowd.moved_at = now; }
+        let Some((age, _, first)) = crowd.queue.oldest_first().next() else { return };
+ let since = age.0;
+        let account = book.account(slot);
+ let own = i128::from(account.balance) + i128::from(account.terms.overdraft_limit);
+ let starves = first.amount > own - (crowd.debits - crowd.lent) && self.admission == Admission::Escrow && now - first.came > Span::from_micros(crate::knob!("STARVE",12000));
         let begun = crowd.drain.filter(|drain| since <= drain.began);
-        crowd.drain = begun.or(starves.then_some(Drain { since, began: time }));
+        self.has_drained |= begun.is_none() && crowd.drain.is_some();
+        let drag = |drain: Drain| Drain { is_strict: time - drain.began > self.starving * crate::knob!("STRICT",4), ..drain };
+        crowd.drain = begun.or(starves.then_some(Drain { since, began: time, is_strict: false })).map(drag);
     }
 
     /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
@@ -391,17 +421,17 @@ impl Holds {
     }
 
     pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
-        self.crowd(slot)?.first().map(|first| first.1)
+        self.crowd(slot)?.queue.oldest_first().next().map(|first| first.1)
     }
 
     /// A watched guest that an older attempt has since got in front of.
     pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
         let crowd = self.crowd(slot)?;
-        let guests = crowd.queue.iter().filter_map(|(&(age, waiter), queued)| match waiter {
+        let guests = crowd.queue.oldest_first().filter_map(|(age, waiter, queued)| match waiter {
             Waiter::Guest(attempt) => queued.is_watched.then_some((age, attempt)),
             Waiter::Own(_) => None,
         });
-        guests.take(crowd.watched).find(|it| !crowd.lets_wait(it.0)).map(|guest| guest.1)
+        guests.take(crowd.queue.watched).find(|it| !crowd.lets_wait(it.0)).map(|guest| guest.1)
     }
 }
 
