@@ -3,7 +3,7 @@
 //! A message that would read history which is not in memory is set aside until the book has read
 //! it in. To all the rest of the engine that is a slow network, so no promise depends on it.
 
-use meridian_model::{Endpoint, GroupId, PAGE_ROWS_MAX};
+use meridian_model::{Endpoint, GroupId};
 use meridian_time::Span;
 
 use crate::group::Groups;
@@ -34,7 +34,7 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             }
             Query::Lookup(identity) => Read::Decision(*identity),
             Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
-            Query::Scan { scan, limit } => Read::Page(*scan, *stamp, (*limit).min(PAGE_ROWS_MAX)),
+            Query::Scan { scan, limit } => Read::Page(*scan, *stamp, scan.rows(*limit)),
             Query::Open { .. } => return None,
         },
         LedgerMessage::Inquire { identity, .. } => Read::Decision(*identity),

@@ -108,6 +108,8 @@ pub const INQUIRY: Span = ms(300);
 const _: () = assert!(SILENCE.as_nanos() + SWEEP.as_nanos() < INQUIRY.as_nanos());
 /// How long a group takes care with other groups' debits after one of them has lost.
 pub const CAREFUL: Span = ms(2_000);
+/// The longest that a transfer waits after a loss before it is tried again.
+pub const REST_MAX: Span = ms(100);
 /// An attempt is aborted at this age if a participant has no known leader, or a credit that it rides
 /// on is undecided, to unblock readers...
 pub const ATTEMPT_STRANDED: Span = ms(250);

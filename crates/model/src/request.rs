@@ -12,6 +12,8 @@ use crate::{
 pub const OPEN_WALLETS_MAX: usize = 4_096;
 pub const READ_WALLETS_MAX: usize = 10_000;
 pub const PAGE_ROWS_MAX: u32 = 4_096;
+/// Adding a wallet up costs much less than sending its row.
+pub const TOTALS_ROWS_MAX: u32 = 16_384;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
@@ -83,6 +85,35 @@ pub struct Total {
     pub balance: i128,
     /// The sum of the opening balances, which `balance` must equal over the whole ledger.
     pub opening_balance: i128,
+}
+
+impl Total {
+    /// Of `wallets` that were all opened on these terms.
+    pub fn of(terms: Terms, wallets: u32, balance: i128) -> Self {
+        let opening_balance = i128::from(terms.opening_balance) * i128::from(wallets);
+        Self { currency: terms.currency, wallets: wallets.into(), balance, opening_balance }
+    }
+
+    /// `totals` has one for each currency, in their order.
+    pub fn add_to(self, totals: &mut Vec<Self>) {
+        match totals.binary_search_by_key(&self.currency, |total| total.currency) {
+            Ok(at) => {
+                totals[at].wallets += self.wallets;
+                totals[at].balance += self.balance;
+                totals[at].opening_balance += self.opening_balance;
+            }
+            Err(at) => totals.insert(at, self),
+        }
+    }
+}
+
+impl Scan {
+    /// The rows of its page, if `asked` were asked for.
+    pub fn rows(self, asked: u32) -> u32 {
+        let most =
+            if matches!(self, Self::Totals { .. }) { TOTALS_ROWS_MAX } else { PAGE_ROWS_MAX };
+        asked.clamp(1, most)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

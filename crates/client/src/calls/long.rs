@@ -134,7 +134,7 @@ impl Client {
         let call = |mut to: Connection, period: Period| async move {
             to.ledger.audit(pb::AuditRequest { at: Some(period.until.into()), every_balance }).await
         };
-        self.follow(rand::random(), Period { until, ..Period::all() }, call, each).await
+        self.follow(self.0.auditor, Period { until, ..Period::all() }, call, each).await
     }
 
     async fn follow<P: Long, F>(

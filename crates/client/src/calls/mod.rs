@@ -36,6 +36,8 @@ struct Inner {
     /// As the cluster file has them. Only a pipeline sends enough to gain from fresher ones.
     routes: Routes,
     peers: Vec<Peer>,
+    /// Audits all go to the node near this wallet, where they can share a scan.
+    auditor: WalletId,
     pipeline: OnceLock<io::Result<Pipeline<Waiter>>>,
 }
 
@@ -49,6 +51,7 @@ impl Client {
         }
         Ok(Self(Arc::new(Inner {
             options,
+            auditor: rand::random(),
             dialer: Arc::new(Dialer::new(cluster, options.role)?),
             routes: Routes::new(Arc::new(cluster.topology()), options.region),
             peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),

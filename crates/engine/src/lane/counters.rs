@@ -21,7 +21,7 @@ counters! {
     hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions resyncs gate_pings leader_searches bypasses resends
     replays rejections_repeated joins debits_parked credits_yielded legs_parked busy_votes contended_votes
     remote_declines attempts_timed_out votes_from_followers results_ahead
-    rides rides_void past_declines hopes_met careful_attempts patience_lost
+    rides rides_void past_declines hopes_met careful_attempts patience_lost rests
     attempts_inherited inherited_commits inherited_aborts commits_relogged fences
     inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
     leases reads_blocked reads_from_followers reads_moved_back congested appends_refused

@@ -13,6 +13,7 @@ use super::{Leader, Rare, Unfit};
 use crate::lane::Caller;
 use crate::ledger::{Posting, Record};
 use crate::ports::{Book, Decision, Serial, Slot};
+use crate::timing;
 use crate::wire::Answer;
 
 /// Further requests for an identity that is under way are told to come back.
@@ -261,7 +262,30 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.transfers.insert(identity, underway);
     }
 
-    pub(super) fn try_again(&mut self, identity: Identity) {
+    /// What it lost to lasts a few rounds, and under overload rounds are long. Trying again at once
+    /// would then multiply the load on all its participants, which keeps the rounds long. So a
+    /// transfer that is late already rests for half as long as it has been under way.
+    pub(super) fn stepped_aside(&mut self, identity: Identity) {
+        let stamp = self.tenure.transfers[&identity].stamp;
+        let age = self.lane.clock.map_or(Span::ZERO, |own| own.earliest - stamp);
+        if age <= self.lane.profile.starving * crate::knob!("REST", 2) {
+            return self.try_again(identity);
+        }
+        let rest = Span::from_nanos(age.as_nanos() / 2).min(timing::REST_MAX);
+        self.lane.counters.rests += 1;
+        self.tenure.resting.insert((self.lane.now + rest, identity));
+    }
+
+    pub(super) fn end_rests(&mut self) {
+        while let Some(&(until, identity)) = self.tenure.resting.first()
+            && until <= self.lane.now
+        {
+            self.tenure.resting.pop_first();
+            self.try_again(identity);
+        }
+    }
+
+    fn try_again(&mut self, identity: Identity) {
         let mut underway = self.tenure.transfers.remove(&identity).expect("it stepped aside");
         underway.losses += 1;
         underway.since = self.tenure.holds.lend_age(&underway.postings, underway.since);

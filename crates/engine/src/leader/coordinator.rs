@@ -37,7 +37,11 @@ pub struct Attempt {
     votes_missing: usize,
     /// The participants that are yet to admit a debit. A careful attempt sends to no others meanwhile.
     payers_missing: usize,
+    /// As in [`Claimant::depth`], of the debits so far.
+    depth: u32,
     is_careful: bool,
+    /// It is careful, has one payer elsewhere, and nobody has lately waited for its wallets here.
+    is_harmless: bool,
     has_resent: bool,
     ending: Option<Ending>,
 }
@@ -100,12 +104,16 @@ impl<B: Book> Leader<'_, B> {
         let attempt = Attempt::new(prepare, identity, stamp, participants, self.lane.now);
         let mut attempt = self.tenure.spare_attempts.boxed(attempt);
         let (age, is_funded) = (underway.bid().age, attempt.payers_missing == 0);
-        underway.place =
-            self.claim(&underway.postings, Claimant { prepare, stamp, age, is_funded }, ruling);
+        let mut claimant = Claimant { prepare, stamp, age, is_funded, depth: 0 };
+        underway.place = self.claim(&underway.postings, &mut claimant, ruling);
+        attempt.depth = claimant.depth;
         // A credit whose debit then has to wait can be neither spent nor ruled out, and holds up
         // its wallet's own debits. But care costs two hops, so it is taken only after a loss.
         attempt.is_careful =
             !is_funded && (underway.has_lost() || self.lane.now < self.tenure.careful_until);
+        attempt.is_harmless = attempt.is_careful
+            && attempt.payers_missing == 1
+            && !self.tenure.holds.is_sought(&underway.postings);
         self.lane.counters.careful_attempts += u64::from(attempt.is_careful);
         attempt.send_prepares(self.lane, underway, self.ledger.own(serial), self.tenure.watermark);
         self.tenure.attempts.insert(serial, attempt);
@@ -171,7 +179,8 @@ impl<B: Book> Leader<'_, B> {
         {
             attempt.payers_missing -= 1;
             let underway = self.tenure.transfers.get_mut(&attempt.identity).expect("it is open");
-            if let Vote::Admitted { since } = vote {
+            if let Vote::Admitted { since, depth } = vote {
+                attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
             if attempt.is_careful && attempt.payers_missing == 0 {
@@ -391,7 +400,9 @@ impl Attempt {
             begun: false,
             votes_missing: participants.len(),
             payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
+            depth: 0,
             is_careful: false,
+            is_harmless: false,
             has_resent: false,
             participants,
             ending: None,
@@ -449,6 +460,8 @@ impl Attempt {
             is_funded: is_in_order && self.payers_missing == usize::from(to.is_payer_missing),
             is_careful: self.is_careful && to.is_payer_missing,
             may_ride: is_in_order && underway.may_ride(),
+            is_harmless: self.is_harmless,
+            depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),
             legs: legs.copied().collect(),
         };

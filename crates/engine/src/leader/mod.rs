@@ -16,7 +16,7 @@ mod prefetch;
 mod reads;
 mod tables;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use meridian_model::{Endpoint, GroupId, Identity, Invalid, NodeId};
 use meridian_time::{Monotonic, Span, Timestamp};
@@ -28,7 +28,7 @@ use crate::ports::{Book, Safeguard, Serial, Slot};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use admission::Underway;
 use coordinator::Attempt;
-use holds::{Age, Bid, Claimant, Holds, Place, Ruling, Seniority, Waiter};
+use holds::{Age, Bid, Claimant, Holds, Horizon, Place, Ruling, Seniority, Waiter};
 use legs::Unfit;
 use opening::Openings;
 use participant::Guest;
@@ -96,8 +96,11 @@ pub struct Tenure {
     guests: FxHashMap<AttemptId, Guest>,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
-    /// The careful guests that were parked, and when each is next held to wait-die.
-    patient: VecDeque<(Monotonic, AttemptId)>,
+    /// The careful guests that were parked, when each is next held to wait-die, and how many times
+    /// it will be let off.
+    patient: VecDeque<(Monotonic, AttemptId, u8)>,
+    /// Transfers that have lost, and when each is tried again.
+    resting: BTreeSet<(Monotonic, Identity)>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
     most_under_way: usize,
     openings: Openings,
@@ -150,6 +153,7 @@ impl Tenure {
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
+            resting: BTreeSet::new(),
             most_under_way: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
@@ -173,6 +177,7 @@ impl Tenure {
     /// Whether a sweep could find anything to do.
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
+            || !self.resting.is_empty()
     }
 
     pub fn batch_is_full(&self) -> bool {
@@ -257,7 +262,8 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.log_commit(prepare, timestamp);
                 continue;
             }
-            let claimant = Claimant { prepare, stamp, age: Age::default(), is_funded: false };
+            let claimant =
+                Claimant { prepare, stamp, age: Age::default(), is_funded: false, depth: 0 };
             self.tenure.holds.claim(&body.postings(), claimant);
             if attempt.owner == self.group() {
                 self.inherit_attempt(prepare);
@@ -314,7 +320,7 @@ impl<B: Book> Leader<'_, B> {
         match then {
             Rare::Aborted(serial) => self.aborted(serial),
             Rare::Declined(identity) => self.declined(identity),
-            Rare::SteppedAside(identity) => self.try_again(identity),
+            Rare::SteppedAside(identity) => self.stepped_aside(identity),
             Rare::Rejected(identity, why) => self.rejected(identity, why),
             Rare::Fenced(attempt) => self.fenced(attempt),
             Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
@@ -331,9 +337,6 @@ impl<B: Book> Leader<'_, B> {
                 self.ride_ended(rider);
             } else if let Some(slot) = self.tenure.holds.woken.pop() {
                 self.serve_queue(slot);
-            } else if let Some(slot) = self.tenure.holds.unsurveyed.pop() {
-                let short = self.tenure.holds.survey(&self.ledger.book, slot, self.tenure.floor);
-                short.into_iter().for_each(|waiter| self.retry(waiter));
             } else if !self.review_hopes() {
                 break;
             }
@@ -343,16 +346,29 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    /// A waiter that leaves a queue wakes it again, for the next.
     fn serve_queue(&mut self, slot: Slot) {
         let time = self.lane.clock.map_or(Timestamp::ZERO, |own| own.earliest);
-        self.tenure.holds.review(slot, self.lane.now, time);
-        if let Some(waiter) = self.tenure.holds.first_waiter(slot) {
-            self.retry(waiter);
+        self.tenure.holds.review(&self.ledger.book, slot, self.lane.now, time);
+        if crate::knob!("DBG", 0) == 1 {
+            self.tenure.holds.dbg(&self.ledger.book, slot, time);
+        } //DBG
+        let (horizon, mut after) = (self.horizon(), None);
+        while let Some(turn) =
+            self.tenure.holds.next_affordable(&self.ledger.book, slot, horizon, after)
+        {
+            self.retry(turn.1);
+            after = Some(turn);
         }
-        if let Some(attempt) = self.tenure.holds.overtaken_guest(slot) {
-            self.evict_guest(attempt);
+        let short = self.tenure.holds.survey(&self.ledger.book, slot, self.tenure.floor, horizon);
+        short.into_iter().for_each(|waiter| self.retry(waiter));
+        let mut tried = None;
+        while let Some(first) = self.tenure.holds.first_waiter(slot).filter(|&it| Some(it) != tried)
+        {
+            self.retry(first);
+            tried = Some(first);
         }
+        let overtaken = self.tenure.holds.overtaken_guests(slot);
+        overtaken.into_iter().for_each(|attempt| self.evict_guest(attempt));
     }
 
     fn retry(&mut self, waiter: Waiter) {
@@ -367,6 +383,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn sweep(&mut self, thorough: bool) {
         self.tenure.watermark = self.ledger.watermark();
         self.end_patience();
+        self.end_rests();
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();
@@ -418,18 +435,29 @@ impl<B: Book> Leader<'_, B> {
 
     #[inline]
     fn rule(&self, bid: Bid) -> Ruling {
-        self.tenure.holds.rule(&self.ledger.book, bid, self.tenure.floor)
+        self.tenure.holds.rule(&self.ledger.book, bid, || self.horizon())
+    }
+
+    fn horizon(&self) -> Horizon {
+        let starving = self.lane.profile.starving;
+        let round = Span::from_nanos(starving.as_nanos() / 3);
+        let chain = Span::from_millis(crate::knob!("MOVING", 24)); //DBG
+        Horizon {
+            lately: (self.tenure.floor - starving * 2).max(self.ledger.state.closed - chain),
+            overdue: self.lane.clock.map_or(Timestamp::MAX, |own| own.latest - round),
+        }
     }
 
     /// For a Begin or a Prepare just put in the batch.
     #[inline]
-    fn claim(&mut self, postings: &[Posting], by: Claimant, ruling: Ruling) -> Place {
+    fn claim(&mut self, postings: &[Posting], by: &mut Claimant, ruling: Ruling) -> Place {
         if ruling == Ruling::Ride {
             self.lane.counters.rides += 1;
-            let credits = self.tenure.holds.borrow(&self.ledger.book, postings, by.stamp);
+            let (credits, depth) = self.tenure.holds.borrow(&self.ledger.book, postings, by.stamp);
+            by.depth = by.depth.max(depth);
             self.tenure.log(&Record::Ride { rider: by.prepare, credits });
         }
-        self.tenure.holds.claim(postings, by)
+        self.tenure.holds.claim(postings, *by)
     }
 
     fn ride_ended(&mut self, rider: PrepareNumber) {

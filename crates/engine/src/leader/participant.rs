@@ -17,6 +17,8 @@ use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
 
 /// A stamp is ahead of true time by an interval's width and the front's lead at most.
 const STAMP_AHEAD_MAX: Span = Span::from_millis(50);
+/// How many more times than another a harmless guest is let off wait-die. That outlasts a drain.
+const HARMLESS_PATIENCE: u8 = 6;
 
 pub struct Guest {
     /// Who waits for our vote.
@@ -139,7 +141,8 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn admit_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
-        let Prepare { attempt, watermark, identity, since, is_funded, is_careful, .. } = *prepare;
+        let Prepare { attempt, watermark, identity, since, is_funded, depth, is_careful, .. } =
+            *prepare;
         let bid = bid(prepare, postings);
         let Some(stamp) = self.witnessed_stamp(from, prepare) else {
             self.lane.counters.hasty_refused += 1;
@@ -151,17 +154,20 @@ impl<B: Book> Leader<'_, B> {
             ruling @ (Ruling::Admit | Ruling::Ride) => {
                 self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
-                let claimant = Claimant { prepare, stamp, age: bid.age, is_funded };
-                let place = self.claim(postings, claimant, ruling);
+                let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
+                let place = self.claim(postings, &mut claimant, ruling);
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
                 if is_careful {
-                    self.vote(from, attempt, Vote::Admitted { since });
+                    self.vote(from, attempt, Vote::Admitted { since, depth: claimant.depth });
                 }
             }
             Ruling::Wait if is_careful || self.tenure.holds.may_park(bid) => {
                 if is_careful {
-                    self.be_patient(attempt);
+                    self.be_patient(
+                        attempt,
+                        if prepare.is_harmless { crate::knob!("HARM", 6) as u8 } else { 0 },
+                    );
                 }
                 self.lane.counters.legs_parked += 1;
                 self.park(bid, Waiter::Guest(attempt));
@@ -204,11 +210,13 @@ impl<B: Book> Leader<'_, B> {
     /// held to wait-die only once it has waited for a round or two.
     pub(super) fn end_patience(&mut self) {
         let now = self.lane.now;
-        while let Some((_, attempt)) = self.tenure.patient.pop_front_if(|first| first.0 <= now) {
+        while let Some((_, attempt, more)) =
+            self.tenure.patient.pop_front_if(|first| first.0 <= now)
+        {
             let stage = self.tenure.guests.get(&attempt).map(|guest| &guest.stage);
             let Some(Stage::Parked(parked)) = stage else { continue };
-            if self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
-                self.be_patient(attempt);
+            if more > 0 || self.tenure.holds.may_park(bid(&parked.0, &parked.1)) {
+                self.be_patient(attempt, more.saturating_sub(1));
             } else {
                 self.lane.counters.patience_lost += 1;
                 self.evict_guest(attempt);
@@ -216,9 +224,9 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn be_patient(&mut self, attempt: AttemptId) {
+    fn be_patient(&mut self, attempt: AttemptId, more: u8) {
         let patience = Span::from_nanos(self.lane.profile.starving.as_nanos() / 2);
-        self.tenure.patient.push_back((self.lane.now + patience, attempt));
+        self.tenure.patient.push_back((self.lane.now + patience, attempt, more));
     }
 
     /// Does nothing to a guest that is not parked.

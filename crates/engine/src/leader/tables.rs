@@ -31,6 +31,19 @@ impl<T> Spares<T> {
         spare
     }
 
+    /// One as it was given back, if there is any.
+    #[inline]
+    pub fn reused(&mut self) -> Box<T>
+    where
+        T: Default,
+    {
+        self.0.pop().unwrap_or_default()
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(&T) -> bool) {
+        self.0.retain(|spare| keeps(spare));
+    }
+
     #[inline]
     pub fn give_back(&mut self, used: Box<T>) {
         self.0.push(used);

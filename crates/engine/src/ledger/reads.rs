@@ -1,8 +1,7 @@
 //! Answers from the book. The caller has made sure that nothing can change at or below `at`.
 
 use meridian_model::{
-    Few, Found, Identity, Invalid, PAGE_ROWS_MAX, Page, Position, Rows, Scan, Total, WalletBalance,
-    WalletId,
+    Few, Found, Identity, Invalid, Page, Position, Rows, Scan, WalletBalance, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -34,7 +33,7 @@ impl<B: Book> Ledger<B> {
     }
 
     pub fn scan(&self, scan: Scan, at: Timestamp, limit: u32) -> Answer {
-        let limit = limit.clamp(1, PAGE_ROWS_MAX);
+        let limit = scan.rows(limit);
         self.page(scan, at, limit).map_or_else(Answer::Invalid, |page| Answer::Page(Box::new(page)))
     }
 
@@ -52,9 +51,11 @@ impl<B: Book> Ledger<B> {
                 Page { rows: Rows::Balances(rows), next }
             }
             Scan::Totals { from } => {
-                let totals = totals(self.accounts(from, limit, at));
-                let wallets = totals.iter().map(|total| total.wallets as usize).sum();
-                let next = full(wallets).then(|| Scan::Totals { from: from + limit });
+                let (wallets, mut totals) = (self.book.wallets(), vec![]);
+                let slots = from.min(wallets)..wallets.min(from.saturating_add(limit));
+                let end = self.book.add_up(slots, at, &mut totals);
+                let goes_on = end < wallets && self.book.account(end).opened_at <= at;
+                let next = goes_on.then_some(Scan::Totals { from: end });
                 Page { rows: Rows::Totals(totals), next }
             }
             Scan::Journal { after } => {
@@ -86,19 +87,4 @@ impl<B: Book> Ledger<B> {
             (account.opened_at <= at).then(|| (account, self.book.balance_at(slot, at)))
         })
     }
-}
-
-fn totals(accounts: impl Iterator<Item = (Account, i64)>) -> Vec<Total> {
-    let mut totals = Vec::<Total>::new();
-    for (account, balance) in accounts {
-        let currency = account.terms.currency;
-        let at = totals.iter().position(|total| total.currency == currency).unwrap_or_else(|| {
-            totals.push(Total { currency, wallets: 0, balance: 0, opening_balance: 0 });
-            totals.len() - 1
-        });
-        totals[at].wallets += 1;
-        totals[at].balance += i128::from(balance);
-        totals[at].opening_balance += i128::from(account.terms.opening_balance);
-    }
-    totals
 }

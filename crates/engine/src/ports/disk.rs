@@ -3,13 +3,14 @@
 //! No method here returns an error. An implementation that cannot trust its disk stops the process
 //! with a clear message, because carrying on could give a wrong answer.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::packing::put_content;
 use meridian_model::{
-    Commit, GroupId, Identity, Outcome, Position, Scan, StatementLine, Terms, Transfer, Verdict,
-    WalletId,
+    Commit, GroupId, Identity, Outcome, Position, Scan, StatementLine, Terms, Total, Transfer,
+    Verdict, WalletId,
 };
 use meridian_time::Timestamp;
 pub use raft::eraftpb::Entry;
@@ -111,6 +112,9 @@ pub trait Book {
     fn post(&mut self, slot: Slot, position: Position, change: i64);
     /// The opening balance plus the postings at or below `at`.
     fn balance_at(&self, slot: Slot, at: Timestamp) -> i64;
+    /// Adds the balances at `at` to `totals`, from the first of `slots` on. Returns where it stopped:
+    /// at the end, at a wallet that was opened later, or after as much work as suits one turn.
+    fn add_up(&self, slots: Range<Slot>, at: Timestamp, totals: &mut Vec<Total>) -> Slot;
     /// The first `limit` postings above `after` and at or below `until`, in order.
     fn statement(
         &self,

@@ -230,11 +230,15 @@ pub struct Prepare {
     pub currency: Currency,
     /// Whether the transfer's debits in all other groups have been admitted.
     pub is_funded: bool,
+    /// The longest chain of riders that those debits end.
+    pub depth: u32,
     /// Whether `stamp` lacks its second clock, which this participant must add.
     pub needs_clock: bool,
     /// Its credits are being held back until [`Vote::Admitted`] comes.
     pub is_careful: bool,
     pub may_ride: bool,
+    /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
+    pub is_harmless: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
 }
@@ -250,6 +254,8 @@ pub enum Vote {
     /// The Prepare has been proposed. The transfer now has this age, which a drain may have lent it.
     Admitted {
         since: Timestamp,
+        /// As in [`Prepare::depth`].
+        depth: u32,
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,

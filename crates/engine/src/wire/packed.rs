@@ -101,14 +101,20 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         needs_clock,
         is_careful,
         may_ride,
+        is_harmless,
+        depth,
         legs,
     } = prepare;
     let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
     put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
     put!(out, watermark.term, watermark.sequence, since.as_nanos(), identity.owner, identity.id);
-    let flags = [is_funded, needs_clock, is_careful, may_ride];
+    let flags = [is_funded, needs_clock, is_careful, may_ride, is_harmless, &(*depth > 0)];
     let flags = flags.iter().rfold(0, |flags, &&flag| flags << 1 | u8::from(flag));
-    put!(out, a, b, c, flags, count(legs));
+    put!(out, a, b, c, flags);
+    if *depth > 0 {
+        put!(out, depth);
+    }
+    put!(out, count(legs));
     legs.iter().for_each(|leg| put!(out, leg.wallet, leg.change));
 }
 
@@ -192,7 +198,9 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
     let (watermark, since) = (take_serial(input)?, Timestamp::from_nanos(take!(input, i64)));
     let (identity, currency) = (take_identity(input)?, Currency(input.array()?));
     let flags = take!(input, u8);
-    let [is_funded, needs_clock, is_careful, may_ride] = [1, 2, 4, 8].map(|bit| flags & bit != 0);
+    let depth = if flags & 32 == 0 { 0 } else { take!(input, u32) };
+    let [is_funded, needs_clock, is_careful, may_ride, is_harmless] =
+        [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
     Some(Prepare {
         attempt,
         watermark,
@@ -204,6 +212,8 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
         needs_clock,
         is_careful,
         may_ride,
+        is_harmless,
+        depth,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
     })
 }
@@ -253,6 +263,8 @@ mod tests {
             is_funded: n & 1 == 1,
             needs_clock: n & 4 == 4,
             is_careful: n >= 300,
+            is_harmless: n % 3 == 0,
+            depth: n as u32 % 3,
             may_ride: n > 300,
             legs,
         };

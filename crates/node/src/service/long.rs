@@ -4,7 +4,6 @@
 //! bounded because a client that reads slowly slows the paging. The part with `end` is sent only
 //! after every page has arrived; any failure ends the stream with an error instead.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -158,8 +157,7 @@ impl LongRead {
 
     /// Every page of one group's scan.
     fn pages(&self, group: GroupId, first: Scan) -> stream::BoxStream<'_, Result<Rows, Status>> {
-        // Adding a wallet up costs much less than sending its row.
-        let limit = if matches!(first, Scan::Totals { .. }) { PAGE_ROWS_MAX } else { PAGE_ROWS };
+        let limit = if matches!(first, Scan::Totals { .. }) { TOTALS_ROWS_MAX } else { PAGE_ROWS };
         let step = move |next: Option<Scan>| async move {
             let Some(scan) = next else { return Ok(None) };
             let page = self.page(group, scan, limit).await?;
@@ -218,12 +216,12 @@ impl LongRead {
     }
 
     pub async fn totals(&self) -> Result<Vec<Total>, Status> {
-        let (mut pages, mut totals) = (self.all_pages(Scan::Totals { from: 0 }), BTreeMap::new());
+        let (mut pages, mut totals) = (self.all_pages(Scan::Totals { from: 0 }), vec![]);
         while let Some(page) = pages.try_next().await? {
             let Rows::Totals(more) = page else { panic!("a page of totals has other rows") };
-            more.into_iter().for_each(|more| add(&mut totals, more));
+            more.into_iter().for_each(|more| more.add_to(&mut totals));
         }
-        Ok(totals.into_values().collect())
+        Ok(totals)
     }
 
     pub async fn audit(self, every_balance: bool, out: Out<pb::AuditPart>) -> Result<(), Status> {
@@ -248,13 +246,4 @@ pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
 pub fn last_audit_part(at: Timestamp, totals: Vec<Total>, rows: u64) -> pb::AuditPart {
     let totals = totals.into_iter().map(Into::into).collect();
     pb::AuditPart { totals, end: Some(pb::End { rows }), ..empty_audit_part(at.as_nanos()) }
-}
-
-fn add(totals: &mut BTreeMap<Currency, Total>, more: Total) {
-    let merge = |total: &mut Total| {
-        total.wallets += more.wallets;
-        total.balance += more.balance;
-        total.opening_balance += more.opening_balance;
-    };
-    totals.entry(more.currency).and_modify(merge).or_insert(more);
 }

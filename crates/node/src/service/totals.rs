@@ -1,11 +1,11 @@
 //! Strong audits of the totals, any number of which share one scan.
 //!
 //! A scan reads every wallet, so audits that each had their own would soon be refused, and starve
-//! transfers first. Instead those that come while the scanners are busy gather for the next scan.
+//! transfers first. Instead those that come while the scanner is busy or resting gather for the next scan.
 //! Its timestamp is picked after the last of them has joined, so it is strong for them all.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
@@ -18,9 +18,12 @@ use tonic::Status;
 
 use super::long::{LongReads, Parts, empty_audit_part, last_audit_part, stream_parts};
 
-const SCANS_AT_ONCE: usize = 2;
+/// After a scan the next waits twice as long as that one took, within these bounds. So audits take
+/// a small share of a node, however many come.
+const REST_MIN: Duration = Duration::from_millis(10);
+const REST_MAX: Duration = Duration::from_millis(250);
 /// Those that gather have no timestamp, and so can be sent no sign of life. After this long they
-/// start a scan although the others have not ended.
+/// start a scan although the last has not ended.
 const GATHERING_MAX: Duration = Duration::from_secs(2);
 
 type Task<T> = Shared<BoxFuture<'static, Result<T, Status>>>;
@@ -35,14 +38,14 @@ fn share<T: Clone + Send + 'static>(
 
 pub struct Totals {
     long_reads: Arc<LongReads>,
-    scanners: Arc<Semaphore>,
+    scanner: Arc<Semaphore>,
     gathering: Mutex<Option<Task<Scan>>>,
 }
 
 impl Totals {
     pub fn new(long_reads: Arc<LongReads>) -> Arc<Self> {
-        let scanners = Arc::new(Semaphore::new(SCANS_AT_ONCE));
-        Arc::new(Self { long_reads, scanners, gathering: Mutex::new(None) })
+        let scanner = Arc::new(Semaphore::new(1));
+        Arc::new(Self { long_reads, scanner, gathering: Mutex::new(None) })
     }
 
     pub async fn audit(self: &Arc<Self>) -> Result<Parts<pb::AuditPart>, Status> {
@@ -54,14 +57,17 @@ impl Totals {
     }
 
     async fn scan(self: Arc<Self>) -> Result<Scan, Status> {
-        let scanner = self.scanners.clone().acquire_owned();
+        let scanner = self.scanner.clone().acquire_owned();
         let scanner = tokio::time::timeout(GATHERING_MAX, scanner).await;
         *self.gathering.lock() = None;
         let read = self.long_reads.begin(ReadAt::Strong).await?;
         let at = read.at;
         let totals = share(async move {
-            let _scanner = scanner;
-            read.totals().await
+            let began = Instant::now();
+            let totals = read.totals().await;
+            let rest = (2 * began.elapsed()).clamp(REST_MIN, REST_MAX);
+            tokio::spawn(tokio::time::sleep(rest).map(|()| drop(scanner)));
+            totals
         });
         Ok((at, totals))
     }

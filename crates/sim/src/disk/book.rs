@@ -1,12 +1,13 @@
 //! A [`Book`] in memory. It panics when the engine breaks the trait's contract.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{Account, Book, Decision, PackedDecision, PagingIn, Read, Slot};
 use meridian_model::packing::Unpacker;
 use meridian_model::{
-    Commit, Identity, Outcome, Position, StatementLine, Terms, Verdict, WalletId, scatter,
+    Commit, Identity, Outcome, Position, StatementLine, Terms, Total, Verdict, WalletId, scatter,
 };
 use meridian_time::Timestamp;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -113,6 +114,17 @@ impl Book for MemoryBook {
         let contents = self.contents();
         let postings = contents.postings[slot as usize].range(..=Position::end_of(at));
         postings.fold(opening, |balance, (_, change)| balance.wrapping_add(*change))
+    }
+
+    fn add_up(&self, slots: Range<Slot>, at: Timestamp, totals: &mut Vec<Total>) -> Slot {
+        for slot in slots.clone() {
+            let account = self.account(slot);
+            if account.opened_at > at {
+                return slot;
+            }
+            Total::of(account.terms, 1, self.balance_at(slot, at).into()).add_to(totals);
+        }
+        slots.end
     }
 
     fn statement(

@@ -13,11 +13,12 @@ mod shelf;
 
 use std::cell::RefCell;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use meridian_engine::{Account, Decision, PackedDecision, PagingIn, Read, Slot};
 use meridian_model::{
-    Commit, Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, WalletId,
+    Commit, Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms, Total, WalletId,
 };
 use meridian_time::Timestamp;
 
@@ -29,6 +30,9 @@ pub(crate) use archive::{Archive, Archives};
 pub(crate) use firsts::Firsts;
 use shelf::Edition;
 pub(crate) use shelf::{Services, Shelf};
+
+/// A page of totals ends once it has had to work out about this many balances from their history.
+const CHANGED_MAX: usize = 2_048;
 
 /// What lies behind the active memtable.
 struct Past {
@@ -211,6 +215,25 @@ impl meridian_engine::Book for Book {
             return wallet.balance;
         }
         self.balance_after(slot, Position::end_of(at))
+    }
+
+    fn add_up(&self, mut slots: Range<Slot>, at: Timestamp, totals: &mut Vec<Total>) -> Slot {
+        let mut changed = vec![];
+        while !slots.is_empty() && changed.len() < CHANGED_MAX {
+            let (Account { terms, opened_at, .. }, known) =
+                (self.account(slots.start), changed.len());
+            if opened_at > at {
+                break;
+            }
+            let (count, present) = self.wallets.add_up(slots.clone(), at, &mut changed);
+            let since = |&slot: &Slot| {
+                i128::from(self.wallets.get(slot).balance) - i128::from(self.balance_at(slot, at))
+            };
+            let balance = present - changed[known..].iter().map(since).sum::<i128>();
+            Total::of(terms, count, balance).add_to(totals);
+            slots.start += count;
+        }
+        slots.start
     }
 
     fn statement(

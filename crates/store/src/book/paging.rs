@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use meridian_engine::{PagingIn, Read, Slot};
-use meridian_model::{Commit, Identity, Position, Scan};
+use meridian_model::{Commit, Identity, PAGE_ROWS_MAX, Position, Scan};
 use meridian_time::Timestamp;
 
 use super::{Book, Firsts, Past};
@@ -88,8 +88,8 @@ impl Book {
         match scan {
             Scan::Balances { from } | Scan::Totals { from } if at < newest => {
                 let slots = from..self.wallets.len().min(from.saturating_add(limit));
-                let changed: Vec<_> =
-                    slots.filter(|slot| self.wallets.get(*slot).ceiling() > at).collect();
+                let changed = slots.filter(|slot| self.wallets.get(*slot).ceiling() > at);
+                let changed: Vec<_> = changed.take(PAGE_ROWS_MAX as usize).collect();
                 (!changed.is_empty()).then_some(Missing::Balances(changed, at))
             }
             Scan::Journal { after } if after.timestamp <= newest => {

@@ -126,6 +126,13 @@ impl<T: Pod> Arena<T> {
         self.len
     }
 
+    /// The rows from `index` to the end of their chunk.
+    pub fn from(&self, index: u32) -> &[T] {
+        let (chunk, at) = (index as usize / Self::ROWS, index as usize % Self::ROWS);
+        let rows = &bytemuck::cast_slice(&self.chunks[chunk][..Self::WORDS])[at..];
+        &rows[..rows.len().min((self.len - index) as usize)]
+    }
+
     /// Returns the row's index.
     #[inline]
     pub fn push(&mut self, row: T) -> u32 {

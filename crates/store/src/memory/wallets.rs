@@ -3,6 +3,7 @@
 
 use std::hash::BuildHasher;
 use std::io;
+use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use meridian_engine::{Account, Slot};
@@ -106,6 +107,24 @@ impl Wallets {
             opened_at: Timestamp::from_nanos(opened_at),
             balance: wallet.balance,
         }
+    }
+
+    /// The next few wallets of `slots` that were opened together: how many, and the sum of their
+    /// present balances. Those that may have postings above `at` are added to `changed`.
+    pub fn add_up(
+        &self,
+        slots: Range<Slot>,
+        at: Timestamp,
+        changed: &mut Vec<Slot>,
+    ) -> (u32, i128) {
+        let (rows, mut count, mut sum) = (self.rows.from(slots.start), 0, 0);
+        for wallet in rows.iter().take(slots.len()).take_while(|it| it.terms == rows[0].terms) {
+            if wallet.ceiling() > at {
+                changed.push(slots.start + count);
+            }
+            (count, sum) = (count + 1, sum + i128::from(wallet.balance));
+        }
+        (count, sum)
     }
 
     pub fn open(&mut self, opening: &Opening) {

@@ -120,6 +120,20 @@ impl Model {
         assert_eq!(book.statement(slot as Slot, after, at, limit), page);
     }
 
+    fn check_totals(&self, book: &Book, at: Timestamp) {
+        let (mut expected, mut found, mut from) = (vec![], vec![], 0);
+        for slot in (0..book.wallets()).take_while(|&slot| book.account(slot).opened_at <= at) {
+            let balance = book.balance_at(slot, at).into();
+            Total::of(book.account(slot).terms, 1, balance).add_to(&mut expected);
+        }
+        while let end = book.add_up(from..book.wallets().min(from + 3_000), at, &mut found)
+            && end > from
+        {
+            from = end;
+        }
+        assert_eq!(found, expected, "at {at}");
+    }
+
     fn check_journal(&self, book: &Book, after: Position, until: Timestamp, limit: usize) {
         let page: Vec<_> = (self.decisions.range((Excluded(after), Unbounded)))
             .take_while(|(position, _)| position.timestamp <= until)
@@ -161,6 +175,7 @@ impl Model {
         for at in [Timestamp::from_nanos(self.now / 2), Timestamp::MAX] {
             (0..self.accounts.len())
                 .for_each(|slot| self.check_wallet(book, slot, START, at, usize::MAX));
+            self.check_totals(book, at);
         }
         self.check_journal(book, START, Timestamp::MAX, usize::MAX);
         for (position, decision) in &self.decisions {

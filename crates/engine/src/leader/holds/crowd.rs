@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use meridian_model::prefetch_beyond;
-use meridian_time::{Monotonic, Timestamp};
+use meridian_model::{Admission, prefetch_beyond};
+use meridian_time::Timestamp;
 
 use super::lows::Lows;
-use super::{Age, Loan, Place, Waiter};
+use super::queue::Queue;
+use super::{Age, Loan, Place};
 use crate::ledger::PrepareNumber;
 use crate::ports::Slot;
 
@@ -19,15 +20,7 @@ pub struct Claim {
     pub prepare: PrepareNumber,
     /// What riders may still take of a credit.
     pub spare: i64,
-}
-
-#[derive(Clone, Copy)]
-pub struct Queued {
-    pub came: Monotonic,
-    /// Its request's stamp, and what it would do to this wallet.
-    pub stamp: Timestamp,
-    pub change: i64,
-    pub is_watched: bool,
+    pub depth: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +29,8 @@ pub struct Drain {
     pub since: Timestamp,
     /// It ends when no waiter is older than this.
     pub began: Timestamp,
+    /// Set once it has dragged on. Then no debit passes an older one.
+    pub is_strict: bool,
 }
 
 #[derive(Default)]
@@ -48,14 +43,19 @@ pub struct Crowd {
     /// In order of stamp. The first is never a released one.
     pub claims: VecDeque<Claim>,
     live_claims: usize,
+    /// The greatest depth of any claim, and of any that has ended. The gap between them is about how
+    /// many riders must yet be decided one after another.
+    pub deepest: u32,
+    pub deepest_decided: u32,
     /// How many have left the front of `claims`.
     passed: u32,
     /// `lent`, by the credit's stamp.
     loans: BTreeMap<Timestamp, i64>,
     /// No claim below this has anything spare.
     spare_from: Timestamp,
-    pub queue: BTreeMap<(Age, Waiter), Queued>,
-    pub watched: usize,
+    pub queue: Queue,
+    /// Whether it is among [`Holds::woken`](super::Holds::woken).
+    pub is_woken: bool,
     pub drain: Option<Drain>,
     /// Kept from when a debit has to wait, until they have gone unused for long.
     pub lows: Option<Box<Lows>>,
@@ -63,7 +63,9 @@ pub struct Crowd {
 
 impl Crowd {
     #[inline]
-    pub fn add(&mut self, claim: Claim) -> Place {
+    pub fn add(&mut self, mut claim: Claim) -> Place {
+        claim.depth = claim.depth.max(self.deepest_decided);
+        self.deepest = self.deepest.max(claim.depth);
         *self.side(claim.change) += i128::from(claim.change).abs();
         self.spare += i128::from(claim.spare);
         prefetch_beyond(self.claims.push_back_mut(claim), 2 * size_of::<Claim>());
@@ -79,6 +81,7 @@ impl Crowd {
         }
         let claim = &mut self.claims[at];
         assert!(std::mem::take(&mut claim.is_open), "a claim is released once");
+        self.deepest_decided = self.deepest_decided.max(claim.depth);
         let (change, spare) = (claim.change, std::mem::take(&mut claim.spare));
         *self.side(change) -= i128::from(change).abs();
         self.spare -= i128::from(spare);
@@ -119,7 +122,8 @@ impl Crowd {
             (credit.spare, amount) = (credit.spare - taken, amount - i128::from(taken));
             *self.loans.entry(credit.stamp).or_default() += taken;
             self.spare_from = credit.stamp;
-            loans.push(Loan { slot, stamp: credit.stamp, credit: credit.prepare, amount: taken });
+            let Claim { stamp, prepare, depth, .. } = *credit;
+            loans.push(Loan { slot, stamp, credit: prepare, amount: taken, depth });
         }
     }
 
@@ -136,7 +140,8 @@ impl Crowd {
 
     /// Makes an empty one fit for another wallet.
     pub fn reset(&mut self) {
-        (self.lows, self.spare_from) = (None, Timestamp::ZERO);
+        (self.spare_from, self.is_woken) = (Timestamp::ZERO, false);
+        (self.deepest, self.deepest_decided) = (0, 0);
     }
 
     fn side(&mut self, change: i64) -> &mut i128 {
@@ -144,20 +149,40 @@ impl Crowd {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.queue.is_empty() && self.live_claims == 0
+        self.live_claims == 0 && self.queue.is_empty() && self.lows.is_none()
     }
 
-    pub fn first(&self) -> Option<(Age, Waiter)> {
-        self.queue.first_key_value().map(|first| *first.0)
+    /// The debits, less what they have borrowed.
+    #[inline]
+    pub fn taken(&self) -> i128 {
+        self.debits - self.lent
+    }
+
+    #[inline]
+    pub fn wake(&mut self, slot: Slot, woken: &mut Vec<Slot>) {
+        if !self.queue.is_empty() && !std::mem::replace(&mut self.is_woken, true) {
+            woken.push(slot);
+        }
+    }
+
+    /// Whether waiters go strictly by age.
+    #[inline]
+    pub fn is_in_order(&self, admission: Admission) -> bool {
+        admission == Admission::Locks || self.drain.is_some_and(|drain| drain.is_strict)
+    }
+
+    #[inline]
+    pub fn is_behind_older(&self, age: Age, admission: Admission) -> bool {
+        self.is_in_order(admission) && self.queue.has_older_than(age)
     }
 
     pub fn pauses_credits_of(&self, age: Age) -> bool {
-        let is_older = |first: (Age, _)| first.0 < age;
-        self.drain.is_some_and(|drain| drain.since < age.0 || self.first().is_some_and(is_older))
+        self.drain.is_some_and(|drain| drain.since < age.0 || self.queue.has_older_than(age))
     }
 
-    pub fn lets_wait(&self, age: Age) -> bool {
-        self.first().is_none_or(|first| age <= first.0)
-            && self.claims.iter().all(|claim| !claim.is_open || age < claim.age)
+    /// Tells the ages that would wait only for younger attempts.
+    pub fn lets_wait(&self, admission: Admission) -> impl Fn(Age) -> bool {
+        let oldest = self.claims.iter().filter(|claim| claim.is_open).map(|claim| claim.age).min();
+        move |age| !self.is_behind_older(age, admission) && oldest.is_none_or(|oldest| age < oldest)
     }
 }

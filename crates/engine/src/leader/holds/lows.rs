@@ -7,6 +7,7 @@
 use meridian_time::{Span, Timestamp};
 
 const POSTINGS_MAX: usize = 16_384;
+const LOWS_MAX: usize = 1_024;
 
 pub struct Lows {
     /// Every posting at or above this is in `postings`.
@@ -14,6 +15,8 @@ pub struct Lows {
     postings: Vec<(Timestamp, i64)>,
     /// Whether a debit was posted since the last survey. Nothing else makes a new low worth finding.
     pub is_stale: bool,
+    /// Whether a debit has had to wait since the last sweep.
+    pub is_wanted: bool,
     /// The most that the wallet held at any place in the order of a timestamp. Both fall along the
     /// list. These are facts: nothing new can be stamped at or below them.
     lows: Vec<(Timestamp, i128)>,
@@ -22,7 +25,13 @@ pub struct Lows {
 impl Lows {
     /// Nothing that has been posted so far is above `floor`.
     pub fn new(floor: Timestamp) -> Self {
-        Self { from: floor + Span::NANOSECOND, postings: vec![], is_stale: false, lows: vec![] }
+        Self {
+            from: floor + Span::NANOSECOND,
+            postings: vec![],
+            is_stale: false,
+            is_wanted: true,
+            lows: vec![],
+        }
     }
 
     pub fn posted(&mut self, timestamp: Timestamp, change: i64) {
@@ -34,8 +43,9 @@ impl Lows {
         self.postings.len() >= POSTINGS_MAX
     }
 
-    pub fn forget_below(&mut self, timestamp: Timestamp) {
-        self.from = self.from.max(timestamp);
+    /// The next surveys need not look below this again.
+    pub fn settle(&mut self, timestamp: Timestamp) {
+        self.from = self.from.max(timestamp - Span::NANOSECOND);
         self.postings.retain(|posting| posting.0 >= self.from);
     }
 
@@ -50,9 +60,9 @@ impl Lows {
         };
         changes.extend(self.postings.iter().map(counts_from));
         changes.sort_unstable();
-        self.lows.clear();
+        let earlier = std::mem::take(&mut self.lows);
         self.is_stale = false;
-        let mut lowest = most;
+        let mut lowest = i128::MAX;
         for tied in changes.chunk_by(|a, b| a.0 == b.0).rev() {
             let before = tied[0].0 - Span::NANOSECOND;
             if before < self.from {
@@ -64,6 +74,9 @@ impl Lows {
                 self.lows.push((before, most));
             }
         }
+        let from = self.from;
+        self.lows.extend(earlier.into_iter().filter(|low| low.0 < from && low.1 < lowest));
+        self.lows.truncate(LOWS_MAX);
     }
 
     /// The newest timestamp, at or above `stamp`, at which the wallet held less than `needed`.

@@ -5,30 +5,27 @@
 //! it takes what it lacks from particular undecided credits, and commits only if they do, and later.
 //! **No unit of money is given to two debits**, so none overdraws at its timestamp.
 //!
-//! Only what is left waits. A waiter queues on every wallet that could hold it up, or the young would
-//! take each in turn while it waited for another. Queues are in order of age, and deadlock is avoided
-//! by wait-die: see [`Holds::may_park`].
-//!
-//! While credits keep coming, a waiting debit cannot be declined in the present. Mostly it can be in
-//! the recent past: see [`lows`]. Failing that, a wallet whose first waiter starves is *drained*:
-//! younger credits yield until all who were queued then are decided.
+//! Only what is left waits, on every wallet that could hold it up: see [`waiting`]. Deadlock is
+//! avoided by wait-die: see [`Holds::may_park`].
 
 mod age;
 mod crowd;
 mod lows;
+mod queue;
+mod waiting;
 
 use std::collections::hash_map::Entry;
 
 use meridian_model::{Admission, Identity};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_time::{Span, Timestamp};
 use rustc_hash::FxHashMap;
 
+use super::tables::{Spares, shrink_after_burst};
 use crate::ledger::{Posting, PrepareNumber};
-use crate::ports::{Book, Slot};
+use crate::ports::{Account, Book, Slot};
 use crate::wire::AttemptId;
 pub use age::{Age, Seniority};
-use crowd::{Claim, Crowd, Drain, Queued};
-use lows::Lows;
+use crowd::{Claim, Crowd};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Waiter {
@@ -47,6 +44,17 @@ pub struct Bid<'a> {
     pub may_ride: bool,
     /// Whether it must leave its queues as soon as wait-die is against it.
     pub is_watched: bool,
+}
+
+/// What counts as old at this moment.
+#[derive(Clone, Copy)]
+pub struct Horizon {
+    /// Nothing rides on a wallet with an older claim. If that claim is stuck, it would hold up its
+    /// riders, and theirs, in wallet after wallet. If it is far behind the committed log, it ends a
+    /// chain of riders that grows faster than it is decided.
+    pub lately: Timestamp,
+    /// A later request is not declined in the past yet, since its money may be on the way.
+    pub overdue: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +80,8 @@ pub struct Claimant {
     /// Whether debits may ride on its credits. All its own debits must have been admitted already.
     /// Then it is all but certain, and it can wait for no rider.
     pub is_funded: bool,
+    /// The longest chain of riders that those debits end. It is 0 if none of them rides.
+    pub depth: u32,
 }
 
 /// Money that a rider has taken from an undecided credit.
@@ -80,6 +90,7 @@ struct Loan {
     slot: Slot,
     stamp: Timestamp,
     amount: i64,
+    depth: u32,
 }
 
 /// Where a claim is likely to be among its wallet's, which spares a hot wallet the search.
@@ -106,14 +117,11 @@ pub struct Holds {
     starving: Span,
     holds: FxHashMap<Slot, Hold>,
     /// Emptied ones. A popular wallet's crowd comes and goes with every wave.
-    #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
-    spare: Vec<Box<Crowd>>,
+    spare_crowds: Spares<Crowd>,
     /// By the rider's stamp.
     loans: FxHashMap<Timestamp, Vec<Loan>>,
     /// Wallets with a queue, whose claims or waiters have changed.
     pub woken: Vec<Slot>,
-    /// Wallets that may have a new low.
-    pub unsurveyed: Vec<Slot>,
 }
 
 impl Holds {
@@ -123,19 +131,19 @@ impl Holds {
             admission,
             starving,
             holds,
-            spare: vec![],
+            spare_crowds: Spares::default(),
             loans: FxHashMap::default(),
             woken: vec![],
-            unsurveyed: vec![],
         }
     }
 
     /// `needed` is about the most claims that there have lately been.
     pub fn shrink(&mut self, needed: usize) {
-        super::tables::shrink_after_burst(&mut self.holds, needed);
-        super::tables::shrink_after_burst(&mut self.loans, needed);
-        self.spare.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
-        self.spare.truncate(needed);
+        self.forget_unwanted_lows();
+        shrink_after_burst(&mut self.holds, needed);
+        shrink_after_burst(&mut self.loans, needed);
+        self.spare_crowds.retain(|crowd| crowd.claims.capacity() <= 8 * needed.max(16));
+        self.spare_crowds.shrink(needed);
     }
 
     #[inline]
@@ -147,107 +155,115 @@ impl Holds {
         self.holds.get(&slot)?.crowd()
     }
 
-    pub fn rule(&self, book: &impl Book, bid: Bid, floor: Timestamp) -> Ruling {
+    pub fn rule(&self, book: &impl Book, bid: Bid, horizon: impl Fn() -> Horizon) -> Ruling {
         let mut ruling = Ruling::Admit;
         for &Posting { slot, change } in bid.postings {
             let account = book.account(slot);
             let hold = self.holds.get(&slot);
             let Sums { taken, credits, spare } = hold.map_or_else(Sums::default, Hold::sums);
-            let crowd = hold.and_then(Hold::crowd);
-            let after = i128::from(account.balance) + i128::from(change);
-            let lowest = -i128::from(account.terms.overdraft_limit);
-            if change < 0 && after + credits < lowest {
+            if is_short(account, credits, change) {
                 return Ruling::Decline(slot);
-            } else if change > 0 && after + credits > i128::from(i64::MAX) {
+            } else if change > 0
+                && i128::from(account.balance) + credits + i128::from(change) > i64::MAX.into()
+            {
                 return Ruling::Overflow(slot);
             }
             let Some(hold) = hold else { continue };
-            let behind_older = crowd.and_then(Crowd::first).is_some_and(|first| first.0 < bid.age);
-            // A claim that is stuck would hold up its riders, and theirs, in wallet after wallet.
-            let is_moving =
-                || hold.oldest().is_some_and(|oldest| floor - oldest < self.starving * 2);
+            let crowd = hold.crowd();
+            if crate::knob!("PREFER", 0) > 0
+                && change < 0
+                && let Some(lows) = crowd.and_then(|it| it.lows.as_ref())
+                && horizon().overdue - bid.stamp > Span::from_millis(crate::knob!("PREFER", 0))
+                && let Some(at) = lows.short_of(
+                    -i128::from(change) - i128::from(account.terms.overdraft_limit),
+                    bid.stamp,
+                )
+            {
+                ruling = ruling.max(Ruling::DeclineAt(slot, at));
+                continue;
+            }
+            let left = own_money(account) - taken + i128::from(change);
+            let behind_older = crowd.is_some_and(|it| it.is_behind_older(bid.age, self.admission));
             ruling = ruling.max(match self.admission {
                 Admission::Locks if behind_older || hold.oldest().is_some() => Ruling::Wait,
                 Admission::Locks => Ruling::Admit,
                 _ if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) => {
                     Ruling::Yield
                 }
-                _ if change >= 0 || (!behind_older && after - taken >= lowest) => Ruling::Admit,
+                _ if change >= 0 || (!behind_older && left >= 0) => Ruling::Admit,
                 _ if !behind_older
                     && bid.may_ride
-                    && after - taken + spare >= lowest
-                    && is_moving() =>
+                    && left + spare >= 0
+                    && hold.is_moving(horizon()) =>
                 {
                     Ruling::Ride
                 }
-                _ => crowd
-                    .and_then(|it| {
-                        it.lows.as_ref()?.short_of(lowest - i128::from(change), bid.stamp)
-                    })
-                    .map_or(Ruling::Wait, |at| Ruling::DeclineAt(slot, at)),
+                _ if bid.stamp > horizon().overdue => Ruling::Wait,
+                _ => {
+                    let needed = -i128::from(change) - i128::from(account.terms.overdraft_limit);
+                    let low = crowd.and_then(|it| it.lows.as_ref()?.short_of(needed, bid.stamp));
+                    low.map_or(Ruling::Wait, |at| Ruling::DeclineAt(slot, at))
+                }
             });
         }
         ruling
     }
 
-    /// Whether the wallet cannot take this change however the undecided attempts end.
     #[inline]
     pub fn is_short(&self, book: &impl Book, Posting { slot, change }: Posting) -> bool {
-        let account = book.account(slot);
         let credits = self.holds.get(&slot).map_or(0, |hold| hold.sums().credits);
-        let most =
-            i128::from(account.balance) + i128::from(account.terms.overdraft_limit) + credits;
-        most + i128::from(change) < 0
+        is_short(book.account(slot), credits, change)
     }
 
     /// Covers a bid that was just ruled [`Ruling::Ride`]. Its claim, with this stamp, must follow
-    /// at once. Returns the credits that it rides on.
+    /// at once. Returns the credits that it rides on, and its depth.
     pub fn borrow(
         &mut self,
         book: &impl Book,
         postings: &[Posting],
         stamp: Timestamp,
-    ) -> Vec<PrepareNumber> {
+    ) -> (Vec<PrepareNumber>, u32) {
         let mut loans = vec![];
         for &Posting { slot, change } in postings.iter().filter(|posting| posting.change < 0) {
             let Some(hold) = self.holds.get_mut(&slot) else { continue };
-            let account = book.account(slot);
-            let own = i128::from(account.balance) + i128::from(account.terms.overdraft_limit);
+            let own = own_money(book.account(slot));
             // Riders that are void or inherited can take more than there is. Borrowing for them too
             // would leave that money looking free once they are gone.
             let lacking = -i128::from(change) - (own - hold.sums().taken).max(0);
             if lacking > 0 {
-                hold.crowded(&mut self.spare).lend(slot, lacking, &mut loans);
+                hold.crowded(&mut self.spare_crowds).lend(slot, lacking, &mut loans);
             }
         }
         let credits = loans.iter().map(|loan| loan.credit).collect();
+        let depth = loans.iter().map(|loan| loan.depth.saturating_add(1)).max().unwrap_or(0);
         self.loans.insert(stamp, loans);
-        credits
+        (credits, depth)
     }
 
     /// Only a rider that was aborted has any still open.
     fn end_loans(&mut self, stamp: Timestamp) {
         for loan in &self.loans.remove(&stamp).unwrap_or_default() {
             let hold = self.holds.get_mut(&loan.slot).expect("the rider has a claim on it");
-            hold.crowded(&mut self.spare).call_off(loan);
+            hold.crowded(&mut self.spare_crowds).call_off(loan);
         }
     }
 
     /// Its stamp is above that of every earlier claim.
     pub fn claim(&mut self, postings: &[Posting], by: Claimant) -> Place {
-        let (mut place, Claimant { prepare, stamp, age, is_funded }) = (Place::default(), by);
+        let (mut place, Claimant { prepare, stamp, age, is_funded, depth }) =
+            (Place::default(), by);
         for &Posting { slot, change } in postings {
             let spare = if is_funded { change.max(0) } else { 0 };
-            let claim = Claim { stamp, age, is_open: true, change, prepare, spare };
+            let claim = Claim { stamp, age, is_open: true, change, prepare, spare, depth };
             match self.holds.entry(slot) {
                 Entry::Vacant(entry) => {
                     entry.insert(Hold::Lone(claim));
                 }
                 Entry::Occupied(entry) => {
-                    let crowd = entry.into_mut().crowded(&mut self.spare);
+                    let crowd = entry.into_mut().crowded(&mut self.spare_crowds);
                     place = crowd.add(claim);
-                    if crowd.watched > 0 || (spare > 0 && !crowd.queue.is_empty()) {
-                        self.woken.push(slot);
+                    if spare > 0 || crowd.queue.watched > 0 {
+                        crowd.wake(slot, &mut self.woken);
                     }
                 }
             }
@@ -260,11 +276,10 @@ impl Holds {
     pub fn forgo(&mut self, postings: &[Posting], stamp: Timestamp) {
         self.end_loans(stamp);
         for &Posting { slot, .. } in postings {
-            let crowd = self.holds.get_mut(&slot).expect("it was claimed").crowded(&mut self.spare);
+            let crowd =
+                self.holds.get_mut(&slot).expect("it was claimed").crowded(&mut self.spare_crowds);
             crowd.forgo(stamp);
-            if !crowd.queue.is_empty() {
-                self.woken.push(slot);
-            }
+            crowd.wake(slot, &mut self.woken);
         }
     }
 
@@ -291,16 +306,13 @@ impl Holds {
                 }
                 Hold::Crowded(crowd) => {
                     crowd.remove(stamp, place, committed);
-                    if !crowd.queue.is_empty() {
-                        self.woken.push(slot);
-                        self.unsurveyed.push(slot);
-                    }
+                    crowd.wake(slot, &mut self.woken);
                     crowd.is_empty()
                 }
             };
             if is_free && let Hold::Crowded(mut crowd) = entry.remove() {
                 crowd.reset();
-                self.spare.push(crowd);
+                self.spare_crowds.give_back(crowd);
             }
         }
     }
@@ -310,99 +322,18 @@ impl Holds {
     pub fn oldest_claim(&self, slot: Slot) -> Option<Timestamp> {
         self.holds.get(&slot)?.oldest()
     }
+}
 
-    /// Those of the postings that can be made to wait.
-    fn contested<'p>(&self, postings: &'p [Posting]) -> impl Iterator<Item = Posting> + use<'p> {
-        let all = self.admission == Admission::Locks;
-        postings.iter().copied().filter(move |posting| all || posting.change < 0)
-    }
+/// What a wallet can pay if nothing undecided commits.
+#[inline]
+fn own_money(account: Account) -> i128 {
+    i128::from(account.balance) + i128::from(account.terms.overdraft_limit)
+}
 
-    /// Wait-die. A guest holds claims in other groups, so it may wait only for younger attempts.
-    pub fn may_park(&self, bid: Bid) -> bool {
-        let lets_wait = |slot| self.holds.get(&slot).is_none_or(|hold| hold.lets_wait(bid.age));
-        self.contested(bid.postings).all(|posting| lets_wait(posting.slot))
-    }
-
-    pub fn park(&mut self, bid: Bid, waiter: Waiter, now: Monotonic, floor: Timestamp) {
-        for Posting { slot, change } in self.contested(bid.postings) {
-            let empty = || Hold::Crowded(Box::default());
-            let crowd = self.holds.entry(slot).or_insert_with(empty).crowded(&mut self.spare);
-            if crowd.watched > 0 {
-                self.woken.push(slot);
-            }
-            crowd.queue.insert(
-                (bid.age, waiter),
-                Queued { came: now, stamp: bid.stamp, change, is_watched: bid.is_watched },
-            );
-            crowd.watched += usize::from(bid.is_watched);
-            if self.admission == Admission::Escrow {
-                crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor)));
-            }
-        }
-    }
-
-    pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
-        for Posting { slot, .. } in self.contested(postings) {
-            let crowd = self.holds.get_mut(&slot).expect("it was parked").crowded(&mut self.spare);
-            let queued = crowd.queue.remove(&(age, waiter)).expect("it was parked");
-            crowd.watched -= usize::from(queued.is_watched);
-            if !crowd.queue.is_empty() {
-                self.woken.push(slot);
-            } else if crowd.is_empty() {
-                self.holds.remove(&slot);
-            } else {
-                crowd.drain = None;
-            }
-        }
-    }
-
-    /// Finds the wallet's lows, and returns the waiters that they decline.
-    pub fn survey(&mut self, book: &impl Book, slot: Slot, floor: Timestamp) -> Vec<Waiter> {
-        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return vec![] };
-        let Some(lows) = crowd.lows.as_mut().filter(|lows| lows.is_stale) else { return vec![] };
-        let account = book.account(slot);
-        let lowest = -i128::from(account.terms.overdraft_limit);
-        // The newest low is always the one that is used, so the older ones would only cost time.
-        lows.forget_below(floor - self.starving * 2);
-        let open = crowd.claims.iter().filter(|claim| claim.is_open);
-        lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
-        let is_short = |it: &Queued| {
-            it.change < 0 && lows.short_of(lowest - i128::from(it.change), it.stamp).is_some()
-        };
-        crowd.queue.iter().filter(|waiter| is_short(waiter.1)).map(|waiter| waiter.0.1).collect()
-    }
-
-    /// Starts or ends the wallet's drain. What counts is the wait in this queue, and not the age: a
-    /// transfer that has been held up elsewhere would spread the drain to each wallet it came to.
-    pub fn review(&mut self, slot: Slot, now: Monotonic, time: Timestamp) {
-        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return };
-        let Some((&(age, _), first)) = crowd.queue.first_key_value() else { return };
-        let since = age.0;
-        let starves = self.admission == Admission::Escrow && now - first.came > self.starving;
-        let begun = crowd.drain.filter(|drain| since <= drain.began);
-        crowd.drain = begun.or(starves.then_some(Drain { since, began: time }));
-    }
-
-    /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
-    /// payments pass every other drain. Otherwise two could each wait for the other to end.
-    pub fn lend_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
-        let drains = self.contested(postings).filter_map(|it| self.crowd(it.slot)?.drain);
-        drains.fold(since, |since, drain| since.min(drain.since))
-    }
-
-    pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
-        self.crowd(slot)?.first().map(|first| first.1)
-    }
-
-    /// A watched guest that an older attempt has since got in front of.
-    pub fn overtaken_guest(&self, slot: Slot) -> Option<AttemptId> {
-        let crowd = self.crowd(slot)?;
-        let guests = crowd.queue.iter().filter_map(|(&(age, waiter), queued)| match waiter {
-            Waiter::Guest(attempt) => queued.is_watched.then_some((age, attempt)),
-            Waiter::Own(_) => None,
-        });
-        guests.take(crowd.watched).find(|it| !crowd.lets_wait(it.0)).map(|guest| guest.1)
-    }
+/// Whether the wallet cannot take this change even if all its undecided `credits` commit.
+#[inline]
+fn is_short(account: Account, credits: i128, change: i64) -> bool {
+    change < 0 && own_money(account) + credits + i128::from(change) < 0
 }
 
 impl Hold {
@@ -412,10 +343,9 @@ impl Hold {
     }
 
     #[inline]
-    #[expect(clippy::vec_box, reason = "it is the boxes that are reused")]
-    fn crowded(&mut self, spare: &mut Vec<Box<Crowd>>) -> &mut Crowd {
+    fn crowded(&mut self, spares: &mut Spares<Crowd>) -> &mut Crowd {
         if let Self::Lone(claim) = *self {
-            let mut crowd = spare.pop().unwrap_or_default();
+            let mut crowd = spares.reused();
             crowd.add(claim);
             *self = Self::Crowded(crowd);
         }
@@ -431,9 +361,7 @@ impl Hold {
                 credits: change.max(0).into(),
                 spare: spare.into(),
             },
-            Self::Crowded(it) => {
-                Sums { taken: it.debits - it.lent, credits: it.credits, spare: it.spare }
-            }
+            Self::Crowded(it) => Sums { taken: it.taken(), credits: it.credits, spare: it.spare },
         }
     }
 
@@ -445,10 +373,20 @@ impl Hold {
         }
     }
 
-    fn lets_wait(&self, age: Age) -> bool {
+    #[inline]
+    fn is_moving(&self, horizon: Horizon) -> bool {
+        let chain = match self {
+            Self::Lone(claim) => claim.depth,
+            Self::Crowded(crowd) => crowd.deepest - crowd.deepest_decided,
+        };
+        chain < crate::knob!("DEPTH", 20) as u32
+            && self.oldest().is_some_and(|oldest| oldest >= horizon.lately)
+    }
+
+    fn lets_wait(&self, age: Age, admission: Admission) -> bool {
         match self {
             Self::Lone(claim) => age < claim.age,
-            Self::Crowded(crowd) => crowd.lets_wait(age),
+            Self::Crowded(crowd) => crowd.lets_wait(admission)(age),
         }
     }
 }

@@ -1,0 +1,209 @@
+//! What becomes of the debits that can be neither paid nor declined yet.
+//!
+//! Money goes to the oldest waiter that it covers, and is not saved up for an older one that wants
+//! more. Money that is saved up stops moving, and while it lies there nobody can be declined.
+//!
+//! While credits keep coming, a waiter cannot be declined in the present. Mostly it can be in the
+//! recent past: see [`lows`](super::lows). Failing that, a wallet whose first waiter starves is
+//! *drained*: younger credits yield until all who were queued then are decided. A drain that drags
+//! on becomes strict, and lets nobody pass. **So the oldest transfer is always decided in the end.**
+
+use meridian_model::Admission;
+use meridian_time::{Monotonic, Timestamp};
+
+use super::crowd::Drain;
+use super::lows::Lows;
+use super::queue::{Queued, Turn};
+use super::{Age, Bid, Hold, Holds, Horizon, Waiter, own_money};
+use crate::ledger::Posting;
+use crate::ports::{Book, Slot};
+use crate::wire::AttemptId;
+
+/// A wait has dragged on once it is this many times as long as starving takes.
+const DRAGGING: i64 = 4;
+
+impl Holds {
+    /// Those of the postings that can be made to wait.
+    fn contested<'p>(&self, postings: &'p [Posting]) -> impl Iterator<Item = Posting> + use<'p> {
+        let all = self.admission == Admission::Locks;
+        postings.iter().copied().filter(move |posting| all || posting.change < 0)
+    }
+
+    /// Wait-die. A guest holds claims in other groups, so it may wait only for younger attempts.
+    pub fn may_park(&self, bid: Bid) -> bool {
+        let lets_wait =
+            |slot| self.holds.get(&slot).is_none_or(|hold| hold.lets_wait(bid.age, self.admission));
+        self.contested(bid.postings).all(|posting| lets_wait(posting.slot))
+    }
+
+    pub fn park(&mut self, bid: Bid, waiter: Waiter, came: Monotonic, floor: Timestamp) {
+        let Bid { age, stamp, may_ride, is_watched, .. } = bid;
+        for Posting { slot, change } in self.contested(bid.postings) {
+            let empty = || Hold::Crowded(self.spare_crowds.reused());
+            let hold = self.holds.entry(slot).or_insert_with(empty);
+            let crowd = hold.crowded(&mut self.spare_crowds);
+            let queued =
+                Queued { came, floor, stamp, amount: -i128::from(change), may_ride, is_watched };
+            crowd.queue.insert((age, waiter), queued);
+            if self.admission == Admission::Escrow {
+                crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor))).is_wanted = true;
+            }
+            crowd.wake(slot, &mut self.woken);
+        }
+    }
+
+    pub fn unpark(&mut self, postings: &[Posting], age: Age, waiter: Waiter) {
+        for Posting { slot, .. } in self.contested(postings) {
+            let hold = self.holds.get_mut(&slot).expect("it was parked");
+            let crowd = hold.crowded(&mut self.spare_crowds);
+            crowd.queue.remove((age, waiter));
+            crowd.wake(slot, &mut self.woken);
+            if crowd.is_empty() {
+                self.holds.remove(&slot);
+            } else if crowd.queue.is_empty() {
+                crowd.drain = None;
+            }
+        }
+    }
+
+    /// Takes a wallet that was woken, and starts or ends its drain. What counts is the wait in this
+    /// queue and for this wallet's money. Otherwise a transfer that is held up elsewhere would
+    /// spread the drain to each wallet that it names.
+    pub fn review(&mut self, book: &impl Book, slot: Slot, now: Monotonic, time: Timestamp) {
+        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return };
+        crowd.is_woken = false;
+        let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
+        let lacks_money = first.amount > own_money(book.account(slot)) - crowd.taken();
+        let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
+        let had_round = crate::knob!("ROUND", 0) == 0
+            || crowd.claims.front().is_none_or(|it| it.stamp > first.floor)
+            || now - first.came > self.starving * crate::knob!("ROUND", 0);
+        let starves =
+            had_round && self.admission == Admission::Escrow && now - first.came > patience;
+        let begun = crowd.drain.filter(|drain| age.0 <= drain.began);
+        crowd.drain =
+            begun.or(starves.then_some(Drain { since: age.0, began: time, is_strict: false }));
+        if let Some(drain) = &mut crowd.drain {
+            drain.is_strict |= time - drain.began > self.starving * crate::knob!("STRICT", 4);
+        }
+    }
+
+    /// The next waiter after `after` that this wallet may have the money for.
+    pub fn next_affordable(
+        &self,
+        book: &impl Book,
+        slot: Slot,
+        horizon: Horizon,
+        after: Option<Turn>,
+    ) -> Option<Turn> {
+        let hold = self.holds.get(&slot)?;
+        let crowd = hold.crowd().filter(|crowd| !crowd.is_in_order(self.admission))?;
+        let spare = if hold.is_moving(horizon) { crowd.spare } else { 0 };
+        crowd.queue.next_within(own_money(book.account(slot)) - crowd.taken(), spare, after)
+    }
+
+    /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
+    pub fn survey(
+        &mut self,
+        book: &impl Book,
+        slot: Slot,
+        floor: Timestamp,
+        horizon: Horizon,
+    ) -> Vec<Waiter> {
+        let Some(Hold::Crowded(crowd)) = self.holds.get_mut(&slot) else { return vec![] };
+        let account = book.account(slot);
+        let most = own_money(account) + crowd.credits;
+        let mut short: Vec<_> = crowd.queue.wanting_more_than(most).map(|turn| turn.1).collect();
+        let is_any_overdue =
+            crowd.queue.oldest_first().next().is_some_and(|(turn, _)| turn.0.0 <= horizon.overdue);
+        let Some(lows) = crowd.lows.as_mut().filter(|_| is_any_overdue) else { return short };
+        if lows.is_stale {
+            let open = crowd.claims.iter().filter(|claim| claim.is_open);
+            lows.survey(account.balance, open.map(|claim| (claim.stamp, claim.change)));
+            let undecided = crowd.claims.front().map_or(floor, |claim| claim.stamp);
+            lows.settle(undecided.max(floor - self.starving * 2));
+        }
+        let limit = i128::from(account.terms.overdraft_limit);
+        let was_short = |it: &Queued| {
+            (1..=most).contains(&it.amount) && lows.short_of(it.amount - limit, it.stamp).is_some()
+        };
+        // A long queue is searched only as far as a low can be of use.
+        if let Some(low) = lows.short_of(crowd.queue.largest() - limit, Timestamp::ZERO) {
+            let asked =
+                crowd.queue.oldest_first().take_while(|it| it.0.0.0 <= low.min(horizon.overdue));
+            short.extend(asked.filter(|(_, queued)| was_short(queued)).map(|(turn, _)| turn.1));
+        }
+        short
+    }
+
+    /// Lows outlast their queue for a while, since those who lost may be on their way back to it.
+    pub(super) fn forget_unwanted_lows(&mut self) {
+        self.holds.retain(|_, hold| {
+            let Hold::Crowded(crowd) = hold else { return true };
+            if crowd.queue.is_empty() {
+                crowd.lows.take_if(|lows| !std::mem::take(&mut lows.is_wanted));
+            }
+            !crowd.is_empty()
+        });
+    }
+
+    /// Whether a debit has lately had to wait for any of these wallets.
+    pub fn is_sought(&self, postings: &[Posting]) -> bool {
+        let mut crowds = postings.iter().filter_map(|it| self.crowd(it.slot));
+        crowds.any(|crowd| crowd.lows.is_some() || !crowd.queue.is_empty())
+    }
+
+    /// The age that a debit takes from the drains that it is part of. With it the oldest drain's
+    /// payments pass every other drain. Otherwise two could each wait for the other to end.
+    pub fn lend_age(&self, postings: &[Posting], since: Timestamp) -> Timestamp {
+        let drains = self.contested(postings).filter_map(|it| self.crowd(it.slot)?.drain);
+        drains.fold(since, |since, drain| since.min(drain.since))
+    }
+
+    pub fn dbg(&self, book: &impl Book, slot: Slot, time: Timestamp) {
+        let Some(c) = self.crowd(slot) else { return };
+        let a = book.account(slot);
+        static L: [std::sync::atomic::AtomicI64; 2] =
+            [const { std::sync::atomic::AtomicI64::new(0) }; 2];
+        if a.wallet < 99_999
+            || L[a.wallet as usize % 2]
+                .swap(time.as_nanos() / 20_000_000, std::sync::atomic::Ordering::Relaxed)
+                == time.as_nanos() / 20_000_000
+        {
+            return;
+        }
+        eprintln!(
+            "DBG {} w{} bal {} deb {} cred {} spare {} q {} head {} drain {:?} oldest {:?}",
+            time.as_nanos() / 1_000_000 % 10000,
+            a.wallet,
+            a.balance,
+            c.debits,
+            c.credits,
+            c.spare,
+            c.queue.oldest_first().count(),
+            c.queue.oldest_first().next().map_or(0, |it| (time - it.0.0.0).as_micros() / 1000),
+            c.drain.map(|d| (
+                (time - d.since).as_micros() / 1000,
+                (time - d.began).as_micros() / 1000
+            )),
+            c.claims.front().map(|it| (time - it.stamp).as_micros() / 1000)
+        );
+    } //DBG
+    pub fn first_waiter(&self, slot: Slot) -> Option<Waiter> {
+        self.crowd(slot)?.queue.oldest_first().next().map(|(turn, _)| turn.1)
+    }
+
+    /// The watched guests that an older attempt has since got in front of.
+    pub fn overtaken_guests(&self, slot: Slot) -> Vec<AttemptId> {
+        let Some(crowd) = self.crowd(slot).filter(|crowd| crowd.queue.watched > 0) else {
+            return vec![];
+        };
+        let lets_wait = crowd.lets_wait(self.admission);
+        let watched = crowd.queue.oldest_first().filter_map(|(turn, queued)| match turn {
+            (age, Waiter::Guest(attempt)) if queued.is_watched => Some((age, attempt)),
+            _ => None,
+        });
+        let watched = watched.take(crowd.queue.watched);
+        watched.filter(|guest| !lets_wait(guest.0)).map(|guest| guest.1).collect()
+    }
+}
