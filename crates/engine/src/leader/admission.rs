@@ -8,7 +8,7 @@ use meridian_model::{
 };
 use meridian_time::{Span, Timestamp};
 
-use super::holds::{Age, Bid, Place, Ruling, Waiter};
+use super::holds::{Age, Bid, Hope, Place, Ruling, Waiter};
 use super::{Leader, Rare, Unfit};
 use crate::lane::Caller;
 use crate::ledger::{Posting, Record};
@@ -23,6 +23,8 @@ const JOINERS_MAX: usize = 16;
 const LOSSES_MAX: u8 = 16;
 /// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
 const RIDING_LOSSES_MAX: u8 = 2;
+const HOPES_REMEMBERED: f32 = 64.0;
+const HOPES_OFTEN_MET: f32 = 0.1;
 
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
 pub struct Underway {
@@ -36,6 +38,7 @@ pub struct Underway {
     losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
     may_hope: bool,
+    hope: Hope,
     pub transfer: Transfer,
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
@@ -63,6 +66,7 @@ impl Underway {
             second_clock: None,
             losses: 0,
             may_hope: true,
+            hope: Hope::OnLivelyWallets,
             transfer,
             currency: None,
             postings,
@@ -79,7 +83,7 @@ impl Underway {
             age,
             stamp: self.stamp,
             may_ride,
-            may_wait: true,
+            hope: self.hope,
             is_watched: false,
         }
     }
@@ -244,20 +248,28 @@ impl<B: Book> Leader<'_, B> {
         let met: Vec<_> =
             self.tenure.hopes.extract_if(.., |it| !holds.is_short(book, it.1)).collect();
         self.lane.counters.hopes_met += met.len() as u64;
-        met.iter().for_each(|&(identity, _)| self.stop_hoping(identity));
+        met.iter().for_each(|&(identity, _)| self.stop_hoping(identity, true));
         !met.is_empty()
     }
 
     pub fn give_up_hopes(&mut self) {
         if !self.tenure.hopes.is_empty() {
             let hopes = std::mem::take(&mut self.tenure.hopes);
-            hopes.into_iter().for_each(|(identity, _)| self.stop_hoping(identity));
+            hopes.into_iter().for_each(|(identity, _)| self.stop_hoping(identity, false));
             self.wake();
         }
     }
 
-    fn stop_hoping(&mut self, identity: Identity) {
-        let underway = self.tenure.transfers.remove(&identity).expect("it stays while it hopes");
+    /// Where hopes are often met, wallets pass money straight on, and most of the rest would be met
+    /// a hop or two later. Elsewhere waiting for that would only cost a decline an entry of its own.
+    fn stop_hoping(&mut self, identity: Identity, is_met: bool) {
+        let mut underway =
+            self.tenure.transfers.remove(&identity).expect("it stays while it hopes");
+        let luck = &mut self.tenure.hopes_met;
+        *luck += (f32::from(u8::from(is_met)) - *luck) / HOPES_REMEMBERED;
+        if *luck > HOPES_OFTEN_MET && crate::knob!("HOPE",1)==1 {
+            underway.hope = Hope::Anywhere;
+        }
         self.admit(underway);
     }
 

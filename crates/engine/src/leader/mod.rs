@@ -90,6 +90,8 @@ pub struct Tenure {
     transfers: FxHashMap<Identity, Box<Underway>>,
     /// Transfers that will be declined when the lane has lingered, and the debit that each cannot pay.
     hopes: Vec<(Identity, Posting)>,
+    /// The share of recent ones that got their money in time.
+    hopes_met: f32,
     attempts: FxHashMap<Serial, Box<Attempt>>,
     /// Until then, attempts send their credits only once other groups have admitted their debits.
     careful_until: Monotonic,
@@ -102,7 +104,7 @@ pub struct Tenure {
     /// Transfers that have lost, and when each is tried again.
     resting: BTreeSet<(Monotonic, Identity)>,
     /// Since the last thorough sweep. Between two waves the tables are empty, which tells nothing.
-    most_under_way: usize,
+    most_under_way: usize, warm: usize,
     openings: Openings,
     reads: BlockedReads,
     served: Served,
@@ -149,6 +151,7 @@ impl Tenure {
             seniority: Seniority::default(),
             transfers: FxHashMap::default(),
             hopes: vec![],
+            hopes_met: 0.0,
             attempts: FxHashMap::default(),
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
@@ -156,7 +159,7 @@ impl Tenure {
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
             resting: BTreeSet::new(),
-            most_under_way: 0,
+            most_under_way: 0, warm: 0,
             openings: Openings::default(),
             reads: BlockedReads::default(),
             served: Served::default(),
@@ -401,13 +404,13 @@ impl<B: Book> Leader<'_, B> {
             self.sweep_guests();
             self.tenure.reads.stir_all();
             self.tenure.reads_stirred = true;
-            let needed = std::mem::take(&mut self.tenure.most_under_way);
+            let needed = std::mem::take(&mut self.tenure.most_under_way); let w=&mut self.tenure.warm; *w = needed.max(*w - w.div_ceil(64)); let sp = if crate::knob!("WARM",0)>0 {*w} else {needed}; let needed = if crate::knob!("WARM",0)==1 {sp} else {needed};
             shrink_after_burst(&mut self.tenure.transfers, needed);
             shrink_after_burst(&mut self.tenure.attempts, needed);
             shrink_after_burst(&mut self.tenure.guests, needed);
             self.tenure.holds.shrink(needed);
-            self.tenure.spare_transfers.shrink(needed);
-            self.tenure.spare_attempts.shrink(needed);
+            self.tenure.spare_transfers.shrink(sp);
+            self.tenure.spare_attempts.shrink(sp);
         }
         // In a busy group the next entry is about to come anyway.
         let tenure = &mut self.tenure;

@@ -7,7 +7,7 @@
 use meridian_model::{Endpoint, Few, Invalid};
 use meridian_time::{Span, Timestamp};
 
-use super::holds::{Age, Bid, Claimant, Place, Ruling, Waiter};
+use super::holds::{Age, Bid, Claimant, Hope, Place, Ruling, Waiter};
 use super::{Leader, Rare, Tenure, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Record, Standing};
@@ -75,7 +75,7 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         age,
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
-        may_wait: false,
+        hope: Hope::Nowhere,
         is_watched: !prepare.is_careful,
     }
 }

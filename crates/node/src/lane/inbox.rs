@@ -128,7 +128,7 @@ impl<B> Inbox<B> {
         std::mem::swap(&mut state.frames, &mut mail.frames);
         mail.status_wanted = std::mem::take(&mut state.status_wanted);
         let mut taken = 0;
-        while taken < WEIGHT_PER_TURN
+        while taken < (meridian_engine::knob!("TURN",2048) as usize)
             && let Some(submission) = state.submissions.pop_front()
         {
             taken += submission.weight;

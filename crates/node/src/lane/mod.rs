@@ -96,7 +96,9 @@ impl Lanes {
     /// need one witness and one frame to each group, and not one of each for every lane.
     pub fn dealer(&self) -> impl Fn(&Request) -> usize {
         let (relief, is_gathered) = (self.crew.relief(), self.crew.is_gathered());
+        let burst = meridian_engine::knob!("FRONT",0)==1 && self.crew.arrivals.are_a_burst();
         move |request| {
+ if let (true, Request::Transfer(t)) = (burst, request) { if t.identity.owner==1 { let own=self.of_request(request); return (own+1+(t.identity.id as usize%2))%self.count() } }
             if is_gathered && matches!(request, Request::Balances { .. }) {
                 return 0;
             }

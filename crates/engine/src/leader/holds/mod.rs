@@ -47,10 +47,18 @@ pub struct Bid<'a> {
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
     pub may_ride: bool,
-    /// Whether it has claimed nothing elsewhere, so that it costs little to wait for money.
-    pub may_wait: bool,
+    pub hope: Hope,
     /// Whether it must leave its queues as soon as wait-die is against it.
     pub is_watched: bool,
+}
+
+/// Where a debit that cannot be paid waits for money until it is [overdue](Horizon::overdue).
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hope {
+    /// It has claims in other groups, which would wait with it.
+    Nowhere,
+    OnLivelyWallets,
+    Anywhere,
 }
 
 /// What counts as old at this moment.
@@ -59,7 +67,7 @@ pub struct Horizon {
     /// Nothing rides on a wallet with an older claim. If that claim is stuck, it would hold up its
     /// riders, and theirs, in wallet after wallet.
     pub lately: Timestamp,
-    /// A busy wallet declines no later request yet, since its money may be on the way.
+    /// A later request is not declined yet if that can be helped, since its money may be on the way.
     pub overdue: Timestamp,
 }
 
@@ -173,7 +181,9 @@ impl Holds {
             if is_short(account, credits, change) {
                 let lows = hold.and_then(|hold| hold.crowd()?.lows.as_ref());
                 let is_lively = lows.is_some_and(|lows| lows.last_credit >= horizon().lately);
-                if !(is_lively && bid.may_wait && bid.stamp > horizon().overdue) {
+                let hopes =
+                    bid.hope == Hope::Anywhere || (bid.hope == Hope::OnLivelyWallets && is_lively);
+                if !hopes || bid.stamp <= horizon().overdue {
                     return Ruling::Decline(slot);
                 }
                 ruling = ruling.max(Ruling::Wait);
