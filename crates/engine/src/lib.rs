@@ -44,3 +44,6 @@ pub fn decode_all(bytes: &[u8]) {
 pub fn describe_frame(frame: &[u8]) -> String {
     format!("{:?}", wire::messages_of(frame))
 }
+
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::OnceLock<i64> = std::sync::OnceLock::new(); *K.get_or_init(|| std::env::var($n).map_or($d, |v| v.parse().unwrap())) }} }

@@ -13,6 +13,8 @@ pub type Turn = (Age, Waiter);
 #[derive(Clone, Copy)]
 pub struct Queued {
     pub came: Monotonic,
+    /// [`Queue::left`] at that time.
+    pub left_before: usize,
     /// Its request's stamp, and what it would take from this wallet.
     pub stamp: Timestamp,
     pub amount: i128,
@@ -25,6 +27,8 @@ pub struct Queue {
     by_age: BTreeMap<Turn, Queued>,
     by_amount: BTreeSet<(i128, Turn)>,
     pub watched: usize,
+    /// How many have ever left it.
+    pub left: usize,
 }
 
 impl Queue {
@@ -32,6 +36,10 @@ impl Queue {
     pub fn is_empty(&self) -> bool {
         self.by_age.is_empty()
     }
+
+    pub fn len(&self) -> usize {
+ self.by_age.len()
+ }
 
     pub fn insert(&mut self, turn: Turn, queued: Queued) {
         self.by_age.insert(turn, queued);
@@ -42,6 +50,7 @@ impl Queue {
     pub fn remove(&mut self, turn: Turn) {
         let queued = self.by_age.remove(&turn).expect("it was parked");
         self.by_amount.remove(&(queued.amount, turn));
+        self.left += 1;
         self.watched -= usize::from(queued.is_watched);
     }
 

@@ -42,7 +42,7 @@ impl Holds {
             let empty = || Hold::Crowded(self.spare_crowds.reused());
             let hold = self.holds.entry(slot).or_insert_with(empty);
             let crowd = hold.crowded(&mut self.spare_crowds);
-            let queued = Queued { came, stamp, amount: -i128::from(change), may_ride, is_watched };
+            let queued = Queued { came, left_before: crowd.queue.left, stamp, amount: -i128::from(change), may_ride, is_watched };
             crowd.queue.insert((age, waiter), queued);
             if self.admission == Admission::Escrow {
                 crowd.lows.get_or_insert_with(|| Box::new(Lows::new(floor))).is_wanted = true;
@@ -90,7 +90,9 @@ impl Holds {
         let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
         let lacks_money = first.amount > own_money(book.account(slot)) - crowd.taken();
         let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
-        let starves = self.admission == Admission::Escrow && now - first.came > patience;
+        let served = crowd.queue.left - first.left_before;
+        let is_hopeless = lacks_money && crowd.queue.len() >= crate::knob!("LEN",32) as usize && crowd.queue.len() * 10 > served * crate::knob!("X",10) as usize && now - first.came > meridian_time::Span::from_millis(crate::knob!("EARLY",99));
+        let starves = self.admission == Admission::Escrow && (now - first.came > patience || is_hopeless);
         let begun = crowd.drain.filter(|drain| age.0 <= drain.began);
         crowd.drain =
             begun.or(starves.then_some(Drain { since: age.0, began: time, is_strict: false }));
