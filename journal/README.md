@@ -45,6 +45,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.
 - [one-round-trip](one-round-trip.md): followers that vote for their leader, and a participant as the second clock.
 - [cadence](cadence.md): steps that follow the host's load, and an admission window that closed for good.
+- [unequal-machines](unequal-machines.md): hot groups on the fastest machines, shared reads, and packets that only acknowledged.
 - [local-cluster](local-cluster.md): starting, killing and finding processes on one host.
 
 **Clients**

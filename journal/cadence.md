@@ -49,4 +49,4 @@ sweep, at 1.26 µs a transfer against 0.53, probably because a request was under
 
 With 40M wallets, 48 nodes once took 1,200,000/s, but 12 had gained as much, and the ratio is 66%. On a second cluster one hot group's leader
 was on a starved VM, at a load of 151 to 171%, and three runs failed. It never lent that group. A follower's load with the group is estimated
-in proportion to its work, as if it had no fixed costs, so that even a strong one may look no better. That is read from the code, not shown.
+in proportion to its work, as if it had no fixed costs, so that even a strong one may look no better. That was read from the code. [What came of it](unequal-machines.md).

@@ -97,3 +97,23 @@ node gets 400 requests a second and its window is never below 1,024. **That is t
 It is a guess from the code, and was not tested. 600 nodes of an earlier build on 48 VMs of 2 cores, offered 30,000/s with the distance simulated, fell over in the same way with no fault at all, so it takes no cut to reproduce.
 
 The guess was wrong. [short-of-cpu](short-of-cpu.md) has the causes.
+
+The guess was [wrong](short-of-cpu.md).
+
+## Three more runs
+
+The same test on 244 cores, the merchant's region cut off for 20 s at 120,000/s. This time the reference stayed reachable from both sides, so the lost region's clocks went on serving.
+
+| | missed | p99 ms before the cut | longest wait |
+|---|---|---|---|
+| Timeouts that stretch (`29d7c6d`) | 1,083,190, but it recovered | 512 to 1,319 | |
+| And longer waits: a wave of 18 ms, a linger of 15, 1,000 writes a second | 628,009 | 272 to 281 | |
+| And reads that leave a lost region (`8a02492`) | 0 | 281 to 358 | 8.3 s |
+
+We blamed the merchant's new leader, which in the first run was on a starved VM. The second run gave it away: **exactly 40,000 were missed in each second**, which is all the reads
+of one client. It was in the lost region and could reach both sides. Its transfers followed the leaders, but its reads went to the nearest node for ever, and that node
+was alive and could read nothing. Now a read leaves the region after two failures, and all do once most of the region's groups are led elsewhere.
+
+In the third run new requests were quick after 3 s, and the backlog of those seconds took 5 more. We took that for the client's retry budget, so a request that was
+sent before its leader moved now follows it without a token. The longer waits are now what a pressed host does above 64 nodes.
+[scale.md](../docs/scale.md) has the run with all of it.
