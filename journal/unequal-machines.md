@@ -3,8 +3,8 @@
 **Problem.** A node of 48 carried 66% of what a node of 12 did, and the best run at 48 repeated once in four. Runs here are `peak` with 40M wallets on VMs of
 2 cores, for 7 or 8 s, once each. [scale.md](../docs/scale.md) has the measurements proper.
 
-**How we knew where to look.** A profile of 48 processes on one machine put a hot credit at about 1.7 µs of its leader's time, against 18 µs for a whole transfer over all
-nodes. The fee wallet is in 30% of transfers, so its leader is full when about 35 ordinary nodes are. And the same small job took between 0.06 and 0.26 s on
+**How we knew where to look.** With 48 processes on one machine at 480,000/s, the two hot wallets' leaders used 0.62 cores each, and the others 0.34.
+And the same small job took between 0.06 and 0.26 s on
 50 VMs of one kind. In a run that failed at 1,100,000/s, the merchant's leader was on one of the slowest.
 
 | 48 nodes | offered/s | p50 / p99 ms | packets in, each second, on the median VM |
@@ -23,7 +23,7 @@ Each row has the ones above it. Several changes share a row, so their gains are 
 
 - **Fleeing.** A leader forecasts a follower's load in proportion to work. A hot group's work is cheaper than it counts for, so no follower ever looked better.
   Mending the forecast needs a model of each machine's fixed costs. But that a machine is starved needs none: lanes now tell how much of their load is waiting for a core,
-  and a full one leaves for a peer that is served much better. In the first row that ended the failure, though only as the run did.
+  and a full one leaves for a peer that is served much better. The simulator tests that, but no run on VMs shows it alone.
 - **`rebalance` measures speed**, as a lane's time in turns for each record. A fixed benchmark in each node was the other way. It would miss what matters most here,
   which is memory and other guests, and the counters were there already. A node with a hot group cannot be compared with the others, so a hot group is placed by speed only once.
 - **A slow node's handicap is a pin** that counts as several groups. A weight that could change would be cleaner, but weights are part of the history that
@@ -31,7 +31,7 @@ Each row has the ones above it. Several changes share a row, so their gains are 
 
 ## Less for a hot leader to do
 
-- **Shared reads.** A wave's reads have one timestamp, and a fifth name the merchant. A front now asks twice a wave, not forty times. The first version gave the shared
+- **Shared reads.** A wave's reads have one timestamp, and a fifth name the merchant. A front now asks twice a wave, not dozens of times. The first version gave the shared
   question an id of its own, and `bounded_recovery.rs` failed: once its reads were sent again, it took one more place at the leader. It now goes under one of theirs.
 - **The sweep** looked at every guest twenty times a second, which was 7% of the fee wallet's leader. It now walks the open Prepares, which are in order of age, and stops at the young.
 
