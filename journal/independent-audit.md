@@ -283,8 +283,12 @@ P1 to P5 are as they were, and so are their rules. This auditor too read the eng
 | Totals are whole, though added up a page at a time | 240,000 more wallets, in two currencies and on twenty sets of terms, with money moving between pages. |
 | `rebalance` changes no answer, and its moves end | The favourite changes, and as groups begin to move a node is killed, cut off or rewound, or all are killed. Once it is `--watch` that decides. The cluster must settle within 90 s. |
 
+**The new load can find what the old could not.** In a scratch build, reads shared a question if their timestamps were within 1 ms. One short episode
+of the crowded load showed 17 wrong balances, with 11,734 reads shared. The general load alone shared 308 and showed none.
+
 **The first trial failed, through the new load.** It paired a wallet in EUR with one in SEK or NOK 13 times, and counted the nodes' `WRONG_CURRENCY` as wrong. Rivals now keep
 to one currency. The check of totals was also made quicker. It now comes after all other requests, which can only raise the number of wallets that it demands.
+Someone else read both changes, and found them at least as strict.
 
 ### Not covered
 
