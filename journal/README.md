@@ -14,6 +14,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [hot-path](hot-path.md): where a lane's time goes.
 - [packed-records](packed-records.md): a log of less than half the size, and what limits the rate now.
 - [cache-misses](cache-misses.md): why a flat profile was still mostly waiting, and what is left before a million a second.
+- [a-million](a-million.md): fewer and fuller steps at every load, cheaper merges, and why a million a second still misses 25 ms.
 - [overload](overload.md): admission by Little's law.
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 
