@@ -86,3 +86,26 @@ in the past), which pass. No way to lose data or give a wrong answer was found. 
 
 Left as they are: a file's history is spelled out twice, for its digest and in `check_successor`; two modules of the node parse
 `/proc/stat`; and pins are never dropped from the cluster file, so under `rebalance --watch` it only grows.
+
+## A fourth review: lag, thin wallets, shared reads and the new runs, from 26a4fbc to 0f1e775
+By reading the changes to the engine, the store, the client and the node, and with 62,000 seeds made harder for the purpose: up to eight nodes,
+most seeds with starved ones, denser bursts, reads in fives, and in 12,000 of them a linger of up to 15 ms. They shared 3 million
+questions and shed 6.7 million requests. The ordinary seeds starve nobody, and shed or share in about one in twenty.
+No way to lose data or give a wrong answer was found. What was:
+- **A debit could wait for ever.** A lively wallet puts off a decline until the request is overdue by its leader's clock, and the alarm for that rang once.
+  If the clock then stepped back and the wallet became short, nothing woke the debit or its retries until the wallet was next used. No seed
+  found it; `sim/tests/riders.rs` tells the story. Now what has rung stays overdue.
+- **Two of the harder seeds ran out of time, and that is left as it is.** Both have `admission = "locks"` across regions, and a backlog of hundreds of transfers that
+  was still draining, at under ten a second. One was followed to its end, and passed the oracle.
+
+| changed test | verdict |
+|---|---|
+| `overload.rs`, the starved merchant | **Was too weak, and is mended.** Its price had been halved before it landed. The merchant then served every request, and the test passed with shedding removed. At the full price it serves 48%. Its limit for the others had gone from 95% to 90%. That stands (92%), as a read of a wallet that is paying the merchant must wait. Their transfers are now held to 95% (97%). |
+| `overload.rs`, the other three | **Sound.** All fail if lag is ignored, and two if nothing is shed. The oracle now judges the starved payers and the merchant too. |
+| `contention.rs` | **Stricter.** The same loads and seeds, one limit raised from 60% to 90%, and one scene more. |
+| The simulator's new faults and echo | **Additions** that draw no dice. The oracle, the nemesis's choices and the workload are unchanged. |
+| `power_cuts.rs` | **As strict.** It passes a patience of zero, so no test there cuts the power while the log waits for company. That wait comes before the write. |
+| The audit's totals | **At least as strict.** The same rules, now applied once every wallet's first sighting is known. |
+| The audit's rival transfers | **Sound.** Only the new wallets of other currencies are left out, and the older loads have none. |
+
+Not covered: I ran no real processes. The run format, the relays, the waves and the client were only read, and the rebalancer's measure of speed only skimmed.
