@@ -44,7 +44,7 @@ const VAST_ABOVE: usize = 64;
 const THRIFTY_IF_VAST: Setting = setting([18_000, 15_000, 4_000, 1_000]);
 pub const WAVE: Duration = BRISK.wave;
 /// The least pace under a heavy load, where a wake-up brings more work than this anyway.
-const HEAVY_PACE: Duration = micros(600);
+const HEAVY_PACE: Duration = micros(400);
 
 const WEIGHING: Duration = Duration::from_millis(200);
 /// Beyond this share of the host's CPU, threads begin to queue for a core.
