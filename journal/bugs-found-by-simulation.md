@@ -67,6 +67,11 @@ Both were found before [riding](riding.md) landed.
   overdrawn. The next rider borrowed that deficit too, and when the first was gone the surplus looked like free money. A third debit
   spent it without riding, and overdrew. *Fix:* a rider borrows at most its own amount. `models/ride.pml` now has this fault planted.
 
+## The clock
+- **A mended counter went on spoiling readings (53850).** A clock kept its four newest *unanswered* requests, so while most answers came, one could stay open for seconds.
+  Requests had left while the counter ran 2,860 ppm slow, and their answers were delayed. 1.7 s after the counter was sound again, a reading missed true time by 0.3 ms.
+  The fault was as old as the clock, and three earlier runs of 100,000 seeds had missed it. *Fix:* a request is forgotten after four rounds, answered or not.
+
 ## Mistakes of the simulator itself
 - It held `Now` to 40 ms of width (seeds 0, 55, 71). The design returns the lower of two `earliest`, and a
   witness's is as old as its message. It now checks the upper end, and `docs/promises.md` says so.

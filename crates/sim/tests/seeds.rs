@@ -6,7 +6,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 const ONCE_FAILED: &[u64] = &[
     0, 2, 4, 42, 55, 71, 118, 195, 274, 313, 891, 1177, 1411, 1502, 1555, 1616, 2093, 2247, 2375,
     2410, 2664, 3481, 4496, 6116, 14190, 14303, 14688, 15409, 20014, 25242, 26400, 33930, 50089,
-    57814, 94478, 98990,
+    53850, 57814, 94478, 98990,
 ];
 /// Seeds that failed when one of those fixes was later taken out again.
 const FAILED_WITHOUT_A_FIX: &[u64] = &[75, 517, 589, 3517, 4557];

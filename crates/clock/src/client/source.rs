@@ -15,7 +15,8 @@ use crate::estimate::gap;
 use crate::ntp::{self, Datagram, Mode, Packet, Reject};
 
 /// An answer is taken even if a few newer requests have left, so a slow path is not a dead one.
-const OPEN_REQUESTS_MAX: usize = 4;
+/// But no more: its sample would rest on how the counter ran long ago, when it may have been broken.
+const OPEN_ROUNDS: usize = 4;
 
 /// What the source's last answer said of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,8 +29,8 @@ pub(super) enum Claim {
 #[derive(Debug)]
 pub(super) struct Source {
     pub options: SourceOptions,
-    /// Nonces with their times of sending, oldest first.
-    open: VecDeque<(u64, Monotonic)>,
+    /// The last few requests, oldest first: the nonce and time of sending of each that is unanswered.
+    open: VecDeque<Option<(u64, Monotonic)>>,
     last_nonce: Option<u64>,
     /// Oldest first. They all overlap.
     samples: VecDeque<Estimate>,
@@ -58,10 +59,10 @@ impl Source {
     }
 
     pub fn request(&mut self, nonce: u64, now: Monotonic) -> Datagram {
-        if self.open.len() == OPEN_REQUESTS_MAX {
+        if self.open.len() == OPEN_ROUNDS {
             self.open.pop_front();
         }
-        self.open.push_back((nonce, now));
+        self.open.push_back(Some((nonce, now)));
         self.requests += 1;
         Packet::request(nonce).encode(self.options.key.as_ref())
     }
@@ -112,8 +113,8 @@ impl Source {
             return Err(Reject::Unsolicited);
         }
         let nonce = packet.origin.0;
-        let place = self.open.iter().position(|(open, _)| *open == nonce);
-        let Some((_, sent)) = place.and_then(|place| self.open.remove(place)) else {
+        let answered = self.open.iter_mut().find_map(|it| it.take_if(|open| open.0 == nonce));
+        let Some((_, sent)) = answered else {
             let replayed = self.last_nonce == Some(nonce);
             return Err(if replayed { Reject::Replayed } else { Reject::Unsolicited });
         };
@@ -143,5 +144,28 @@ impl Source {
         self.last_answer = None;
         self.contradicted_itself_at = None;
         self.wrong_key_at = None;
+    }
+}
+
+#[test]
+fn a_late_answer_is_taken_for_a_few_rounds_even_if_all_later_ones_have_come() {
+    use crate::{Master, Moment};
+    for (later_rounds, taken) in [(3, Ok(())), (4, Err(Reject::Unsolicited))] {
+        let mut source = Source::new(SourceOptions { name: String::new(), key: None });
+        let at = |ms| Monotonic::ZERO + Span::from_millis(ms);
+        let ask = |source: &mut Source, round: i64| {
+            let now = at(100 * round);
+            let time = Timestamp::from_nanos(1_800_000_000_000_000_000) + (now - Monotonic::ZERO);
+            let interval = Interval { earliest: time, latest: time };
+            let moment =
+                Moment { received: now, now, estimate: Some(Estimate { at: now, interval }) };
+            Master::new(None).answer(&source.request(round as u64 + 1, now), 0, moment).unwrap()
+        };
+        let late = ask(&mut source, 0);
+        for round in 1..=later_rounds {
+            let answer = ask(&mut source, round);
+            assert_eq!(source.take(&answer, at(100 * round + 1), 8), Ok(()));
+        }
+        assert_eq!(source.take(&late, at(100 * later_rounds + 2), 8), taken);
     }
 }
