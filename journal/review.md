@@ -109,3 +109,5 @@ No way to lose data or give a wrong answer was found. What was:
 | The audit's rival transfers | **Sound.** Only the new wallets of other currencies are left out, and the older loads have none. |
 
 Not covered: I ran no real processes. The run format, the relays, the waves and the client were only read, and the rebalancer's measure of speed only skimmed.
+I missed that a larger page of totals also weighs more in a lane's inbox, so that an audit crowded out other requests. The [audit](independent-audit.md) found that.
+The later fix for a very late answer from a time master (012e714) is sound, by reading.
