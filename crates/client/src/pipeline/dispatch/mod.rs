@@ -305,12 +305,7 @@ impl<T> Dispatcher<T> {
                     wires.ask_routes(node);
                 }
             }
-            Event::Routes(hints) => {
-                self.routes.learn(&hints);
-                for key in mem::take(&mut self.parked) {
-                    self.move_or_park(key);
-                }
-            }
+            Event::Routes(hints) => self.routes.learn(&hints),
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {
                 self.link(node).heard(now);

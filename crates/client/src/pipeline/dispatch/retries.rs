@@ -96,8 +96,9 @@ impl<T> Dispatcher<T> {
     }
 
     /// An item that was only sent before its leader moved is not a wasted retry, and needs no token.
-    /// After the loss of a region there are far more of those than tokens.
-    pub(super) fn move_or_park(&mut self, key: Key) {
+    /// After the loss of a region there are far more of those than tokens. Those that were parked
+    /// before the news came stay so: there may be a million, and news comes from every node.
+    fn move_or_park(&mut self, key: Key) {
         if !self.table.is_current(key) {
             return;
         }
