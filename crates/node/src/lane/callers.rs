@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use meridian_engine::{Input, Ticket};
-use meridian_model::{Reply, Request, prefetch_all, prefetch_end};
+use meridian_model::{Reply, Request, Scan, prefetch_all, prefetch_end};
 use rustc_hash::FxHashMap;
 use slab::Slab;
 use tokio::sync::{mpsc, oneshot};
@@ -43,6 +43,8 @@ fn weight(request: &Request) -> usize {
         Request::Transfer(transfer) => transfer.legs.len() / 4,
         Request::Balances { wallets, .. } => wallets.len() / 4,
         Request::Open { wallets, .. } => wallets.len() / 64,
+        // An audit asks for up to 96 such pages at once, which must leave the inbox room.
+        Request::Scan { scan: Scan::Totals { .. }, limit, .. } => *limit as usize / 256,
         Request::Scan { limit, .. } => *limit as usize / 16,
         Request::Now | Request::Lookup(_) => 0,
     }
