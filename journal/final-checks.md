@@ -9,58 +9,58 @@ All at `f5ea33f`. Later commits change documents and one step of the audit, and 
 | 30 minutes of chaos | `meridian chaos --seconds 1800 --seed 11 --shards 2000 --rate 2000 --wallets 20000 --lanes 2` | 3,636,099 transfer lines, 2,378 audits, none missed, 0 violations; longest wait 7.0 s |
 | 15 minutes at a rate that brings waves | `meridian chaos --seconds 900 --seed 12 --shards 2000 --rate 15000 --wallets 200000 --lanes 3` | 13,635,491 transfer lines, 1,292 audits, 0 violations. **167 requests passed their 10 s deadline**, where `161b938` had none; the host was also running the audit and the other chaos. |
 | the audit's client and checker on five VMs, with power cuts | [below](#on-separate-machines) | 0 violations in 2,935,779 tries |
-| the [independent audit](#the-independent-audit), at `f5ea33f` | `checkers/audit/whole` | no wrong answer in 49.4M tries; one run of ten failed, through a step of the audit's own |
+| the [independent audit](#the-independent-audit), on the node code of `ea8d359` | `checkers/audit/whole` | 0 violations in 58.8M tries. At `0f1e775` four runs of nine had failed on needless refusals, which `ea8d359` mends. |
 | the [benchmarks](../docs/performance.md) | `scripts/bench.sh` | 0 violations |
 
 The changed fault tests have their verdicts in [review](review.md).
 
 ## The independent audit
 
-A release build of `f5ea33f` was audited on one machine by someone who wrote none of it. [The audit's own journal](independent-audit.md)
-lists the promises with their checks. Five runs at a time shared 20 cores, on a host that was also running chaos and the simulator.
+A release build was audited on one machine by someone who wrote none of it. [The audit's own journal](independent-audit.md#after-shared-reads-and-shedding)
+lists the promises with their checks. Up to five runs at a time shared 16 cores of a host that had other work too, and all took 23 minutes.
 
-| run in [`whole`](../checkers/audit/whole) | cluster | episodes | tries | broken |
-|---|---|---|---|---|
-| `classic` | 3 nodes | 40 | 12,029,919 | 0 |
-| `regions` | 6 nodes, 3 regions | 43 | 4,259,223 | 0 |
-| `relays` | 9 nodes | 40 | 2,964,829 | 0 |
-| `ballast` | 3 nodes | 14 | 4,107,568 | 0 |
-| `region-cuts` | 12 nodes, 3 regions | 9 | 1,273,003 | 0 |
-| `classic-aimed` | 4 nodes | 40 | 4,399,238 | 0 |
-| `aimed` | 4 nodes | 18 | 4,375,224 | 0 |
-| `aimed-in-waves` | 6 nodes, 3 regions | 18 | 9,646,312 | 0 |
-| `regions-aimed` | 6 nodes, 3 regions | 31 of 43 | 2,578,850 | **did not recover** |
-| the same, with one step replaced | | 43 | 3,759,381 | 0 |
+The final build was `012e714` with the fix below, made before that fix had landed. `ea8d359` differs from it in how one name is imported, and in the Rust client,
+which the audit does not use.
 
-`regions` was started by hand, since another cluster held its ports at first and it never began. No node panicked. The longest
-healing took 17 s, with ballast. All 931,849 requests that a majority owed during a fault were served.
+| run in [`whole`](../checkers/audit/whole) | cluster | episodes | tries, final build | broken | broken at `0f1e775` |
+|---|---|---|---|---|---|
+| `classic` | 3 nodes | 40 | 12,456,849 | 0 | 0 |
+| `regions` | 6 nodes, 3 regions | 43 | 4,355,938 | 0 | **15** |
+| `relays` | 9 nodes | 40 | 2,970,328 | 0 | **2** |
+| `classic-aimed` | 4 nodes | 40 | 4,650,963 | 0 | 0 |
+| `regions-aimed` | 6 nodes, 3 regions | 43 | 3,776,504 | 0 | **12** |
+| `ballast` | 3 nodes | 14 | 3,940,724 | 0 | 0 |
+| `region-cuts` | 12 nodes, 3 regions | 9 | 1,244,935 | 0 | **9** |
+| `aimed` | 4 nodes | 18 | 4,172,355 | 0 | 0 |
+| `aimed-in-waves` | 6 nodes, 3 regions | 18 | 9,623,846 | 0 | 0 |
+| `crowded` | 6 nodes | 16 | 2,421,940 | 0 | not run |
+| `crowded-in-waves` | 6 nodes | 16 | 6,640,212 | 0 | not run |
+| `crowded-regions` | 9 nodes, 3 regions | 16 | 2,586,299 | 0 | not run |
 
-**The run that failed.** `empty-disk-kill-all` ends in a wait that only an operator can end, and the audit said `release` a fixed 4 s after
-starting the nodes. This time they took 4 to 5 s to open 0.5 GB of log each, while two other clusters restarted too. The command failed,
-which the audit took to mean that nothing needed it. It kept no message, but the nodes' logs show that they were only just starting. So 18 groups
-waited, as promised. A `release` by hand freed all 18. The record was then closed with lookups and the journal, and breaks no rule but that of recovery.
+No node panicked. The longest healing took 16 s, with ballast. All 1,082,953 requests that a majority owed during a fault, or after a shortage of CPU, were served.
 
-No document says how soon a node starts, so the step was wrong. It was replaced in `4279018`: the word comes no sooner than before, and only once the nodes serve.
-One that does not within 10 s of its start fails the run. The seed was then run once.
+**The runs that failed.** At `0f1e775` no answer in 46.8M tries was wrong, but four runs broke the rule that a majority serves 99% of its requests while a fault lasts.
+They refused 1,369 such requests as overloaded. Our first guess was the new shedding, and it was wrong. The refusals came in bursts of 5 to 10 ms, each just after an audit had reached that node.
+`faa0013` had made a page of totals four times as long, and a lane's inbox still weighed it by its rows. So 32 pages filled the inbox, and one audit asks for up to 96 at once.
+It needed no fault. `ea8d359` weighs such a page less. The audit, its seeds and its limits were left as they were, and it was run once more.
 
-Someone who had not written that change read it with the failed run's logs, and found the test wrong and the new step as strict on all that is promised.
-It now lets a start take 10 s, where it had allowed 4, and its deadlines for recovery begin that much later. It no longer races `release` with a start. The logs do not show why the start was slow.
+At `0f1e775`, `regions-aimed` was started by hand, since the auditor's own rehearsal held its ports at first and it never began. The last three runs were called off for the new build.
 
-**What the nine complete runs reached,** by the nodes' counters:
+**Left unexplained.** `classic` had 273,676 transfers refused as overloaded, against 36,720 at `f5ea33f`. None was in a period when service was owed.
+Its surges offer ten times the load, and this time it had fewer cores.
+
+**What the twelve runs reached,** mostly by the nodes' counters:
 
 | | |
 |---|---|
-| votes from followers, and commits that a leader heard of before its own Prepare had committed | 4,922,612 and 132,675 |
-| hasty transfers | 2,121,980 |
-| those at a front whose clock was behind true time and unaware, and at one ahead | 2,623 and 1,329 |
-| those at other fronts of its region meanwhile, some with it as their participant | 9,346 |
-| rides, and those that came to nothing | 1,243,069 and 42,670 |
-| declines dated back; all declines, each checked at its place in the order | 386,601; 8,301,220 |
-| groups lent | 47. In one of the six episodes on lending, none. |
-| seconds that a node spent in waves, in `aimed-in-waves` | 478 of 1,691 |
-
-`whole` was first written with aimed rates of 12,000 and 14,000, which were guesses. Before it was ever run they were set to those of two trial runs that had
-passed and had reached waves. No run had failed at any rate.
+| reads that shared a question, and reads that moved back | 1,961,229 and 705,426 |
+| requests shed for a leader's delay | 1,246,139 |
+| rests of transfers that had lost on a thin wallet | 1,409,362 |
+| groups whose replicas `rebalance` moved, and groups lent | 50 and 80 |
+| audits whose totals were checked | 46,529 |
+| hasty transfers, rides, and votes from followers | 3,037,811, 1,690,040 and 5,608,551 |
+| declines dated back; all declines, each checked at its place in the order | 480,953; 8,910,236 |
+| seconds that a node spent in waves | 3,988 of 17,394 |
 
 ## On separate machines
 
