@@ -300,20 +300,6 @@ fn a_slow_node_keeps_its_work_through_a_failover_but_not_for_ever() {
 }
 
 #[test]
-fn what_was_sent_to_a_leader_that_has_since_moved_follows_it_whatever_the_budget() {
-    let mut world = World::new();
-    world.on_the_way.resize_with(200, Vec::new);
-    world.set(0, Mood::Holding);
-    let load = vec![world.transfer_to(0); 100];
-    world.run(1_000, || load.clone());
-    let group = world.topology.sharding.group_of(world.wallet_led_by(0));
-    world.wires.hints = pb::RoutesReply { groups: vec![group], leaders: vec![1], terms: vec![5] };
-    world.run(3_000, Vec::new);
-    assert_eq!(world.done.len(), 100_000);
-    world.slowest_success();
-}
-
-#[test]
 fn batches_gather_for_as_long_as_a_node_asks_within_a_limit() {
     for (gather_micros, batches) in [(0, 100), (10_000, 10), (u32::MAX, 5)] {
         let mut world = World::new();

@@ -88,26 +88,10 @@ impl<T> Dispatcher<T> {
             for (alarm, key) in due {
                 match alarm {
                     Alarm::Deadline => self.give_up(key),
-                    Alarm::Retry => self.move_or_park(key),
+                    Alarm::Retry => self.parked.push_back(key),
                     Alarm::Resume => self.refused.push_back(key),
                 }
             }
-        }
-    }
-
-    /// An item that was only sent before its leader moved is not a wasted retry, and needs no token.
-    /// After the loss of a region there are far more of those than tokens. Those that were parked
-    /// before the news came stay so: there may be a million, and news comes from every node.
-    fn move_or_park(&mut self, key: Key) {
-        if !self.table.is_current(key) {
-            return;
-        }
-        let pending = self.table.get_mut(key).expect("the key is current");
-        if pending.failures == 1 && self.routes.pick(pending.destination, |_| true) != pending.avoid
-        {
-            self.enqueue(key);
-        } else {
-            self.parked.push_back(key);
         }
     }
 
