@@ -1,15 +1,17 @@
 # The checks after the last fix
 
-All at `f5ea33f`. Later commits change documents and one step of the audit, and make one small tidying of the engine and the waves, after which CI and 20,000 seeds were run again.
+The simulator and the long chaos ran at `012e714`. After it, `ea8d359` changed the weight of a page of totals in the node, and it and `4912530` took a change out of the Rust client.
+The first 100,000 seeds, at `0f1e775`, [found a wrong reading of the clock](bugs-found-by-simulation.md#the-clock), and everything was started again after that fix.
 
 | check | command | result |
 |---|---|---|
 | simulation | `meridian sim --seeds 0..100000` | 0 violations |
-| each safeguard off | `meridian sim --seeds 0..500 --without NAME`, which stops after ten or so failures | caught in 19 of 22 seeds (`commit-wait`), 14 of 36 (`second-clock`), 10 of 134 (`liar-filter`), 13 of 160 (`rejoin`) and 7 of 500 (`lease`) |
-| 30 minutes of chaos | `meridian chaos --seconds 1800 --seed 11 --shards 2000 --rate 2000 --wallets 20000 --lanes 2` | 3,636,099 transfer lines, 2,378 audits, none missed, 0 violations; longest wait 7.0 s |
-| 15 minutes at a rate that brings waves | `meridian chaos --seconds 900 --seed 12 --shards 2000 --rate 15000 --wallets 200000 --lanes 3` | 13,635,491 transfer lines, 1,292 audits, 0 violations. **167 requests passed their 10 s deadline**, where `161b938` had none; the host was also running the audit and the other chaos. |
-| the audit's client and checker on five VMs, with power cuts | [below](#on-separate-machines) | 0 violations in 2,935,779 tries |
+| each safeguard off | `meridian sim --seeds 0..500 --without NAME`, which stops after ten or so failures | caught in 25 of 31 seeds (`commit-wait`), 15 of 48 (`second-clock`), 11 of 165 (`liar-filter`), 17 of 183 (`rejoin`) and 5 of 500 (`lease`) |
+| 30 minutes of chaos | `meridian chaos --seconds 1800 --seed 11 --shards 2000 --rate 2000 --wallets 20000 --lanes 2` | 3,636,099 transfer lines, 2,327 audits, none missed, 0 violations; longest wait 9.5 s |
+| 15 minutes at a rate that brings waves | `meridian chaos --seconds 900 --seed 12 --rate 15000 --wallets 200000 --lanes 3` | at `012e714` and again at `ea8d359`: 13,635,456 transfer lines, none missed, 0 violations; longest waits 8.0 and 9.2 s |
+| the audit's client and checker on five VMs, with power cuts | [below](#on-separate-machines) | 0 violations in 3,293,245 tries, at `ea8d359` |
 | the [independent audit](#the-independent-audit), on the node code of `ea8d359` | `checkers/audit/whole` | 0 violations in 58.8M tries. At `0f1e775` four runs of nine had failed on needless refusals, which `ea8d359` mends. |
+| a region cut off from 600 nodes | [scale.md](../docs/scale.md) | no wrong answer, but **two runs failed** on [a client that collapsed](region-cut-at-600.md#a-client-that-collapsed), which is not mended |
 | the [benchmarks](../docs/performance.md) | `scripts/bench.sh` | 0 violations |
 
 The changed fault tests have their verdicts in [review](review.md).
@@ -66,4 +68,4 @@ Its surges offer ten times the load, and this time it had fewer cores.
 
 The same client and checker ran against five nodes on VMs of 2 cores, for 150 s of faults: power lost on one node and, four times, on all five in turn within 3 s,
 slow disks, partitions both ways and one way, a pause, wrong clocks with two lying masters, lost and reordered packets, SIGTERM, and an old disk.
-No rule was broken and no node panicked. It reached 110,426 hasty transfers, 49,786 rides and 153 loans. It was one region, and it did not check progress during a fault.
+No rule was broken and no node panicked. It was one region, and it did not check progress during a fault.

@@ -114,6 +114,19 @@ We blamed the merchant's new leader, which in the first run was on a starved VM.
 of one client. It was in the lost region and could reach both sides. Its transfers followed the leaders, but its reads went to the nearest node for ever, and that node
 was alive and could read nothing. Now a read leaves the region after two failures, and all do once most of the region's groups are led elsewhere.
 
-In the third run new requests were quick after 3 s, and the backlog of those seconds took 5 more. We took that for the client's retry budget, so a request that was
-sent before its leader moved now follows it without a token. The longer waits are now what a pressed host does above 64 nodes.
-[scale.md](../docs/scale.md) has the run with all of it.
+In the third run new requests were quick after 3 s, and the backlog of those seconds took 5 more. The longer waits are now what a pressed host does above 64 nodes.
+
+## A client that collapsed
+
+We took those 5 s for the client's retry budget, and let a request that was sent before its leader moved follow it without a token (`7c1e6a0`). The next run missed 2.9M,
+at times exactly the 80,000 a second of the lost region's client, and went on so after the region had returned. That client's host was losing 3 cores to other guests, and its one thread was full.
+
+1. We blamed a pass over all parked requests at each answer about routes, which was indeed quadratic. Without it 2.8M were missed.
+2. On a fresh host one read was missed, and the longest wait was 9.6 s. The thread was as full. Someone who had no part in this judged that run **not as strict**, since it takes the
+   slow client away, and the two failures stand.
+3. So the free retry had shown no gain, and was a suspect. It is out again (`4912530`), which leaves retries as they were in the run that missed nothing.
+   With that, 120 nodes missed nothing on the starved host. There were no machines left for 600.
+
+**Not mended, and the place to start.** The likely cause is that a cut doubles the nodes that a client talks to, and the healing makes it three times. With 600 connections a packet
+holds two or three answers, so the thread spends itself on packets, its tries become overdue, and the retries keep all the connections in use. A client that is behind should
+fall back on a few nodes, since any node gives the right answer. It should be reproduced first, with a throttled client.
