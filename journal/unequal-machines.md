@@ -35,11 +35,11 @@ Each row has the ones above it. Several changes share a row, so their gains are 
   question an id of its own, and `bounded_recovery.rs` failed: once its reads were sent again, it took one more place at the leader. It now goes under one of theirs.
 - **The sweep** looked at every guest twenty times a second, which was 7% of the fee wallet's leader. It now walks the open Prepares, which are in order of age, and stops at the young.
 
-**Not built.** One Prepare for all of a coordinator's credits to a hot wallet in a wave would be about 11 for 1 at this size. It is the next step, and a rewrite of the participant and its recovery.
+**Not built.** One Prepare for all of a coordinator's credits to a hot wallet in a wave would, by our estimate, be about 11 for 1 at this size. It is the next step, and a rewrite of the participant and its recovery.
 
 ## Packets again
 
-A node's sockets, counted one by one, showed what the totals had hidden. Clients were over a third of its packets, and about half of those only acknowledged.
+A node's sockets, counted one by one, showed what the totals had hidden. Clients were over a third of its packets, and on one such link 504 of the 1,277 that it sent in a second only acknowledged.
 A pressed node now answers once a wave, and asks its clients to send no oftener. On 12 nodes at 400,000/s that took the median VM from 5,411 packets and 1.26 cores to 3,846 and 1.04.
 Replication was another third: every group proposed in nearly every turn. The longer linger halved the entries.
 
