@@ -25,7 +25,7 @@ pub struct Args {
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
     filter_mib: u32,
     /// A lane that is busier than this, in percent, lends groups to followers with less to do. 0 is never.
-    #[arg(long, env = "MERIDIAN_LEND_ABOVE", default_value_t = 60)]
+    #[arg(long, env = "MERIDIAN_LEND_ABOVE", default_value_t = 0)]
     lend_above: u16,
 }
 
