@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::time::Duration;
 
 use meridian_cluster::Reference;
+use meridian_fleet::LinkFault;
 use meridian_time::Span;
 use meridian_timekeeper::{
     Clock, Diagnostics, Fault, allow_creation, cluster, run_until_terminated,
@@ -71,6 +72,8 @@ pub fn master(args: MasterArgs) -> anyhow::Result<()> {
     })
 }
 
+const DELAY_MAX: Span = Span::from_secs(10);
+
 const FAULTS: &str = "\
 Faults of a node, a master or a reference:
   drift 150ppm         the clock runs fast, or slow if negative; 200ppm is within the design
@@ -78,6 +81,9 @@ Faults of a node, a master or a reference:
   stall 3s             the clock stands still while the process runs
   freeze 3s            clock and process both stand still, like a paused virtual machine
   heal                 ends every fault; a jump stays until the clock has resynchronised
+Faults of a node:
+  cut node1            its link to that one node silently carries nothing, either way
+  delay 20ms           what it sends to other nodes leaves this much later
 Faults of a master:
   lose-reference 30ms  it runs on its own clock, says so, and adds this to its error bound
   lie 5ms              it is off by this much, with its usual bound
@@ -96,7 +102,7 @@ pub struct FaultArgs {
     name: String,
     /// One of the faults below.
     kind: String,
-    /// A time such as 5ms or -3s, or a rate such as 150ppm.
+    /// A time such as 5ms or -3s, a rate such as 150ppm, or another node.
     #[arg(allow_hyphen_values = true)]
     amount: Option<String>,
     #[command(flatten)]
@@ -105,8 +111,31 @@ pub struct FaultArgs {
 
 pub fn fault(args: FaultArgs) -> anyhow::Result<()> {
     let FaultArgs { name, kind, amount, .. } = &args;
-    let fault = Fault::parse(kind, amount.as_deref()).map_err(|why| Usage(why.to_string()))?;
-    cluster::inject(&args.cluster.load()?, name, fault)?;
+    let file = args.cluster.load()?;
+    let fault = match (kind.as_str(), amount) {
+        ("cut", Some(other)) if other != name => {
+            LinkFault::Cut(other.clone()).inject(&file, name)?;
+            serde_json::json!({ "Cut": other })
+        }
+        ("cut", _) => return Err(Usage("`cut` takes the name of another node".into()).into()),
+        ("delay", _) => {
+            let delay = amount.as_ref().and_then(|it| meridian_timekeeper::parse_span(it).ok());
+            let delay = delay.filter(|it| (Span::from_micros(1)..=DELAY_MAX).contains(it));
+            let delay =
+                delay.ok_or_else(|| Usage(format!("`delay` takes a time up to {DELAY_MAX}")))?;
+            LinkFault::Delay(delay.to_duration()).inject(&file, name)?;
+            serde_json::json!({ "Delay": delay })
+        }
+        _ => {
+            let fault =
+                Fault::parse(kind, amount.as_deref()).map_err(|why| Usage(why.to_string()))?;
+            cluster::inject(&file, name, fault)?;
+            if fault == Fault::Heal && file.node(name).is_ok() {
+                LinkFault::Heal.inject(&file, name)?;
+            }
+            serde_json::json!(fault)
+        }
+    };
     let done = serde_json::json!({ "name": name, "fault": fault });
     args.output.print(&done, |_| format!("{name}: {kind} {}", amount.as_deref().unwrap_or("")))
 }

@@ -6,6 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use meridian_api::pb::CutLinksRequest;
 use meridian_cluster::{Change, ClusterFile, FILE_NAME, LocalLayout};
 use meridian_model::NodeId;
 use meridian_timekeeper::allow_creation;
@@ -231,9 +232,12 @@ impl Fleet {
     /// Drops all that the nodes `from` send to the nodes `to`, and the replies too if `both_ways`.
     /// It replaces earlier cuts made at `from`, so an empty `to` heals. Clients still reach them all.
     pub fn cut(&self, from: &[NodeId], to: &[NodeId], both_ways: bool) -> Result<()> {
+        let drop_to: Vec<_> = to.iter().copied().map(u32::from).collect();
+        let drop_from = if both_ways { drop_to.clone() } else { vec![] };
+        let request = CutLinksRequest { drop_to, drop_from, ..Default::default() };
         let surveyor = Surveyor::new(&self.cluster)?;
         for &node in from {
-            block_on(surveyor.client().cut_links(node, to, if both_ways { to } else { &[] }))?;
+            block_on(surveyor.client().cut_links(node, request.clone()))?;
         }
         Ok(())
     }

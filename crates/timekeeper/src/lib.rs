@@ -13,7 +13,9 @@ mod server;
 
 pub use clock::{Clock, ClockOptions, Reading, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};
-pub use meridian_clock::{Diagnostics, Doubt, Drift, Fault, Lie, SourceDiagnostics, ntp::Key};
+pub use meridian_clock::{
+    Diagnostics, Doubt, Drift, Fault, Lie, SourceDiagnostics, ntp::Key, parse_span,
+};
 pub use os::alarm::Alarm;
 pub use os::counter::raw_counter;
 pub use os::{precise, run_until_terminated};

@@ -166,15 +166,8 @@ impl Client {
         reply.await.map(drop)
     }
 
-    /// Makes `node` drop its frames to and from these peers, and no others.
-    pub async fn cut_links(
-        &self,
-        node: NodeId,
-        drop_to: &[NodeId],
-        drop_from: &[NodeId],
-    ) -> Result<(), Error> {
-        let widen = |nodes: &[NodeId]| nodes.iter().copied().map(u32::from).collect();
-        let request = pb::CutLinksRequest { drop_to: widen(drop_to), drop_from: widen(drop_from) };
+    /// Injects faults into the links of `node`. An empty request ends them.
+    pub async fn cut_links(&self, node: NodeId, request: pb::CutLinksRequest) -> Result<(), Error> {
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.cut_links(request).await
         });

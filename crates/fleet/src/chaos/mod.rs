@@ -23,7 +23,7 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::fleet::PATIENCE;
-use crate::{Findings, Fleet, Goal, Load, Surveyor, Traffic, disk};
+use crate::{Findings, Fleet, Goal, LinkFault, Load, Surveyor, Traffic, disk};
 use plan::{Loss, Trouble};
 
 /// A clock that was wrong stays so while its samples do, which is for eight polls.
@@ -95,7 +95,7 @@ impl Chaos<'_> {
         self.linger(0..longest);
         round.shuffle(&mut self.rng);
         // Links are mended through the nodes, so after they all answer again.
-        round.sort_by_key(|trouble| matches!(trouble, Trouble::Partition { .. }));
+        round.sort_by_key(Trouble::is_of_links);
         for trouble in &round {
             self.end(trouble)?;
             self.linger(0..100);
@@ -143,6 +143,7 @@ impl Chaos<'_> {
             Trouble::BadClock(name, fault) | Trouble::BadMaster(name, fault) => {
                 inject(self.fleet.cluster(), name, *fault)
             }
+            Trouble::BadLink(name, fault) => fault.inject(self.fleet.cluster(), name),
             Trouble::DiskFull(name) => self.fleet.fill_disk(name),
             Trouble::LoseDisk(name, Loss::Emptied) => self.fleet.kill(name),
             Trouble::LoseDisk(name, Loss::Rewound) => self.keep_copy(name),
@@ -181,6 +182,9 @@ impl Chaos<'_> {
             }
             Trouble::BadClock(name, _) | Trouble::BadMaster(name, _) => {
                 self.insist(|fleet| inject(fleet.cluster(), name, Fault::Heal))
+            }
+            Trouble::BadLink(name, _) => {
+                self.insist(|fleet| LinkFault::Heal.inject(fleet.cluster(), name))
             }
             Trouble::DiskFull(name) => {
                 self.stop_after_disk_trouble(name)?;

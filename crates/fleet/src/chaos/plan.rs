@@ -15,6 +15,8 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
+use crate::LinkFault;
+
 /// Retired nodes keep their ports, and only so many are reserved.
 const ADDITIONS_MAX: usize = 16;
 
@@ -28,6 +30,7 @@ pub enum Trouble {
         to: Vec<String>,
         one_way: bool,
     },
+    BadLink(String, LinkFault),
     /// The one machine whose clock is wrong.
     BadClock(String, Fault),
     BadMaster(String, Fault),
@@ -66,7 +69,7 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
         }
     }
     // Links are cut through the nodes, so before any of them is stopped.
-    round.sort_by_key(|trouble| !matches!(trouble, Trouble::Partition { .. }));
+    round.sort_by_key(|trouble| !trouble.is_of_links());
     round
 }
 
@@ -82,7 +85,7 @@ fn draw_one(
     let reference = active.map_or(any, |place| &cluster.references[place]).name.clone();
     let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
     let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
-    match (rng.random_range(0..23), liar) {
+    match (rng.random_range(0..26), liar) {
         (0..=2, _) => Trouble::Kill(victim),
         (3..=4, _) => Trouble::Pause(victim),
         (5..=7, _) => partition(rng, cluster, victim),
@@ -107,6 +110,7 @@ fn draw_one(
             1 => Trouble::Pause(reference),
             _ => Trouble::ForgetTime(reference),
         },
+        (23..=25, _) => bad_link(rng, cluster, victim),
         _ => resize(cluster, victim),
     }
 }
@@ -127,6 +131,15 @@ fn partition(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Troub
         to.truncate(1);
     }
     Trouble::Partition { from, to, one_way: rng.random() }
+}
+
+fn bad_link(rng: &mut SmallRng, cluster: &ClusterFile, victim: String) -> Trouble {
+    let others = cluster.active_nodes().map(|(_, node)| &node.name).filter(|&it| *it != victim);
+    let fault = match others.collect::<Vec<_>>().choose(rng) {
+        Some(&other) if rng.random_ratio(2, 3) => LinkFault::Cut(other.clone()),
+        _ => LinkFault::Delay(span(rng, 2e6, 2e8).to_duration()),
+    };
+    Trouble::BadLink(victim, fault)
 }
 
 /// Adds a node, or drains one if an earlier addition left one to spare.
@@ -187,6 +200,10 @@ impl Trouble {
         }
     }
 
+    pub fn is_of_links(&self) -> bool {
+        matches!(self, Self::Partition { .. } | Self::BadLink(..))
+    }
+
     /// The one process that it happens to.
     pub fn process(&self) -> Option<&str> {
         use Trouble::*;
@@ -195,6 +212,7 @@ impl Trouble {
                 Some(name)
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
+            BadLink(name, _) => Some(name),
             Partition { .. } | KillEverything | AddNode => None,
         }
     }
@@ -206,6 +224,8 @@ impl Trouble {
             Self::Pause(_) => "pause",
             Self::Partition { one_way: false, .. } => "partition",
             Self::Partition { one_way: true, .. } => "one-way-partition",
+            Self::BadLink(_, LinkFault::Cut(_)) => "cut-link",
+            Self::BadLink(..) => "delay",
             Self::BadClock(..) => "bad-clock",
             Self::BadMaster(..) => "bad-master",
             Self::ForgetTime(_) => "lost-time-file",
@@ -228,6 +248,7 @@ impl fmt::Display for Trouble {
             Self::BadClock(name, fault) | Self::BadMaster(name, fault) => {
                 write!(f, " {name} {fault:?}")
             }
+            Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
         }
     }
@@ -266,6 +287,6 @@ mod tests {
                 kinds.insert(trouble.kind());
             }
         }
-        assert_eq!(kinds.len(), 14, "{kinds:?}");
+        assert_eq!(kinds.len(), 16, "{kinds:?}");
     }
 }

@@ -86,6 +86,7 @@ pub struct Transport {
     slots: Box<[Slot]>,
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<Frame>>>,
+    injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
     runtime: Handle,
@@ -112,6 +113,7 @@ impl Transport {
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
+            injected_delay_micros: AtomicU64::new(0),
             period,
             copies: copy::Permits::default(),
             runtime: runtime.clone(),
@@ -134,11 +136,21 @@ impl Transport {
         self.peers.load_full()
     }
 
-    /// An injected fault: frames to some nodes and from some are dropped, until the next call.
-    pub fn cut(&self, to: &[NodeId], from: &[NodeId]) {
+    /// Injected faults: frames to some nodes and from some are dropped, and all that we send are late.
+    pub fn set_faults(&self, to: &[NodeId], from: &[NodeId], delay: Duration) {
         for peer in self.peers().iter() {
             self.slot(peer.id).cut_to.store(to.contains(&peer.id), Relaxed);
             self.slot(peer.id).cut_from.store(from.contains(&peer.id), Relaxed);
+        }
+        self.injected_delay_micros.store(delay.as_micros() as u64, Relaxed);
+    }
+
+    /// The same, beside those that there are.
+    pub fn add_faults(&self, to: &[NodeId], from: &[NodeId], delay: Duration) {
+        to.iter().for_each(|&node| self.slot(node).cut_to.store(true, Relaxed));
+        from.iter().for_each(|&node| self.slot(node).cut_from.store(true, Relaxed));
+        if !delay.is_zero() {
+            self.injected_delay_micros.store(delay.as_micros() as u64, Relaxed);
         }
     }
 
@@ -151,7 +163,8 @@ impl Transport {
         let from = Endpoint { node: self.credentials.me, lane: from_lane };
         let way = Way::new(direct);
         let frame = Frame { from, to, way, payload };
-        let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay);
+        let injected = Duration::from_micros(self.injected_delay_micros.load(Relaxed));
+        let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay + injected);
         let cut = self.slot(to.node).cut_to.load(Relaxed);
         let taken = match delay {
             None => false,

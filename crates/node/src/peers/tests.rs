@@ -223,17 +223,17 @@ fn a_peer_that_takes_nothing_costs_bounded_memory() {
 #[test]
 fn cuts_drop_frames_one_way_until_healed() {
     let [a, b] = pair(&Cluster::new(), Duration::ZERO);
-    a.transport.cut(&[1], &[]);
+    a.transport.set_faults(&[1], &[], Duration::ZERO);
     a.send(1, "not sent");
     b.reach(&a, "still heard");
     assert!(a.fetch(1, 1).is_err());
 
-    a.transport.cut(&[], &[]);
-    b.transport.cut(&[], &[0]);
+    a.transport.set_faults(&[], &[], Duration::ZERO);
+    b.transport.set_faults(&[], &[0], Duration::ZERO);
     a.send(1, "not received");
     until("the drop", || b.transport.counters.frames_dropped.load(Relaxed) == 1);
 
-    b.transport.cut(&[], &[]);
+    b.transport.set_faults(&[], &[], Duration::ZERO);
     assert_eq!(a.reach(&b, "healed"), Vec::<Bytes>::new());
 }
 
@@ -247,6 +247,17 @@ fn simulated_distance_delays_frames_and_keeps_their_order() {
         assert_eq!(b.next(), vec![number]);
         assert!(sent.elapsed() >= delay);
     }
+}
+
+#[test]
+fn an_injected_delay_outlasts_a_cut_that_is_added() {
+    let ([a, b], delay) = (pair(&Cluster::new(), Duration::ZERO), Duration::from_millis(200));
+    a.reach(&b, "connected");
+    a.transport.add_faults(&[], &[], delay);
+    a.transport.add_faults(&[2], &[2], Duration::ZERO);
+    let sent = Instant::now();
+    a.reach(&b, "late");
+    assert!(sent.elapsed() >= delay);
 }
 
 #[test]
@@ -331,7 +342,7 @@ fn a_relayed_frame_names_its_sender_and_skips_the_relays_lanes() {
 #[test]
 fn a_direct_frame_gets_both_ends_round_a_relay_that_loses_everything() {
     let [a, b, c] = in_a_line(&Cluster::new());
-    b.transport.cut(&[], &[0, 2]);
+    b.transport.set_faults(&[], &[0, 2], Duration::ZERO);
     until("an answer", || {
         a.send(2, "question");
         c.received.try_iter().for_each(|_| c.send_any_way(0, "answer"));

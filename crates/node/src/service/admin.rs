@@ -123,8 +123,13 @@ impl pb::admin_server::Admin for Admin {
         };
         let to: Vec<_> = call.get_ref().drop_to.iter().map(known).collect::<Result<_, _>>()?;
         let from: Vec<_> = call.get_ref().drop_from.iter().map(known).collect::<Result<_, _>>()?;
-        tracing::warn!(?to, ?from, "an injected fault: dropping frames");
-        self.0.transport.cut(&to, &from);
+        let delay = std::time::Duration::from_micros(call.get_ref().delay_micros.into());
+        tracing::warn!(?to, ?from, ?delay, "an injected fault of links");
+        if call.get_ref().add {
+            self.0.transport.add_faults(&to, &from, delay);
+        } else {
+            self.0.transport.set_faults(&to, &from, delay);
+        }
         Ok(Response::new(pb::CutLinksReply {}))
     }
 }
