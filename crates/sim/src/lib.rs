@@ -34,5 +34,6 @@ pub use run::{
 pub use shape::{Options, Safeguard, Shape};
 pub use timekeeping::run_timekeeping;
 pub use world::{
-    Call, CallId, Corruption, Costs, Cut, Fault, Hardware, Loss, Moment, Step, Weather, World,
+    Call, CallId, Corruption, Costs, Cut, Fault, Hardware, Loss, Moment, Sickness, Step, Weather,
+    World,
 };

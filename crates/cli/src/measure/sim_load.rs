@@ -3,10 +3,10 @@
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{anyhow, bail, ensure};
 use meridian_bench::{Config, Load, Mix, Report, Surge};
 use meridian_history::Trace;
-use meridian_sim::{Costs, Hardware, LoadRun, Shape};
+use meridian_sim::{Costs, Fault, Hardware, LoadRun, Shape};
 use meridian_time::Span;
 
 use crate::common::{Output, Usage};
@@ -70,6 +70,10 @@ pub struct Args {
     /// Cut a region's nodes off from the others.
     #[arg(long, value_name = "REGION,AT,SECONDS", value_delimiter = ',')]
     cut: Vec<f64>,
+    /// Make a node sick: loss=PERCENT of its packets, delay=MS, loops=COUNT on its one core, or
+    /// slow=PERCENT of the usual time for its work.
+    #[arg(long, value_name = "NODE,AT,SECONDS,KIND=AMOUNT", value_parser = sick)]
+    sick: Vec<(u16, Span, Fault)>,
 }
 
 /// The flags that `--large` has too.
@@ -81,6 +85,15 @@ pub struct Size {
 
 fn span_of(seconds: f64) -> Span {
     Span::from_nanos((seconds * 1e9) as i64)
+}
+
+fn sick(text: &str) -> anyhow::Result<(u16, Span, Fault)> {
+    let [node, at, length, sickness] = text.split(',').collect::<Vec<_>>()[..] else {
+        bail!("it has four parts");
+    };
+    let (node, length) = (node.parse()?, span_of(length.parse()?));
+    let sickness = sickness.parse().map_err(anyhow::Error::msg)?;
+    Ok((node, span_of(at.parse()?), Fault::Sick { node, sickness, length }))
 }
 
 impl Args {
@@ -153,6 +166,10 @@ impl Args {
             [region, at, length] => run.cut_region(region as u16, span_of(at), span_of(length)),
             _ => return Err(Usage("--cut takes REGION,AT,SECONDS".into()).into()),
         }
+        if self.sick.iter().any(|&(node, ..)| node >= size.nodes) {
+            return Err(Usage("there is no such node".into()).into());
+        }
+        run.faults.extend(self.sick.into_iter().map(|(_, at, fault)| (at, fault)));
         let report = run.run().map_err(|violation| anyhow!("{violation}"))?;
         output.print(&report, Report::to_string)?;
         ensure!(report.violations == 0, "a promise was broken");

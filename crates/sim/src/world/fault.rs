@@ -10,7 +10,8 @@ use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
-use super::{Cut, Event, Weather, World};
+use super::sickness::Ailment;
+use super::{Cut, Event, Sickness, Weather, World};
 use crate::dice::millis;
 use crate::disk::{Image, NodeDisk};
 
@@ -138,6 +139,12 @@ pub enum Fault {
     SlowCpu {
         node: NodeId,
         per_byte: Span,
+        length: Span,
+    },
+    /// It takes the place of any sickness that the node has.
+    Sick {
+        node: NodeId,
+        sickness: Sickness,
         length: Span,
     },
     /// Each byte that the node sends or receives really takes so long, and frames queue for it.
@@ -309,6 +316,9 @@ impl World {
             }
             Fault::SlowCpu { node, per_byte, length } => {
                 self.nodes[usize::from(node)].cpu_per_byte = (per_byte, now + length);
+            }
+            Fault::Sick { node, sickness, length } => {
+                self.nodes[usize::from(node)].ailment = Some(Ailment::new(sickness, now + length));
             }
             Fault::Starve { node, per_byte, length } => {
                 self.nodes[usize::from(node)].core.starve(per_byte, now + length);

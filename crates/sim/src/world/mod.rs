@@ -13,6 +13,7 @@ mod narrate;
 mod network;
 mod node;
 mod queue;
+mod sickness;
 mod store;
 mod twin;
 mod watch;
@@ -44,6 +45,7 @@ use network::Network;
 pub use network::{Cut, Weather};
 use node::Node;
 pub(crate) use queue::Queue;
+pub use sickness::Sickness;
 
 /// Round, so that a timestamp can be read against the trace by eye.
 pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
@@ -370,8 +372,8 @@ impl World {
         let region = |node: NodeId| self.topology.nodes[usize::from(node)].region;
         match (from == to, region(from) == region(to)) {
             (true, _) => micros(2),
-            (false, true) => self.lan_delay(),
-            (false, false) => self.lan_delay() + self.shape.wan_delay,
+            (false, true) => self.lan_delay() + self.sick_delay(from, to),
+            (false, false) => self.lan_delay() + self.sick_delay(from, to) + self.shape.wan_delay,
         }
     }
 

@@ -13,6 +13,7 @@ use meridian_time::{Span, Timestamp};
 use super::clocks::NodeClock;
 use super::cpu::{Core, Meter};
 use super::daemon::{Daemon, Write};
+use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
 use super::{Cut, Event, Fault, Loss, World};
@@ -47,6 +48,7 @@ pub struct Node {
     /// What a byte costs its lanes, and until when. Otherwise it is nothing.
     pub cpu_per_byte: (Span, Timestamp),
     pub core: Core,
+    pub ailment: Option<Ailment>,
 }
 
 impl Node {

@@ -92,7 +92,7 @@ impl World {
     }
 
     pub(super) fn run_api(&mut self, node: NodeId, index: u16, mut took: Span) -> Span {
-        let costs = self.hardware().costs;
+        let costs = self.costs_on(node);
         let mut work = self.daemon(node).api.threads.remove(&index).expect("the thread has work");
         let (mut requests, mut sockets) = (Vec::new(), BTreeSet::new());
         for (stream, message) in work.arrived {
@@ -188,8 +188,8 @@ impl World {
     }
 
     fn send_to_client(&mut self, stream: Stream, event: Event, after: Span) {
-        let delay = after + self.delay_on(stream);
         let link = (stream.node, Self::address_of_client(stream.client));
+        let delay = after + self.delay_on(stream) + self.sick_delay(link.0, link.1);
         let at = self.network.arrival_in_stream(link, self.now, delay);
         self.happen(at, Outside::ToClient(stream, event));
     }

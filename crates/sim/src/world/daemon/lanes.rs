@@ -97,7 +97,7 @@ impl World {
     }
 
     fn run_lane(&mut self, me: Endpoint, mut took: Span) -> Span {
-        let costs = self.hardware().costs;
+        let costs = self.costs_on(me.node);
         let lane = self.lane(me);
         (lane.is_due, lane.is_turning, lane.arrived) = (false, true, 0);
         for input in &lane.inbox {

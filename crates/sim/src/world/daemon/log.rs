@@ -71,7 +71,7 @@ impl World {
     }
 
     pub(super) fn run_log(&mut self, node: NodeId, waking: Span) -> Span {
-        let (costs, log) = (self.hardware().costs, &mut self.daemon(node).log);
+        let (costs, log) = (self.costs_on(node), &mut self.daemon(node).log);
         if !log.synced.is_empty() {
             for Write { lane, number, serial, .. } in std::mem::take(&mut log.synced) {
                 self.schedule_for(node, self.now + waking, Event::Written { lane, number, serial });
@@ -103,6 +103,6 @@ impl World {
 
     pub(super) fn run_saver(&mut self, node: NodeId, waking: Span) -> Span {
         self.daemon(node).log.unsaved_bytes -= BYTES_PER_SAVE;
-        waking + for_bytes(self.hardware().costs.kib_saved, BYTES_PER_SAVE)
+        waking + for_bytes(self.costs_on(node).kib_saved, BYTES_PER_SAVE)
     }
 }

@@ -49,10 +49,19 @@ pub enum Thread {
 pub enum Outside {
     Awake(Thread),
     Done(Thread),
-    Packet { from: NodeId, to: NodeId, packet: peers::Packet },
+    /// Busy loops give back the core that they took from that thread.
+    Yielded(Thread),
+    Packet {
+        from: NodeId,
+        to: NodeId,
+        packet: peers::Packet,
+    },
     ToNode(api::Stream, api::ToNode),
     ToClient(api::Stream, meridian_client::Event),
-    ClientTimer { client: usize, due: Timestamp },
+    ClientTimer {
+        client: usize,
+        due: Timestamp,
+    },
 }
 
 /// What happens within a process, and is void once that has crashed.
@@ -131,6 +140,11 @@ impl World {
         match event {
             Outside::Awake(thread) => self.ask_for_core(thread),
             Outside::Done(thread) => self.end_job(thread),
+            Outside::Yielded(thread) => {
+                let host = self.host_of(thread);
+                self.scheduler.hosts.entry(host).or_default().in_use -= 1;
+                self.fill_cores(host);
+            }
             Outside::Packet { from, to, packet } => self.take_packet(from, to, packet),
             Outside::ToNode(stream, message) => self.take_from_client(stream, message),
             Outside::ToClient(stream, event) => self.take_from_node(stream, event),
@@ -222,6 +236,8 @@ impl World {
     fn fill_cores(&mut self, host: Host) {
         let Hardware { cores: count, costs, .. } = self.hardware();
         loop {
+            let next = self.scheduler.hosts.get(&host).and_then(|it| it.waiting.front()?.node());
+            let count = if next.is_some_and(|node| self.is_crowded(node)) { 1 } else { count };
             let cores = self.scheduler.hosts.entry(host).or_default();
             let Some(thread) = cores.waiting.pop_front_if(|_| cores.in_use < count) else { return };
             let process = thread.node().and_then(|it| self.nodes[usize::from(it)].process.as_ref());
@@ -245,6 +261,11 @@ impl World {
             self.thread(thread).busy += took;
             self.scheduler.hosts.entry(host).or_default().in_use += 1;
             self.happen(self.now + took, Outside::Done(thread));
+            let lost = thread.node().map_or(Span::ZERO, |node| self.loops_after(node, took));
+            if lost > Span::ZERO {
+                self.scheduler.hosts.entry(host).or_default().in_use += 1;
+                self.happen(self.now + took + lost, Outside::Yielded(thread));
+            }
         }
     }
 

@@ -156,7 +156,7 @@ impl World {
     }
 
     pub(super) fn run_peers(&mut self, node: NodeId, mut took: Span) -> Span {
-        let costs = self.hardware().costs;
+        let costs = self.costs_on(node);
         let cost_of = |packet: &Packet| match packet {
             Packet::Call => costs.handshake,
             _ => costs.packet + for_bytes(costs.kib_sent, packet.bytes()),
