@@ -84,6 +84,10 @@ pub const REPAIR_OVERDUE: Span = ms(5_000);
 pub const LEADERLESS: Span = ms(5_000);
 /// A checkpoint that takes longer shows that the store is not keeping up.
 pub const SAVING_SLOW: Span = ms(1_000);
+/// A lane with a write this old that is not yet durable is handed no group...
+pub const DISK_SLOW: Span = ms(250);
+/// ...and with one this old it hands over its own, since reads of history wait for the disk too.
+pub const DISK_STALLED: Span = ms(500);
 /// How often replicas compare their digests.
 pub const COMPARING: Span = ms(2_000);
 /// A lane reads all its wallets in this long, to check them against their digests.

@@ -70,8 +70,8 @@ pub struct Args {
     /// Cut a region's nodes off from the others.
     #[arg(long, value_name = "REGION,AT,SECONDS", value_delimiter = ',')]
     cut: Vec<f64>,
-    /// Make a node sick: loss=PERCENT of its packets, delay=MS, loops=COUNT on its one core, or
-    /// slow=PERCENT of the usual time for its work.
+    /// Make a node sick: loss=PERCENT of its packets, delay=MS, loops=COUNT on its one core,
+    /// slow=PERCENT of the usual time for its work, disk=MS for each sync, or disk=hung.
     #[arg(long, value_name = "NODE,AT,SECONDS,KIND=AMOUNT", value_parser = sick)]
     sick: Vec<(u16, Span, Fault)>,
 }
@@ -92,8 +92,16 @@ fn sick(text: &str) -> anyhow::Result<(u16, Span, Fault)> {
         bail!("it has four parts");
     };
     let (node, length) = (node.parse()?, span_of(length.parse()?));
-    let sickness = sickness.parse().map_err(anyhow::Error::msg)?;
-    Ok((node, span_of(at.parse()?), Fault::Sick { node, sickness, length }))
+    let fault = match sickness.strip_prefix("disk=") {
+        Some("hung") => Fault::SlowDisk { node, length },
+        Some(millis) => {
+            Fault::SlowSyncs { node, by: span_of(millis.parse::<f64>()? / 1e3), length }
+        }
+        None => {
+            Fault::Sick { node, sickness: sickness.parse().map_err(anyhow::Error::msg)?, length }
+        }
+    };
+    Ok((node, span_of(at.parse()?), fault))
 }
 
 impl Args {

@@ -73,6 +73,7 @@ impl<B: Book> Group<B> {
             askers: vec![],
             kept: vec![],
             has_far_guest: false,
+            is_disk_stalled: false,
             stirred: false,
             lingering: false,
         };

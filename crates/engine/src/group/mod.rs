@@ -51,6 +51,8 @@ pub struct Group<B> {
     kept: Vec<(Endpoint, LedgerMessage)>,
     /// Whether the next entry has a Prepare for a coordinator in another region.
     has_far_guest: bool,
+    /// As of the last tick.
+    is_disk_stalled: bool,
     /// Whether it is in the engine's list for this turn.
     pub stirred: bool,
     /// Whether it is in the list of those that propose when the lane has lingered.
@@ -111,8 +113,14 @@ impl<B: Book> Group<B> {
     #[inline]
     pub fn page_in(&self, read: Read) -> Option<PagingIn> {
         let is_ours =
-            self.tenure.is_some() || self.damage.is_none() && !matches!(read, Read::Decision(_));
+            self.tenure.is_some() || self.is_readable() && !matches!(read, Read::Decision(_));
         is_ours.then(|| self.ledger.book.page_in(read))?
+    }
+
+    /// A follower whose disk has stalled sends readers on at once, and lets none wait for history.
+    #[inline]
+    fn is_readable(&self) -> bool {
+        self.damage.is_none() && (!self.is_disk_stalled || self.tenure.is_some())
     }
 
     /// See [`Book::prefetch_wallet`].
@@ -162,7 +170,7 @@ impl<B: Book> Group<B> {
     /// with no lease and no clock.
     #[inline]
     pub fn safe_at(&self, at: Timestamp) -> Option<&Ledger<B>> {
-        let is_sound = self.replica.has_rejoined() && self.damage.is_none() && self.is_trusted();
+        let is_sound = self.replica.has_rejoined() && self.is_readable() && self.is_trusted();
         (is_sound && at <= self.closed() && at <= self.ledger.safe_time()).then_some(&self.ledger)
     }
 
@@ -357,6 +365,7 @@ impl<B: Book> Group<B> {
 
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
+        self.is_disk_stalled = lane.is_disk_stalled();
         let mut has_compared = false;
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);

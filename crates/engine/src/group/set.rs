@@ -69,6 +69,10 @@ impl<D: Disk> Groups<D> {
     }
 
     fn drop_replica(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
+        // This waits for the disk, and whatever called for it will come again.
+        if lane.is_disk_stalled() {
+            return;
+        }
         let Some(mut group) = self.groups[id as usize].take() else { return };
         group.dissolve(lane);
         drop(group);
@@ -161,6 +165,7 @@ impl<D: Disk> Groups<D> {
     }
 
     pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
+        lane.unsynced.confirm(batch);
         while let Some((_, id)) = self.writing.pop_front_if(|(number, _)| *number <= batch) {
             if let Some(group) = self.stir(id) {
                 group.replica.persisted(lane, batch);
@@ -171,6 +176,8 @@ impl<D: Disk> Groups<D> {
     pub fn fetched(&mut self, lane: &mut Lane, id: GroupId, book: Option<D::Book>) {
         let (reader, disk) = (self.reader.clone(), self.disk.clone());
         if let Some(group) = self.stir(id) {
+            // To install it would hold up the lane. It stays staged for the next round.
+            let book = book.filter(|_| !lane.is_disk_stalled());
             let progress = lock(&disk).copy_progress(id);
             group.fetched(lane, reader, book, progress, |book| lock(&disk).install(id, book));
         }
@@ -249,6 +256,7 @@ impl<D: Disk> Groups<D> {
                 let wanted = placement.map_or(vec![], |it| it.wanted.clone());
                 ReplicaMessage::NoCopy { round, asked_at, wanted }
             }
+            ReplicaMessage::Create(_) if lane.is_disk_stalled() => return,
             ReplicaMessage::Create(replica) => return self.start_blank(lane, id, replica),
             ReplicaMessage::Report(report) => {
                 return self.hear_of_repair(lane, id, &report.members);
@@ -268,8 +276,8 @@ impl<D: Disk> Groups<D> {
 
     pub fn tick(&mut self, lane: &mut Lane) {
         // A handover disturbs the group's transfers for a moment, so they are spread out.
-        let mut handovers =
-            if lane.clock.is_ok() { 1 + self.hosted.len() / 32 } else { usize::MAX };
+        let can_wait = lane.clock.is_ok() && !lane.is_disk_stalled();
+        let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };
         let tenures = self.iter().filter_map(|group| group.tenure.as_ref());
         let backlog = tenures.map(|tenure| tenure.backlog(lane.now)).max();
         lane.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.now);
@@ -294,7 +302,7 @@ impl<D: Disk> Groups<D> {
         // commits, whose retries would feed the backlog.
         let is_slow = self.iter().any(|group| group.is_slow_to_save(lane.now));
         let passed = BACKLOGS.iter().find(|it| is_slow && lane.unsaved_bytes > it.0 * limit);
-        lane.books = passed.map_or(Books::Current, |it| it.1);
+        lane.books = passed.map_or(Books::Current, |it| it.1).max(lane.log_backlog());
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;
         self.each(|group| {
             let (waiting, saving) = group.unsaved_bytes();

@@ -8,6 +8,7 @@ mod lending;
 mod links;
 mod past;
 mod routes;
+mod unsynced;
 
 use std::collections::BTreeMap;
 
@@ -32,6 +33,7 @@ use links::Links;
 use past::Past;
 use routes::Routes;
 pub use routes::Sent;
+use unsynced::Unsynced;
 
 /// Where an answer goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,7 +42,7 @@ pub struct Caller {
     pub call: CallId,
 }
 
-/// How far the store has fallen behind. All but the first mean that a checkpoint is overdue too.
+/// How far the store has fallen behind. All but the first mean that a checkpoint or a sync is overdue too.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Books {
     Current,
@@ -71,6 +73,7 @@ pub struct Lane {
     /// What the books have yet to save. When it grows far past its limit, leaders take no new work.
     pub unsaved_bytes: u64,
     pub books: Books,
+    pub unsynced: Unsynced,
     /// Until then, one of its replicas counts as far behind its leader.
     catching_up_until: Monotonic,
     haste_after: Monotonic,
@@ -121,6 +124,7 @@ impl Lane {
             clock_well_at: Monotonic::ZERO,
             unsaved_bytes: 0,
             books: Books::Current,
+            unsynced: Unsynced::default(),
             catching_up_until: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             is_leaving: false,
@@ -175,6 +179,7 @@ impl Lane {
 
     pub fn end_turn(&mut self, effects: &mut Vec<Effect>) {
         if !self.batch.writes.is_empty() {
+            self.unsynced.add(&self.batch, self.now);
             let next = LogBatch { number: self.batch.number + 1, writes: vec![], sync: false };
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }

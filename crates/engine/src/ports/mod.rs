@@ -77,7 +77,7 @@ pub struct Limits {
     /// Client requests under way. More are refused with a hint of when to retry.
     pub requests: usize,
     /// Bytes, over all the lane's groups, applied since their checkpoints. Bounds memory and
-    /// the time to restart.
+    /// the time to restart. As many again may wait for a log that has stalled.
     pub unsaved_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,

@@ -43,7 +43,7 @@ impl Replica {
             self.poll(lane);
         }
         // A node that is unfit would only hand the group on, so it lets others try first.
-        let fit = lane.fitness() > Fitness::Unfit || orphaned;
+        let fit = lane.fitness() > Fitness::Unfit && !lane.is_disk_stalled() || orphaned;
         let log = &self.raft.raft.raft_log;
         let current = self.has_rejoined() && self.applied.index == log.committed;
         let is_due = lane.now >= self.election_at && !self.awaits_votes(lane);
@@ -107,6 +107,12 @@ impl Replica {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             return self.await_leader(lane);
         }
+        if lane.is_log_full() && !self.is_handing_over() {
+            lane.counters.leads_dropped += 1;
+            lane.note(self.group, self.term(), "stepping down: too much waits for the disk");
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            return self.await_leader(lane);
+        }
         self.abandon_overdue_handover(lane);
         self.log_mut().renew_allowance();
         let first_cached = self.raft.store().first_cached();
@@ -117,7 +123,9 @@ impl Replica {
             **voter == self.id || self.is_live(lane, **voter) && progress.is_some_and(is_near)
         };
         let near = self.members.voters.iter().filter(is_near).count();
-        self.raft.mut_store().hurried = near <= self.members.voters.len() / 2;
+        // In a hurry the lane itself waits for what it reads from the disk.
+        self.raft.mut_store().hurried =
+            near <= self.members.voters.len() / 2 && !lane.is_disk_stalled();
         for peer in self.members.all().filter(|&peer| peer != self.id) {
             let Some(progress) = self.raft.raft.prs().get(peer.0) else { continue };
             // Reading from disk for a peer that is far behind must not crowd out the present.

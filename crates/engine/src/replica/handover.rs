@@ -161,7 +161,7 @@ impl Replica {
         }
     }
 
-    fn is_handing_over(&self) -> bool {
+    pub(super) fn is_handing_over(&self) -> bool {
         self.raft.raft.lead_transferee.is_some()
     }
 

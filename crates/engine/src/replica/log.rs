@@ -140,10 +140,11 @@ impl Log {
         self.allowance.set((self.allowance.get() + bytes).min(CATCH_UP_ALLOWANCE));
     }
 
-    /// Forgets the data of applied entries that every follower has, or that are too far back.
-    pub fn evict(&mut self, applied: u64, everywhere: u64) {
+    /// Forgets the data of entries that every follower has, or that are too far back. Those up to
+    /// `spent` are applied and on disk.
+    pub fn evict(&mut self, spent: u64, everywhere: u64) {
         while let Some(oldest) = self.cache.front()
-            && oldest.index <= applied
+            && oldest.index <= spent
             && (oldest.index <= everywhere || self.cache_bytes > CACHE_BYTES)
         {
             self.cache_bytes -= cost(oldest.data.len());

@@ -2,7 +2,8 @@
 //! It knows nothing of what the entries mean.
 //!
 //! Writing is asynchronous. A leader's messages leave at once, so that its followers write while it
-//! does. Anyone else's wait until all that it has written so far is durable.
+//! does. Anyone else's wait until all that it has written so far is durable. A commit is a fact whichever
+//! disks it is on, so it is applied without waiting for our own.
 
 mod elections;
 mod fence;
@@ -95,7 +96,7 @@ pub struct Replica {
 }
 
 /// Builds Raft's state from a checkpoint and the log beside it. Returns too whether the log was of
-/// use. It is not if a copied checkpoint has overtaken it, and then it must be cleared on disk.
+/// use. It is not if the checkpoint has overtaken it, and then it must be cleared on disk.
 fn restore(
     group: GroupId,
     reader: EntryReader,
@@ -171,6 +172,7 @@ impl Replica {
         };
         replica.await_leader(lane);
         replica.start_anew(lane, replica.fence.incarnations.of(id.0));
+        lane.counters.checkpoints_ahead += u64::from(!log_kept && !entries.is_empty());
         if replica.is_blank() || !log_kept && !entries.is_empty() {
             replica.rewrite(lane);
         }
@@ -311,6 +313,9 @@ impl Replica {
         }
         self.send(lane, ready.take_messages());
         let committed = ready.take_committed_entries();
+        let persisted = self.raft.raft.raft_log.persisted;
+        lane.counters.applied_unsynced +=
+            committed.iter().rev().take_while(|entry| entry.index > persisted).count() as u64;
         if !committed.is_empty() && !self.has_rejoined() {
             lane.mark_catching_up();
         }
@@ -324,8 +329,9 @@ impl Replica {
         let changes_members =
             committed.iter().any(|entry| entry.entry_type == EntryType::EntryConfChange);
         let (number, mut messages) = (ready.number(), ready.take_persisted_messages());
-        let has_news = std::mem::take(&mut self.fence.is_changed);
-        let writes = ready.must_sync() || changes_members || has_news;
+        // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
+        let has_news = std::mem::take(&mut self.fence.is_changed) || changes_members;
+        let writes = ready.must_sync() || has_news;
         self.raft.advance_append_async(ready);
         if writes {
             let batch = lane.write(self.group, LogWrite::State(self.state()));
@@ -333,6 +339,8 @@ impl Replica {
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
         } else if let Some(newest) = self.unpersisted.back_mut() {
             newest.ready = number;
+            // Answers to heartbeats would pile up behind a disk that hangs. Any message may be lost.
+            newest.messages.truncate(IN_FLIGHT);
             newest.messages.append(&mut messages);
         } else {
             self.raft.on_persist_ready(number);
@@ -372,8 +380,8 @@ impl Replica {
         let first = self.raft.raft.raft_log.first_index();
         let fed = followers.filter(|(_, progress)| progress.next_idx >= first);
         let everywhere = fed.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX);
-        let applied = self.applied.index;
-        self.log_mut().evict(applied, everywhere);
+        let spent = self.applied.index.min(self.raft.raft.raft_log.persisted);
+        self.log_mut().evict(spent, everywhere);
     }
 
     fn send(&self, lane: &mut Lane, messages: Vec<Message>) {

@@ -25,7 +25,7 @@ pub type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
 
 const TWO_STRIKES: (&str, Plan) =
     ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum);
-const KINDS: [(&str, Plan); 30] = [
+const KINDS: [(&str, Plan); 31] = [
     ("fault: crash", Nemesis::crash),
     ("fault: stop with notice", Nemesis::stop),
     ("fault: whole-cluster restart", Nemesis::blackout),
@@ -36,6 +36,9 @@ const KINDS: [(&str, Plan); 30] = [
     ("fault: damaged log", Nemesis::damaged_log),
     ("fault: machine replaced", Nemesis::replace),
     ("fault: slow disk", Nemesis::slow_disk),
+    ("fault: slow syncs", |it, _, node, length| {
+        vec![Fault::SlowSyncs { node, by: it.dice.scaled(millis(2), millis(600)), length }]
+    }),
     ("fault: full disk", |_, _, node, length| vec![Fault::FullDisk { node, length }]),
     ("fault: crash inside the store", Nemesis::crash_in_store),
     ("fault: rotten run", Nemesis::rot_run),

@@ -119,8 +119,15 @@ pub enum Fault {
         lag: Span,
         length: Span,
     },
+    /// The disk does nothing for so long.
     SlowDisk {
         node: NodeId,
+        length: Span,
+    },
+    /// Each write of the log takes so much longer.
+    SlowSyncs {
+        node: NodeId,
+        by: Span,
         length: Span,
     },
     /// The real store's disk has no room for so long. If that ends the node, it is down for as long again.
@@ -309,6 +316,9 @@ impl World {
             }
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
+            }
+            Fault::SlowSyncs { node, by, length } => {
+                self.nodes[usize::from(node)].sync_lag = (by, now + length);
             }
             Fault::FullDisk { node, length } => self.fill_disk(node, length),
             Fault::CrashInStore { node, after, length } => {

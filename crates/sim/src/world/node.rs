@@ -44,6 +44,8 @@ pub struct Node {
     /// The time that it has saved as proved past, and when it next saves that.
     pub saved_past: (Proof, Timestamp),
     pub disk_stalled_until: Timestamp,
+    /// What each write of its log takes on top, and until when.
+    pub sync_lag: (Span, Timestamp),
     pub books_stuck_until: Timestamp,
     /// What a byte costs its lanes, and until when. Otherwise it is nothing.
     pub cpu_per_byte: (Span, Timestamp),
@@ -348,7 +350,8 @@ impl World {
     }
 
     pub(super) fn disk_free(&self, node: NodeId) -> Timestamp {
-        self.now.max(self.nodes[usize::from(node)].disk_stalled_until)
+        let Node { disk_stalled_until, sync_lag: (by, until), .. } = self.nodes[usize::from(node)];
+        disk_stalled_until.max(if self.now < until { self.now + by } else { self.now })
     }
 
     fn persist(&mut self, me: Endpoint, batch: LogBatch) {

@@ -6,7 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, SyncSender, TrySendError, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -21,10 +21,6 @@ use super::upkeep::Carry;
 use crate::cache::PAGE_BYTES;
 use crate::failure::Outcome;
 
-/// A lane that is this far ahead of a stalled disk waits for it.
-const QUEUED_JOBS_MAX: usize = 16_384;
-/// The queue is laid out whole at each start, and a simulation has many starts and short queues.
-const QUEUED_JOBS_MAX_WITHOUT_THREADS: usize = 256;
 /// A backlog is written in pieces, which bounds the frame's buffer.
 const FRAME_BYTES_MAX: usize = 4 << 20;
 
@@ -193,7 +189,8 @@ impl Scribe {
 }
 
 pub struct Writer {
-    jobs: SyncSender<Job>,
+    /// A lane must never wait here, so each bounds its own bytes in it. Every other sender waits for its job.
+    jobs: Sender<Job>,
     drive: Drive,
 }
 
@@ -206,11 +203,7 @@ enum Drive {
 impl Writer {
     pub(super) fn start(tail: Tail) -> io::Result<Self> {
         let has_threads = tail.log.host.has_threads();
-        let (jobs, queue) = sync_channel(if has_threads {
-            QUEUED_JOBS_MAX
-        } else {
-            QUEUED_JOBS_MAX_WITHOUT_THREADS
-        });
+        let (jobs, queue) = channel();
         let (lanes, waiting) = (Vec::new(), Vec::new());
         let scribe = Scribe { tail, queue, put_off: None, is_behind: false, lanes, waiting };
         if !has_threads {
@@ -234,14 +227,9 @@ impl Writer {
         true
     }
 
-    fn send(&self, mut job: Job) {
-        if let Drive::Thread(_) = self.drive {
-            return self.jobs.send(job).expect("the log's writer outlives its users");
-        }
-        while let Err(TrySendError::Full(unsent)) = self.jobs.try_send(job) {
-            self.step();
-            job = unsent;
-        }
+    fn send(&self, job: Job) {
+        let is_sent = self.jobs.send(job).is_ok();
+        assert!(is_sent || matches!(self.drive, Drive::Steps(_)), "the writer outlives its users");
     }
 
     pub fn persist(&self, batch: LogBatch, patience: Duration, persisted: Persisted) {

@@ -1,0 +1,67 @@
+//! What the lane has written and its disk has not yet confirmed.
+//!
+//! No commit waits for it while two other replicas are well. It only tells when the lead had better
+//! leave, and bounds what the lane keeps in memory meanwhile.
+
+use std::collections::VecDeque;
+
+use meridian_time::{Monotonic, Span};
+
+use super::Books;
+use crate::ports::{LogBatch, LogWrite};
+use crate::replica::cost;
+use crate::timing;
+
+#[derive(Default)]
+pub struct Unsynced {
+    /// The number of each batch, when it was written, and its bytes.
+    batches: VecDeque<(u64, Monotonic, u64)>,
+    bytes: u64,
+}
+
+impl Unsynced {
+    pub fn add(&mut self, batch: &LogBatch, now: Monotonic) {
+        let bytes = batch.writes.iter().map(|(_, write)| match write {
+            LogWrite::Append(entries) => entries.iter().map(|it| cost(it.data.len())).sum(),
+            _ => cost(0),
+        });
+        let bytes = bytes.sum();
+        self.batches.push_back((batch.number, now, bytes));
+        self.bytes += bytes;
+    }
+
+    pub fn confirm(&mut self, number: u64) {
+        while let Some((.., bytes)) = self.batches.pop_front_if(|it| it.0 <= number) {
+            self.bytes -= bytes;
+        }
+    }
+}
+
+impl super::Lane {
+    /// The age of the oldest write that is not yet durable.
+    pub fn disk_wait(&self) -> Span {
+        self.unsynced.batches.front().map_or(Span::ZERO, |&(_, at, _)| self.now - at)
+    }
+
+    /// Whether a call that waits for the disk might never return.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.disk_wait() > timing::DISK_STALLED
+    }
+
+    /// Whether the lane must add nothing to its log that it can do without. Until the disk has
+    /// stalled, the leaders' limits on unfinished work bound what can come.
+    pub fn is_log_full(&self) -> bool {
+        self.is_disk_stalled() && self.unsynced.bytes > self.config.limits.unsaved_bytes
+    }
+
+    /// A lane gives leads only to a peer that has been fit for a while, and is itself unfit well before
+    /// it wants to. So among disks that are slow alike nothing moves.
+    pub fn log_backlog(&self) -> Books {
+        match () {
+            () if self.is_log_full() => Books::Stuck,
+            () if self.is_disk_stalled() => Books::Overflowing,
+            () if self.disk_wait() > timing::DISK_SLOW => Books::Behind,
+            () => Books::Current,
+        }
+    }
+}
