@@ -8,8 +8,24 @@ groups:
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} shards have no serving leader, so their wallets cannot pay or be paid."
+          summary: "{{ $value }} shards have no leader that can commit, so their wallets cannot pay or be paid."
           action: "`meridian status` names the groups and what they wait for."
+
+      - alert: MeridianGroupsStopped
+        expr: meridian_groups_stopped > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "As {{ $labels.instance }} sees it, {{ $value }} of its groups take no transfers."
+          action: "`meridian status` names the groups and what they wait for. If it finds none, this node is cut off."
+
+      - alert: MeridianDiskHung
+        # The average sync says nothing of one that never ends.
+        expr: meridian_disk_wait_seconds > 10
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has hung for {{ $value | humanizeDuration }}. Its shards are one failure from stopping."
+          action: "See 'A disk is slow or hangs' in the runbook."
 
       - alert: MeridianNodeDown
         expr: up{job="meridian"} == 0

@@ -7,6 +7,7 @@
 mod batch;
 mod calls;
 mod failure;
+mod health;
 mod long;
 mod token;
 mod transit;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use meridian_cluster::Reference;
 use meridian_fleet::LinkFault;
+use meridian_fleet::disk::DiskFault;
 use meridian_time::Span;
 use meridian_timekeeper::{
     Clock, Diagnostics, Fault, allow_creation, cluster, run_until_terminated,
@@ -84,6 +85,8 @@ Faults of a node, a master or a reference:
 Faults of a node:
   cut node1            its link to that one node silently carries nothing, either way
   delay 20ms           what it sends to other nodes leaves this much later
+  slow-disk 100ms      each sync of its disk takes this much longer
+  hang-disk            whatever needs its disk waits, except reads from the page cache
 Faults of a master:
   lose-reference 30ms  it runs on its own clock, says so, and adds this to its error bound
   lie 5ms              it is off by this much, with its usual bound
@@ -112,6 +115,11 @@ pub struct FaultArgs {
 pub fn fault(args: FaultArgs) -> anyhow::Result<()> {
     let FaultArgs { name, kind, amount, .. } = &args;
     let file = args.cluster.load()?;
+    let delay = || {
+        let delay = amount.as_ref().and_then(|it| meridian_timekeeper::parse_span(it).ok());
+        let delay = delay.filter(|it| (Span::from_micros(1)..=DELAY_MAX).contains(it));
+        delay.ok_or_else(|| Usage(format!("`{kind}` takes a time up to {DELAY_MAX}")))
+    };
     let fault = match (kind.as_str(), amount) {
         ("cut", Some(other)) if other != name => {
             LinkFault::Cut(other.clone()).inject(&file, name)?;
@@ -119,19 +127,27 @@ pub fn fault(args: FaultArgs) -> anyhow::Result<()> {
         }
         ("cut", _) => return Err(Usage("`cut` takes the name of another node".into()).into()),
         ("delay", _) => {
-            let delay = amount.as_ref().and_then(|it| meridian_timekeeper::parse_span(it).ok());
-            let delay = delay.filter(|it| (Span::from_micros(1)..=DELAY_MAX).contains(it));
-            let delay =
-                delay.ok_or_else(|| Usage(format!("`delay` takes a time up to {DELAY_MAX}")))?;
+            let delay = delay()?;
             LinkFault::Delay(delay.to_duration()).inject(&file, name)?;
             serde_json::json!({ "Delay": delay })
         }
+        ("slow-disk", _) => {
+            let by = delay()?;
+            DiskFault::Slow(by.to_duration()).inject(&file, name)?;
+            serde_json::json!({ "SlowDisk": by })
+        }
+        ("hang-disk", None) => {
+            DiskFault::Hang.inject(&file, name)?;
+            serde_json::json!("HangDisk")
+        }
+        ("hang-disk", _) => return Err(Usage("`hang-disk` lasts until `heal`".into()).into()),
         _ => {
             let fault =
                 Fault::parse(kind, amount.as_deref()).map_err(|why| Usage(why.to_string()))?;
             cluster::inject(&file, name, fault)?;
             if fault == Fault::Heal && file.node(name).is_ok() {
                 LinkFault::Heal.inject(&file, name)?;
+                DiskFault::Heal.inject(&file, name)?;
             }
             serde_json::json!(fault)
         }

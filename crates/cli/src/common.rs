@@ -62,7 +62,8 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
 pub fn start_logging() {
     let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
         .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| meridian_node::LogOutput);
     // A full disk must not turn a lost log line into a panic.
     let logger = logger.log_internal_errors(false);
     if std::env::var("MERIDIAN_LOG_FORMAT").is_ok_and(|format| format == "json") {

@@ -37,7 +37,7 @@ enum Command {
     Down(local::DownArgs),
     /// Write a cluster file and keys for real hosts.
     Init(init::Args),
-    /// Show every node and master, and what keeps the cluster from being whole.
+    /// Show every node and master, and what keeps the cluster from being whole. Exits with 1 if a shard cannot commit.
     Status(status::Args),
     /// Add nodes, and move their share of the replicas to them.
     AddNode(resize::AddArgs),
@@ -60,7 +60,7 @@ enum Command {
     Master(clock::MasterArgs),
     /// Run one node: its clock, its shards' replicas and the API.
     Node(node::Args),
-    /// Break the clock of a running master or node, or heal it.
+    /// Break the clock, a link or the disk of a running process, or heal it.
     Fault(clock::FaultArgs),
     /// Tell the time from a region's masters, and say which of them are doubted and why.
     Clock(clock::ClockArgs),

@@ -1,6 +1,6 @@
 //! `meridian node`.
 
-use meridian_node::Options;
+use meridian_node::{LogOutput, Options};
 
 use crate::common::ClusterArg;
 
@@ -37,6 +37,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     // In every build, a broken promise stops the process and not just one of its threads.
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        LogOutput::drain();
         report(panic);
         std::process::abort();
     }));
@@ -47,5 +48,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         lend_above: Some(args.lend_above).filter(|&percent| percent > 0),
     };
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
-    match meridian_node::run(cluster, &args.name, options)? {}
+    LogOutput::start_queue()?;
+    let Err(error) = meridian_node::run(cluster, &args.name, options);
+    LogOutput::drain();
+    Err(error)
 }

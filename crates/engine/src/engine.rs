@@ -165,6 +165,7 @@ impl<D: Disk> Engine<D> {
             groups: self.groups.iter().map(|group| group.status(&self.lane)).collect(),
             quarantined: self.lane.quarantined.iter().map(|(&id, it)| (id, it.damage)).collect(),
             could_hand_over: self.groups.iter().any(|it| it.replica.could_hand_over(&self.lane)),
+            disk_wait: self.lane.disk_wait().to_duration(),
             requests_under_way: self.front.under_way() + self.next_batch.len(),
             load: self.lane.lending.burden().load,
             leaders: self.lane.routes.announced.clone(),

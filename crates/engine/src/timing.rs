@@ -88,6 +88,8 @@ pub const SAVING_SLOW: Span = ms(1_000);
 pub const DISK_SLOW: Span = ms(250);
 /// ...and with one this old it hands over its own, since reads of history wait for the disk too.
 pub const DISK_STALLED: Span = ms(500);
+/// A leader that has waited this long for a commit reports its group as stalled.
+pub const COMMIT_OVERDUE: Span = ms(1_000);
 /// How often replicas compare their digests.
 pub const COMPARING: Span = ms(2_000);
 /// A lane reads all its wallets in this long, to check them against their digests.

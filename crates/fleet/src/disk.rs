@@ -1,11 +1,35 @@
-//! What can happen to a data folder behind its node's back.
+//! What can happen to a disk or a data folder behind its node's back.
 
 use std::fs::File;
 use std::io::{ErrorKind, Result};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
+use meridian_api::pb::SickenDiskRequest;
+use meridian_cluster::ClusterFile;
 use meridian_model::scatter;
+
+use crate::{Surveyor, block_on};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFault {
+    /// Each sync takes so much longer.
+    Slow(Duration),
+    /// Nothing returns, except reads from the page cache.
+    Hang,
+    Heal,
+}
+
+impl DiskFault {
+    /// It replaces the last, and ends with the node's process.
+    pub fn inject(self, cluster: &ClusterFile, node: &str) -> anyhow::Result<()> {
+        let sync_micros = if let Self::Slow(by) = self { by.as_micros().try_into()? } else { 0 };
+        let request = SickenDiskRequest { sync_micros, hang: self == Self::Hang };
+        let node = cluster.node(node)?.0;
+        Ok(block_on(Surveyor::new(cluster)?.client().sicken_disk(node, request))?)
+    }
+}
 
 /// Removes a folder if it is there.
 pub fn erase(folder: &Path) -> Result<()> {

@@ -30,11 +30,11 @@ pub fn block_on<T>(call: impl Future<Output = T>) -> T {
 /// What to wait for. Each includes the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Goal {
-    /// Every group has a leader that serves.
+    /// Every group has a leader that serves, and can commit.
     Led,
     /// Every active node serves, too.
     Serving,
-    /// Every group votes on just the nodes that the file wants, and none of them is recovering or behind.
+    /// Every group votes on just the nodes that the file wants, and none of them is recovering, behind or on a hung disk.
     Whole,
     /// Every leader is the preferred one, or has the group on loan because that one is too loaded.
     Settled,
@@ -144,8 +144,23 @@ impl Survey<'_> {
         self.replicas(group).find(|(_, it)| it.role() == Role::Leader && it.term == newest)
     }
 
+    fn has_hung_disk(&self, node: u32) -> bool {
+        matches!(self.nodes.get(node as usize), Some(Ok(it)) if it.disk_hung)
+    }
+
+    /// Those that take no transfers, for whatever reason.
+    pub fn stopped_groups(&self) -> Vec<GroupId> {
+        let is_in_breach = |group| self.leader(group).is_some_and(|it| !it.1.breach.is_empty());
+        let is_stopped =
+            |&group: &GroupId| !self.group_reached(group, Goal::Led) || is_in_breach(group);
+        (0..self.cluster.groups).filter(is_stopped).collect()
+    }
+
     pub fn group_reached(&self, group: GroupId, goal: Goal) -> bool {
         let Some((leader, status)) = self.leader(group) else { return false };
+        if !status.can_commit(|node| self.has_hung_disk(node)) {
+            return false;
+        }
         let wanted = &self.topology.placement[group as usize].wanted;
         // A replica that has not yet heard of a removal would, after a restart, wait for that node.
         let in_step = |replica: &GroupStatus| {
@@ -159,6 +174,7 @@ impl Survey<'_> {
         };
         let whole = || {
             in_step(status)
+                && !wanted.iter().any(|&node| self.has_hung_disk(node.into()))
                 && self.damaged(group).all(|(node, _)| !wanted.contains(&node))
                 && wanted.iter().all(|&node| self.replica(node, group).is_some_and(in_step))
         };
@@ -180,6 +196,7 @@ impl Survey<'_> {
             let why = match &self.nodes[usize::from(id)] {
                 Err(why) => format!("does not answer: {why}"),
                 Ok(it) if !it.serving => format!("is not serving: {}", it.not_serving_because),
+                Ok(it) if goal >= Goal::Whole && it.disk_hung => it.disk_trouble.clone(),
                 Ok(it) if goal >= Goal::Whole && it.epoch < self.cluster.epoch => {
                     format!("still has epoch {} of the cluster file", it.epoch)
                 }
@@ -200,7 +217,7 @@ impl Survey<'_> {
         node_trouble.filter(|_| goal >= Goal::Serving).or_else(|| {
             let short = self.groups_short_of(goal);
             let lack = match goal {
-                Goal::Led | Goal::Serving => "have no leader",
+                Goal::Led | Goal::Serving => "have no leader that can commit",
                 Goal::Whole => "lack a replica or a leader",
                 Goal::Settled => "are not yet where the cluster file wants them",
             };
@@ -263,9 +280,11 @@ impl Survey<'_> {
                 format!(", with {done} of {all} MiB copied from {source}")
             });
             let role = if it.disputed { format!("disputed {role}") } else { role };
+            let role = if it.stalled { format!("stalled {role}") } else { role };
+            let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };
             let (name, term, last) = (self.name(node), it.term, it.last_index);
             let breach = if it.breach.is_empty() { "" } else { ", waiting for `meridian resume`" };
-            format!("{name} {role} in term {term} at entry {last}{copy}{breach}")
+            format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}")
         });
         let damaged = self.damaged(group).map(|(node, damage)| {
             format!("{} keeps damaged files in quarantine: {damage}", self.name(node))

@@ -26,6 +26,7 @@ pub fn on_sigterm(node: Arc<Node>) -> std::io::Result<()> {
             () = node.leave() => tracing::info!("stopped"),
             _ = sigterm.recv() => tracing::warn!("stopped in haste"),
         }
+        crate::LogOutput::drain();
         std::process::exit(0)
     });
     Ok(())

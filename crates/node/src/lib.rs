@@ -14,6 +14,7 @@ mod crew;
 mod host;
 mod lane;
 mod leave;
+mod log_output;
 mod observe;
 mod pace;
 mod past;
@@ -44,6 +45,7 @@ pub mod policy {
     pub use crate::service::LANES_PER_API_THREAD;
 }
 
+pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use start::{create, run};
 
@@ -72,6 +74,7 @@ struct Node {
     transport: Arc<peers::Transport>,
     clock: Clock,
     store: Store,
+    disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,
     ports: port::Ports,
     /// The wallets that it has memory for, over all its replicas.

@@ -11,6 +11,7 @@ use meridian_engine::Proof;
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Lanes;
+use crate::observe::DiskWatch;
 
 /// One small record, written in place. Its checksum covers the cluster's id as well.
 pub struct PastFile {
@@ -52,12 +53,13 @@ impl PastFile {
     }
 
     fn write(&self, file: &mut Option<File>, proof: Proof) -> io::Result<()> {
+        meridian_store::sickness::before_sync();
         let open = file.take().map_or_else(|| self.open(), Ok)?;
         open.write_all_at(&self.record(proof), 0)?;
         file.insert(open).sync_data()
     }
 
-    pub fn keep_saving(self, lanes: Arc<Lanes>) -> io::Result<()> {
+    pub fn keep_saving(self, lanes: Arc<Lanes>, watch: Arc<DiskWatch>) -> io::Result<()> {
         let (mut file, mut saved, mut is_failing) = (None, self.read(), false);
         let save = move || {
             loop {
@@ -66,7 +68,7 @@ impl PastFile {
                 if proved.time <= saved.time {
                     continue;
                 }
-                let written = self.write(&mut file, proved);
+                let written = watch.time(|| self.write(&mut file, proved));
                 match &written {
                     Ok(()) => saved = proved,
                     Err(_) if is_failing => {}

@@ -108,6 +108,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         transport,
         clock,
         store,
+        disk_watch: Arc::default(),
         access,
         ports,
         wallets_max,
@@ -119,7 +120,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     });
     let past = PastFile::new(&folder, &node.cluster.load().id);
     start_lanes(&node, &topology, stored, &crew, past.read())?;
-    past.keep_saving(node.lanes.clone())?;
+    past.keep_saving(node.lanes.clone(), node.disk_watch.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
     service::start(&node, api, api_tls.clone())?;

@@ -31,6 +31,7 @@ mod log;
 mod memory;
 mod quarantine;
 mod runs;
+pub mod sickness;
 mod stats;
 mod steps;
 mod store;

@@ -17,6 +17,7 @@ use rustix::io::{Errno, ReadWriteFlags, preadv2};
 use crate::cache::Patience;
 use crate::failure::{EXIT_DISK_FAILED, explain};
 use crate::host::{Access, File, Host, Kind};
+use crate::sickness::{before_access, before_sync, is_sick};
 
 const PIECE_BYTES: usize = 256 << 10;
 
@@ -67,6 +68,7 @@ impl Drop for Lock {
 
 impl Host for Linux {
     fn open(&self, path: &Path, access: Access) -> io::Result<Arc<dyn File>> {
+        before_access();
         let mut options = fs::File::options();
         options.read(true);
         let file = match access {
@@ -85,10 +87,12 @@ impl Host for Linux {
     }
 
     fn exists(&self, path: &Path) -> io::Result<bool> {
+        before_access();
         path.try_exists()
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<(PathBuf, Kind)>> {
+        before_access();
         let kind = |entry: &fs::DirEntry| match entry.file_type() {
             Ok(kind) if kind.is_file() => Kind::File,
             Ok(kind) if kind.is_dir() => Kind::Folder,
@@ -98,22 +102,27 @@ impl Host for Linux {
     }
 
     fn make_folder(&self, path: &Path) -> io::Result<()> {
+        before_access();
         fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        before_access();
         fs::rename(from, to)
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        before_access();
         fs::remove_file(path)
     }
 
     fn remove_folder(&self, path: &Path) -> io::Result<()> {
+        before_access();
         fs::remove_dir_all(path)
     }
 
     fn sync_folder(&self, folder: &Path) -> io::Result<()> {
+        before_sync();
         fs::File::open(folder)?.sync_all()
     }
 
@@ -168,7 +177,7 @@ fn advise(file: &fs::File, bytes: Range<u64>, advice: Advice) {
 
 impl File for fs::File {
     fn read(&self, buffer: &mut [u8], offset: u64, patience: Patience) -> io::Result<()> {
-        if patience != Patience::Wait {
+        if patience != Patience::Wait || is_sick() {
             let wanted = buffer.len();
             match preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
                 Ok(bytes) if bytes == wanted => return Ok(()),
@@ -176,17 +185,23 @@ impl File for fs::File {
                 Err(Errno::OPNOTSUPP | Errno::NOSYS) => {}
                 // A read that waits will meet any real error again.
                 _ if patience == Patience::CacheOnly => return Err(ErrorKind::WouldBlock.into()),
-                _ => advise(self, offset..offset + PIECE_BYTES as u64, Advice::WillNeed),
+                _ if patience == Patience::Wait => before_access(),
+                _ => {
+                    before_access();
+                    advise(self, offset..offset + PIECE_BYTES as u64, Advice::WillNeed)
+                }
             }
         }
         self.read_exact_at(buffer, offset)
     }
 
     fn read_some(&self, buffer: &mut [u8], offset: u64) -> io::Result<usize> {
+        before_access();
         self.read_at(buffer, offset)
     }
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        before_access();
         self.write_all_at(bytes, offset)
     }
 
@@ -195,18 +210,22 @@ impl File for fs::File {
     }
 
     fn truncate(&self, bytes: u64) -> io::Result<()> {
+        before_access();
         self.set_len(bytes)
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        before_sync();
         fs::File::sync_data(self)
     }
 
     fn sync_all(&self) -> io::Result<()> {
+        before_sync();
         fs::File::sync_all(self)
     }
 
     fn write_back(&self, offset: u64, bytes: usize) -> io::Result<()> {
+        before_access();
         let flags = libc::SYNC_FILE_RANGE_WAIT_BEFORE
             | libc::SYNC_FILE_RANGE_WRITE
             | libc::SYNC_FILE_RANGE_WAIT_AFTER;

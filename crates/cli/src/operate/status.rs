@@ -1,15 +1,18 @@
 //! `meridian status`: every process, and whatever keeps the cluster from being as its file says.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use meridian_api::pb::group_status::Role;
 use meridian_fleet::{Goal, Survey, Surveyor, running};
 use meridian_timekeeper::cluster::ask_references;
 use serde::Serialize;
 
 use crate::common::{ClusterArg, Output, table};
+
+/// A group that is only changing its leader has not stopped.
+const ELECTION: Duration = Duration::from_millis(1_500);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -30,7 +33,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum State {
-    /// Every group has a leader.
+    /// Every group has a leader that can commit.
     Led,
     /// Every node serves, too.
     Serving,
@@ -46,7 +49,11 @@ struct Report {
     nodes: Vec<NodeReport>,
     masters: Vec<MasterReport>,
     references: Vec<ReferenceReport>,
+    /// Or with one that cannot commit.
     groups_without_leader: usize,
+    /// The shards that take no transfers, for whatever reason, and one of their groups in words.
+    shards_stopped: u32,
+    stopped_example: Option<String>,
     /// What keeps the cluster from being settled.
     trouble: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -62,6 +69,8 @@ struct NodeReport {
     data_dir: PathBuf,
     serving: bool,
     not_serving_because: Option<String>,
+    /// If it is slow or hangs.
+    disk_trouble: Option<String>,
     retired: bool,
     error_bound_us: Option<u64>,
     /// The shards that it leads.
@@ -114,10 +123,17 @@ pub fn run(args: Args) -> Result<()> {
         };
         surveyor.wait_for(goal, Duration::from_secs(args.timeout_s.into()), |_| Ok(()))
     });
-    let survey = surveyor.survey();
+    let (began, mut survey) = (Instant::now(), surveyor.survey());
+    while args.wait.is_none() && !survey.stopped_groups().is_empty() && began.elapsed() < ELECTION {
+        std::thread::sleep(Duration::from_millis(100));
+        survey = surveyor.survey();
+    }
     let successor = surveyor.successor(&survey)?;
     let survey = successor.as_ref().map_or(survey, Surveyor::survey);
-    args.output.print(&report(&survey, args.groups)?, render)?;
+    let report = report(&survey, args.groups)?;
+    args.output.print(&report, render)?;
+    let stopped = report.shards_stopped;
+    ensure!(args.wait.is_some() || stopped == 0, "{stopped} shards cannot commit");
     waited
 }
 
@@ -141,6 +157,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 data_dir: it.data_dir.clone().into(),
                 serving: it.serving,
                 not_serving_because: (!it.serving).then(|| it.not_serving_because.clone()),
+                disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
                 leaders: it.shards_led,
                 groups_led: it.groups_led,
@@ -185,12 +202,15 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         .collect();
     let timeless = !references.is_empty() && !references.iter().any(|it| it.active);
     let timeless = timeless.then(|| "No reference is active, so every clock is widening.".into());
+    let stopped = survey.stopped_groups();
     Ok(Report {
         epoch: cluster.epoch,
         nodes: nodes.filter(|node| !node.retired || node.pid.is_some()).collect(),
         masters: masters.collect(),
         references,
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
+        shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
+        stopped_example: stopped.first().map(|&group| survey.describe(group)),
         trouble: survey.shortfall(Goal::Settled).or(timeless),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
@@ -202,6 +222,8 @@ fn render(report: &Report) -> String {
     }
     let nodes = report.nodes.iter().map(|it| {
         let state = it.not_serving_because.as_deref().unwrap_or("serving");
+        let state =
+            it.disk_trouble.as_ref().map_or(state.into(), |it| format!("{state}, and {it}"));
         [
             it.name.clone(),
             it.region.to_string(),
@@ -211,7 +233,7 @@ fn render(report: &Report) -> String {
             it.leaders.to_string(),
             it.replicas.to_string(),
             it.held.to_string(),
-            if it.retired { format!("retired; {state}") } else { state.to_owned() },
+            if it.retired { format!("retired; {state}") } else { state },
         ]
     });
     let masters = report.masters.iter().map(|it| {
@@ -236,12 +258,16 @@ fn render(report: &Report) -> String {
             groups.collect::<Vec<_>>().join(", ")
         );
     }
-    if report.groups_without_leader > 0 {
-        text += &format!("{} groups have no leader.\n", report.groups_without_leader);
+    if let Some(group) = &report.stopped_example {
+        text +=
+            &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);
     }
     let settled = match report.nodes.iter().map(|node| node.groups_borrowed).sum() {
         0 => "Every group is whole and led by its preferred node.".to_owned(),
         lent => format!("Every group is whole. Loaded nodes have lent {lent} to other leaders."),
     };
+    let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
+    let settled =
+        disks.fold(settled, |text, (name, trouble)| format!("{text} But {name} {trouble}."));
     text + report.trouble.as_ref().unwrap_or(&settled)
 }

@@ -193,7 +193,7 @@ fn a_group_with_no_sound_majority_stops_alone_and_says_so() {
                 && survey.replica(2, 0).is_some_and(|it| it.waiting_for == [0, 1])
         });
     }
-    let status = cluster.run("status").succeeds();
+    let status = cluster.run("status").fails(1, "shards cannot commit");
     assert!(status.contains("group 0 (stopped with no sound majority"), "{status}");
     assert!(status.contains("node1 has 1 damaged"), "{status}");
     assert!(cluster.metrics().contains("meridian_quarantined{damage=\"book\"} 1"));

@@ -140,8 +140,9 @@ impl Ran {
     }
 
     #[track_caller]
-    pub fn fails(self, code: i32, saying: &str) {
+    pub fn fails(self, code: i32, saying: &str) -> String {
         assert_eq!(self.0.status.code(), Some(code), "{}", self.said());
         assert!(self.said().contains(saying), "expected `{saying}` in: {}", self.said());
+        self.said()
     }
 }

@@ -20,6 +20,7 @@ mod observe;
 mod rebuilding;
 mod references;
 mod resizing;
+mod sick_disk;
 mod sources;
 mod spreading;
 mod write_off;

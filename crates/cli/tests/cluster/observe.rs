@@ -16,7 +16,7 @@ use crate::harness::{Cluster, Ran, eventually};
 const ALERTS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
 
 /// Looks again until `look` shows all of `wanted`, and returns what it showed.
-fn once_it_shows(wanted: &[&str], look: impl Fn() -> String) -> String {
+pub fn once_it_shows(wanted: &[&str], look: impl Fn() -> String) -> String {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let seen = look();
@@ -37,7 +37,7 @@ impl Cluster {
         curl(self, "https", "/metrics", &["--oauth2-bearer", &token(self, Role::Auditor)]).1
     }
 
-    fn health(&self) -> ServingStatus {
+    pub fn health(&self) -> ServingStatus {
         meridian_fleet::block_on(async {
             let bearer = Bearer::new(&token(self, Role::Auditor)).unwrap();
             let mut health = HealthClient::with_interceptor(channel(self).await, bearer);
@@ -46,7 +46,7 @@ impl Cluster {
     }
 
     /// The console's document, after its script has run.
-    fn console(&self) -> String {
+    pub fn console(&self) -> String {
         let profile = tempfile::tempdir().unwrap();
         let mut chromium = Command::new("chromium");
         chromium.args(["--headless", "--disable-gpu", "--disable-quic", "--no-first-run"]);

@@ -166,6 +166,18 @@ impl Client {
         reply.await.map(drop)
     }
 
+    /// Injects a fault into the disk of `node`. An empty request ends it.
+    pub async fn sicken_disk(
+        &self,
+        node: NodeId,
+        request: pb::SickenDiskRequest,
+    ) -> Result<(), Error> {
+        let reply = self.call_once(node, Effect::Writes, |mut to| async move {
+            to.admin.sicken_disk(request).await
+        });
+        reply.await.map(drop)
+    }
+
     /// Injects faults into the links of `node`. An empty request ends them.
     pub async fn cut_links(&self, node: NodeId, request: pb::CutLinksRequest) -> Result<(), Error> {
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {

@@ -430,6 +430,10 @@ impl<B: Book> Group<B> {
             on_loan: role == Role::Leader && replica.is_on_loan(lane, &self.effort),
             is_disputed: self.comparison.is_disputed,
             breach: self.ledger.state.breach,
+            is_stalled: match &self.tenure {
+                Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,
+                None => replica.is_unled(lane),
+            },
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What an engine tells of itself, for operators, metrics and the simulator's coverage report.
 
 use std::fmt;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, NodeId, WalletId};
@@ -81,6 +82,8 @@ pub struct GroupStatus {
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
     pub breach: Option<Breach>,
+    /// As far as this replica can tell, its group has lately been unable to commit.
+    pub is_stalled: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -90,6 +93,8 @@ pub struct Status {
     pub quarantined: Vec<(GroupId, Damage)>,
     /// Whether it leads a group that a peer could lead instead.
     pub could_hand_over: bool,
+    /// The age of its oldest write that is not yet durable.
+    pub disk_wait: Duration,
     pub requests_under_way: usize,
     /// As it tells its peers.
     pub load: Percent,

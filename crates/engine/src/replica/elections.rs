@@ -83,6 +83,14 @@ impl Replica {
         lane.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED
     }
 
+    /// For a replica that does not serve: whether it has long known of nobody who might.
+    pub fn is_unled(&self, lane: &Lane) -> bool {
+        match self.leads() {
+            true => !self.is_handing_over() && lane.now - self.led_since > timing::ORPHANED,
+            false => self.is_orphaned(lane),
+        }
+    }
+
     /// A learner does not, though its log may hold its promotion: whatever was committed with its
     /// help is on a majority of the other voters too.
     fn may_stand(&self, lane: &Lane) -> bool {

@@ -144,6 +144,7 @@ impl Chaos<'_> {
                 inject(self.fleet.cluster(), name, *fault)
             }
             Trouble::BadLink(name, fault) => fault.inject(self.fleet.cluster(), name),
+            Trouble::SickDisk(name, fault) => fault.inject(self.fleet.cluster(), name),
             Trouble::DiskFull(name) => self.fleet.fill_disk(name),
             Trouble::LoseDisk(name, Loss::Emptied) => self.fleet.kill(name),
             Trouble::LoseDisk(name, Loss::Rewound) => self.keep_copy(name),
@@ -185,6 +186,9 @@ impl Chaos<'_> {
             }
             Trouble::BadLink(name, _) => {
                 self.insist(|fleet| LinkFault::Heal.inject(fleet.cluster(), name))
+            }
+            Trouble::SickDisk(name, _) => {
+                self.insist(|fleet| disk::DiskFault::Heal.inject(fleet.cluster(), name))
             }
             Trouble::DiskFull(name) => {
                 self.stop_after_disk_trouble(name)?;

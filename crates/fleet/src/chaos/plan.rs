@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::LinkFault;
+use crate::disk::DiskFault;
 
 /// Retired nodes keep their ports, and only so many are reserved.
 const ADDITIONS_MAX: usize = 16;
@@ -37,6 +38,7 @@ pub enum Trouble {
     /// A reference is killed, and comes back without its file.
     ForgetTime(String),
     DiskFull(String),
+    SickDisk(String, DiskFault),
     LoseDisk(String, Loss),
     KillEverything,
     AddNode,
@@ -85,7 +87,7 @@ fn draw_one(
     let reference = active.map_or(any, |place| &cluster.references[place]).name.clone();
     let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
     let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
-    match (rng.random_range(0..26), liar) {
+    match (rng.random_range(0..29), liar) {
         (0..=2, _) => Trouble::Kill(victim),
         (3..=4, _) => Trouble::Pause(victim),
         (5..=7, _) => partition(rng, cluster, victim),
@@ -111,6 +113,8 @@ fn draw_one(
             _ => Trouble::ForgetTime(reference),
         },
         (23..=25, _) => bad_link(rng, cluster, victim),
+        (26..=27, _) => Trouble::SickDisk(victim, DiskFault::Hang),
+        (28, _) => Trouble::SickDisk(victim, DiskFault::Slow(span(rng, 1e7, 1e9).to_duration())),
         _ => resize(cluster, victim),
     }
 }
@@ -212,7 +216,7 @@ impl Trouble {
                 Some(name)
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
-            BadLink(name, _) => Some(name),
+            BadLink(name, _) | SickDisk(name, _) => Some(name),
             Partition { .. } | KillEverything | AddNode => None,
         }
     }
@@ -229,6 +233,8 @@ impl Trouble {
             Self::BadClock(..) => "bad-clock",
             Self::BadMaster(..) => "bad-master",
             Self::ForgetTime(_) => "lost-time-file",
+            Self::SickDisk(_, DiskFault::Hang) => "hung-disk",
+            Self::SickDisk(..) => "slow-disk",
             Self::DiskFull(_) => "full-disk",
             Self::LoseDisk(_, Loss::Emptied) => "empty-disk",
             Self::LoseDisk(_, Loss::Rewound) => "old-disk",
@@ -249,6 +255,7 @@ impl fmt::Display for Trouble {
                 write!(f, " {name} {fault:?}")
             }
             Self::BadLink(name, fault) => write!(f, " {name} {fault:?}"),
+            Self::SickDisk(name, DiskFault::Slow(by)) => write!(f, " {name} {by:?}"),
             _ => self.process().map_or(Ok(()), |name| write!(f, " {name}")),
         }
     }
@@ -287,6 +294,6 @@ mod tests {
                 kinds.insert(trouble.kind());
             }
         }
-        assert_eq!(kinds.len(), 16, "{kinds:?}");
+        assert_eq!(kinds.len(), 18, "{kinds:?}");
     }
 }

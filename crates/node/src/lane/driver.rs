@@ -81,7 +81,8 @@ impl Work for Driver {
         self.effects = effects;
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.engine.status(), self.callers.latencies);
-            let report = Report { status, latencies, turns: self.turns, busy: self.busy };
+            let report =
+                Report { status, latencies, turns: self.turns, busy: self.busy, made_at: turned };
             lane.report.send_replace(Some(Arc::new(report)));
         }
 

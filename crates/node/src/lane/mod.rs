@@ -39,6 +39,7 @@ pub struct Report {
     pub turns: u64,
     /// The time spent in turns.
     pub busy: Duration,
+    pub made_at: std::time::Instant,
 }
 
 #[derive(Default)]

@@ -50,6 +50,9 @@ pub async fn render(node: &Node) -> String {
         "How often its lanes start a batch of requests. At 0 everything goes at once.",
         node.lanes.period.get().0.to_duration().as_secs_f64(),
     );
+    let disk = node.disk_health(&survey);
+    let help = "The age of the oldest write that is not yet durable.";
+    page.gauge("disk_wait_seconds", help, disk.wait.as_secs_f64());
     clock(&mut page, node);
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);
@@ -134,7 +137,9 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
         survey.groups().filter(|group| group.breach.is_some()).count(),
     );
     let sharding = node.cluster.load().sharding();
-    let led = || survey.groups().filter(|group| group.role == Role::Leader);
+    let help = "Groups with a replica here that take no transfers, as far as this node can tell.";
+    page.gauge("groups_stopped", help, node.stopped_groups(survey));
+    let led = || survey.led();
     let shards: u32 = led().map(|group| sharding.shards_in(group.group)).sum();
     let wallets: u64 = led().map(|group| u64::from(group.wallets)).sum();
     let prepares: usize = led().map(|group| group.open_prepares).sum();

@@ -1,8 +1,10 @@
 //! What a node tells of itself. Nothing here runs unless somebody is looking.
 
 mod console;
+mod disk;
 pub mod http;
 mod metrics;
 mod status;
 
+pub use disk::DiskWatch;
 pub use status::{Latest, Survey};

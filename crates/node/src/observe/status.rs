@@ -13,11 +13,14 @@ use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
 use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
 
-use crate::Node;
+use super::disk::DiskHealth;
 use crate::lane::{Latencies, Report};
+use crate::{LogOutput, Node};
 
 /// How long a stuck lane, or a silent witness, may hold up the answer.
 const PATIENCE: Duration = Duration::from_millis(500);
+/// A lane that has not answered for this long is stuck, and so are its groups.
+const STALE: Duration = Duration::from_secs(2);
 /// Many clients ask for routes, and they share a survey this fresh.
 const RECENT: Duration = Duration::from_millis(100);
 
@@ -57,6 +60,20 @@ impl Survey {
 
     pub fn groups(&self) -> impl Iterator<Item = &GroupStatus> {
         self.lanes().flat_map(|lane| &lane.status.groups)
+    }
+
+    /// Each replica, and whether its group is stalled as far as this node can tell.
+    fn groups_and_stalls(&self) -> impl Iterator<Item = (&GroupStatus, bool)> {
+        self.lanes().flat_map(|lane| {
+            let is_stuck = lane.made_at.elapsed() > STALE;
+            lane.status.groups.iter().map(move |group| (group, group.is_stalled || is_stuck))
+        })
+    }
+
+    /// Those that it leads and can commit in.
+    pub fn led(&self) -> impl Iterator<Item = &GroupStatus> {
+        let led = self.groups_and_stalls().filter(|it| it.0.role == Role::Leader && !it.1);
+        led.map(|it| it.0)
     }
 
     pub fn quarantined(&self) -> impl Iterator<Item = (GroupId, Damage)> {
@@ -132,6 +149,21 @@ impl Node {
         .map_err(|refusal| refusal.to_string())
     }
 
+    pub(super) fn disk_health(&self, survey: &Survey) -> DiskHealth {
+        let log_wait = survey.lanes().map(|lane| lane.status.disk_wait).max();
+        self.disk_watch.health(log_wait.unwrap_or_default())
+    }
+
+    /// How many of the groups that belong here take no transfers, as far as it can tell.
+    pub(crate) fn stopped_groups(&self, survey: &Survey) -> usize {
+        let is_stopped = |&(group, is_stalled): &(&GroupStatus, bool)| {
+            // A replica that has moved away or is being rebuilt hears from no leader anyway.
+            let takes_part = group.voters.contains(&self.id) && group.role != Role::Damaged;
+            takes_part && (is_stalled || group.is_disputed || group.breach.is_some())
+        };
+        survey.groups_and_stalls().filter(is_stopped).count()
+    }
+
     /// The surest way to know whether the node gives timestamps is to ask it for one.
     pub(super) async fn serving(&self) -> Result<(), String> {
         self.readiness()?;
@@ -148,12 +180,13 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 22] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 23] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
             ("lane_busy_nanos", survey.lanes().map(|lane| lane.busy.as_nanos() as u64).sum()),
             ("requests_shed", self.lanes.shed.load(Relaxed)),
+            ("log_lines_lost", LogOutput::lines_lost()),
             ("tokens_refused", self.access.refused()),
             ("cluster_files_refused", self.files_refused.load(Relaxed)),
             ("peer_connections", peers.connections.load(Relaxed)),
@@ -180,7 +213,7 @@ impl Node {
         let (survey, serving) = tokio::join!(self.survey(), self.serving());
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
-        let led = || survey.groups().filter(|group| group.role == Role::Leader);
+        let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = survey.counters().into_iter().chain(self.own_counters(&survey));
         let over_limit = self.ports.refusals.totals().filter(|&(_, count)| count > 0);
         let over_limit = over_limit.map(|(name, count)| (format!("over_limit_{name}"), count));
@@ -189,7 +222,9 @@ impl Node {
             address: address(&source.name).unwrap_or_default(),
             ..master_status(source, &clock)
         };
-        let group_status = |it: &GroupStatus| group_status(it, self.store.copy_progress(it.group));
+        let group_status = |(it, stalled): (&GroupStatus, bool)| {
+            group_status(it, stalled, self.store.copy_progress(it.group))
+        };
         pb::NodeStatus {
             name: node.name.clone(),
             pid: std::process::id(),
@@ -201,7 +236,9 @@ impl Node {
             history_digest: cluster.history_digest(),
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
-            groups: survey.groups().filter(|_| with_groups).map(group_status).collect(),
+            disk_trouble: disk.trouble().unwrap_or_default(),
+            disk_hung: disk.is_hung(),
+            groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
             counters: counters.map(|(name, n)| (name.to_owned(), n)).chain(over_limit).collect(),
             requests_under_way: survey.requests_under_way() as u64,
@@ -236,7 +273,7 @@ fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterS
     }
 }
 
-fn group_status(group: &GroupStatus, copy: Option<CopyProgress>) -> pb::GroupStatus {
+fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) -> pb::GroupStatus {
     use pb::group_status::Role as Wire;
     let role = match group.role {
         Role::Damaged => Wire::Damaged,
@@ -267,6 +304,7 @@ fn group_status(group: &GroupStatus, copy: Option<CopyProgress>) -> pb::GroupSta
             bytes,
             total_bytes,
         }),
+        stalled,
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use meridian_api::pb;
 use meridian_cluster::{Error, Role};
 use meridian_engine::{Input, WRITE_OFF_DELAY};
 use meridian_model::NodeId;
+use meridian_store::sickness::{Sickness, sicken};
 use meridian_time::Span;
 use meridian_timekeeper::Clock;
 use tonic::{Request, Response, Status};
@@ -23,6 +25,15 @@ async fn wait_by_counter(clock: &Clock, mut left: Span) {
         tokio::time::sleep(left.to_duration()).await;
         let now = clock.read().counter;
         left = left - (now - std::mem::replace(&mut last, now)).max(Span::ZERO);
+    }
+}
+
+impl Admin {
+    fn allow_fault<T>(&self, call: &Request<T>) -> Result<(), Status> {
+        require(call, Role::Operator)?;
+        let refusal =
+            || Status::failed_precondition("the cluster file does not set `allow_faults`");
+        self.0.cluster.load().settings.allow_faults.then_some(()).ok_or_else(refusal)
     }
 }
 
@@ -106,17 +117,27 @@ impl pb::admin_server::Admin for Admin {
         Ok(Response::new(pb::OfferClusterFileReply { conflict }))
     }
 
+    async fn sicken_disk(
+        &self,
+        call: Request<pb::SickenDiskRequest>,
+    ) -> Result<Response<pb::SickenDiskReply>, Status> {
+        self.allow_fault(&call)?;
+        let sickness = match call.into_inner() {
+            pb::SickenDiskRequest { hang: true, .. } => Some(Sickness::Hung),
+            pb::SickenDiskRequest { sync_micros: 0, .. } => None,
+            slow => Some(Sickness::Slow(Duration::from_micros(slow.sync_micros.into()))),
+        };
+        tracing::warn!(?sickness, "an injected fault of the disk");
+        sicken(sickness);
+        Ok(Response::new(pb::SickenDiskReply {}))
+    }
+
     async fn cut_links(
         &self,
         call: Request<pb::CutLinksRequest>,
     ) -> Result<Response<pb::CutLinksReply>, Status> {
-        require(&call, Role::Operator)?;
+        self.allow_fault(&call)?;
         let cluster = self.0.cluster.load();
-        if !cluster.settings.allow_faults {
-            return Err(Status::failed_precondition(
-                "the cluster file does not set `allow_faults`",
-            ));
-        }
         let known = |&node: &u32| match NodeId::try_from(node) {
             Ok(id) if usize::from(id) < cluster.nodes.len() => Ok(id),
             _ => Err(Status::invalid_argument(format!("the cluster has no node {node}"))),

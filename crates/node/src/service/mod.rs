@@ -162,19 +162,23 @@ impl Api {
     }
 }
 
+/// The `Ledger` service is healthy while the node is of use as a front. The node as a whole is so only
+/// if its groups take transfers too.
 async fn report_health(node: Arc<Node>, reporter: HealthReporter) {
-    let mut reported = None;
+    let status = |is_well| if is_well { ServingStatus::Serving } else { ServingStatus::NotServing };
+    let (mut reported, mut reported_whole) = (None, None);
     loop {
         let now = node.readiness().is_ok();
         if reported.replace(now) != Some(now) {
-            let status = if now { ServingStatus::Serving } else { ServingStatus::NotServing };
-            for service in ["", ledger_server::SERVICE_NAME] {
-                reporter.set_service_status(service, status).await;
-            }
+            reporter.set_service_status(ledger_server::SERVICE_NAME, status(now)).await;
             match node.readiness() {
                 Ok(()) => tracing::info!("ready for requests"),
                 Err(why) => tracing::warn!(why, "not ready for requests"),
             }
+        }
+        let whole = now && node.stopped_groups(&node.recent_survey().await) == 0;
+        if reported_whole.replace(whole) != Some(whole) {
+            reporter.set_service_status("", status(whole)).await;
         }
         tokio::time::sleep(HEALTH_PERIOD).await;
     }

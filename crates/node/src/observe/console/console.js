@@ -186,7 +186,7 @@ function drawLoad() {
 }
 
 function drawShards(overview, groups) {
-  const states = ["healthy", "degraded", "leaderless"];
+  const states = ["healthy", "degraded", "stopped"];
   const region = (_, index) => {
     const own = groups.filter((group) => group.region === index);
     const tally = states.map((state) => [shardsThatAre(own, state), state]).filter(([shards]) => shards > 0);
@@ -204,13 +204,13 @@ const shardsThatAre = (groups, health) => sum(groups.filter((group) => group.hea
 function drawNodes({ nodes }, rates) {
   const row = (node) => html("tr", {},
     html("td", {}, node.name), html("td", {}, String(node.region)),
-    html("td", { class: node.trouble ? "bad" : "good" }, node.trouble ?? "serving"),
+    html("td", { class: node.trouble ? "bad" : node.disk ? "warn" : "good" }, node.trouble ?? node.disk ?? "serving"),
     [
       time(node.error_bound_us), whole(node.shards_led), rates?.cores.get(node.name)?.toFixed(2) ?? "–",
       node.resident_bytes ? `${whole(node.resident_bytes / 2 ** 20)} MiB` : "–",
     ].map((cell) => html("td", {}, cell)));
   const heads = ["node", "region", "state", "error bound", "shards led", "cores", "memory"];
-  const sorted = [...nodes].sort((a, b) => Boolean(b.trouble) - Boolean(a.trouble));
+  const sorted = [...nodes].sort((a, b) => Boolean(b.trouble ?? b.disk) - Boolean(a.trouble ?? a.disk));
   show("nodes", html("table", {}, html("tr", {}, heads.map((head) => html("th", {}, head))), sorted.map(row)));
 }
 
@@ -220,14 +220,15 @@ function announce(text, colour) {
 
 function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
   const some = (number, noun, what) => (number ? [`${whole(number)} ${noun}${number > 1 ? "s" : ""} ${what}`] : []);
-  const leaderless = shardsThatAre(groups, "leaderless");
+  const stopped = shardsThatAre(groups, "stopped");
   const troubles = [
-    ...some(leaderless, "shard", "without a leader"),
+    ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
+    ...some(nodes.filter((node) => node.disk).length, "node", "with a sick disk"),
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
   ];
-  announce(troubles.join(" · ") || "All is well", leaderless ? "bad" : troubles.length ? "warn" : "good");
+  announce(troubles.join(" · ") || "All is well", stopped ? "bad" : troubles.length ? "warn" : "good");
   const shards = whole(sum(groups.map((group) => group.shards)));
   show("about", `${nodes.length} nodes · ${shards} shards in ${whole(groups.length)} groups · epoch ${epoch} · served by ${served_by}`);
 }

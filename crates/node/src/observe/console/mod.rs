@@ -46,7 +46,8 @@ enum Health {
     Healthy,
     /// Serving, but short of a replica or led from abroad.
     Degraded,
-    Leaderless,
+    /// It has no leader, or one that cannot commit.
+    Stopped,
 }
 
 impl Console {
@@ -115,6 +116,7 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
         "name": node.name,
         "region": node.region,
         "trouble": (!status.serving).then_some(&status.not_serving_because),
+        "disk": Some(&status.disk_trouble).filter(|it| !it.is_empty()),
         "pid": status.pid,
         "error_bound_us": status.error_bound_nanos.map(|nanos| nanos as f64 / 1e3),
         "shards_led": status.shards_led,
@@ -164,16 +166,20 @@ fn health(topology: &Topology, statuses: &[Option<pb::NodeStatus>]) -> Vec<Healt
             }
         }
     }
+    let has_hung_disk =
+        |node: u32| matches!(statuses.get(node as usize), Some(Some(it)) if it.disk_hung);
     let judge = |(group, replicas): (u32, Vec<(NodeId, &pb::GroupStatus)>)| {
         let leaders = replicas.iter().filter(|(_, replica)| replica.role() == Role::Leader);
-        let Some(&(leader, _)) = leaders.max_by_key(|(_, replica)| replica.term) else {
-            return Health::Leaderless;
-        };
+        let leader = leaders.max_by_key(|(_, replica)| replica.term);
+        let pays = |it: &pb::GroupStatus| it.can_commit(has_hung_disk) && it.breach.is_empty();
+        let Some(&(leader, _)) = leader.filter(|it| pays(it.1)) else { return Health::Stopped };
         let in_step = |wanted: &NodeId| {
             let follows = |replica: &pb::GroupStatus| {
                 replica.role() == Role::Follower && replica.leader == Some(leader.into())
             };
-            *wanted == leader || replicas.iter().any(|(node, it)| node == wanted && follows(it))
+            !has_hung_disk((*wanted).into())
+                && (*wanted == leader
+                    || replicas.iter().any(|(node, it)| node == wanted && follows(it)))
         };
         let at_home =
             topology.nodes[usize::from(leader)].region == topology.sharding.home_region(group);
