@@ -17,7 +17,7 @@ struct Limits {
 }
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
-const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
+const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.7 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
@@ -105,6 +105,11 @@ impl Planner {
         } else if let Some(hands) = fewer.filter(|_| self.room_for >= self.patience) {
             self.gathered_for = Some(Duration::ZERO);
             self.deal(hands, load);
+            // The loads were weighed with hands. As they are, they would undo the move at once.
+            if hands == 0 {
+                self.lanes.iter_mut().for_each(|load| *load *= LANES_WITHOUT_HANDS);
+                self.sockets *= SOCKETS_WITHOUT_HANDS;
+            }
         }
         &self.workers
     }
@@ -191,6 +196,16 @@ mod tests {
             tries += usize::from(was_spread && !planner.uses_hands());
         }
         assert!((10..20).contains(&tries), "{tries} in a minute");
+    }
+
+    #[test]
+    fn lanes_that_fit_one_thread_stay_there_however_much_they_took_with_hands() {
+        let planner = &mut Planner::new(4, 4);
+        after(planner, 20, [0.25; 4]);
+        for _ in 0..200 {
+            after(planner, 1, [if planner.uses_hands() { 0.22 } else { 0.15 }; 4]);
+        }
+        assert_eq!((planner.uses_hands(), planner.patience), (false, PATIENCE_MIN));
     }
 
     #[test]
