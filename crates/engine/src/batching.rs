@@ -133,13 +133,19 @@ impl Batching {
     }
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
-    pub fn records_wait(&mut self) {
+    pub fn records_wait(&mut self) -> Monotonic {
         let at = self.next(self.period.sixteenths(8), self.period.linger());
-        self.propose_at.get_or_insert(at);
+        *self.propose_at.get_or_insert(at)
     }
 
+    /// The rest of its batch has come when the groups propose, and a decline that missed that entry
+    /// would cost the whole node another round. A short period leaves too little time for a hop.
     pub fn decline_waits(&mut self) {
-        self.decline_at.get_or_insert(self.now + self.period.linger().max(DECLINE_WAIT));
+        let at = match self.period.linger() {
+            linger if linger < DECLINE_WAIT => self.now + DECLINE_WAIT,
+            _ => self.records_wait(),
+        };
+        self.decline_at.get_or_insert(at);
     }
 
     /// Whether the payments that still lack their money are declined in this turn.
@@ -227,5 +233,16 @@ mod tests {
         turn(batching, 40_000, Load::default());
         batching.decline_waits();
         assert!(batching.proposes() && !batching.declines() && batching.wait() == DECLINE_WAIT);
+    }
+
+    #[test]
+    fn a_decline_shares_the_entry_of_its_batch() {
+        let batching = &mut Batching::default();
+        turn(batching, 30_400, BUSY);
+        batching.decline_waits();
+        turn(batching, 31_124, BUSY);
+        assert!(!batching.declines() && !batching.proposes());
+        turn(batching, 31_125, BUSY);
+        assert!(batching.declines() && batching.proposes());
     }
 }
