@@ -17,8 +17,10 @@ const PERIOD_MIN: Span = Span::from_micros(750);
 const PERIOD_MAX: Span = Span::from_millis(24);
 /// What a core's worth of load is worth in waiting.
 const PERIOD_PER_CORE: Span = Span::from_millis(5);
-/// Beyond this the lanes have threads of their own, and the work is in the requests and not the hops.
+/// Lanes that just outgrow one thread take far more than a core, for no more work. So more than a core
+/// counts only under a heavy load, and then as this much.
 const LOAD_MAX: Percent = 150;
+const HEAVY: Percent = 210;
 /// A batch of fewer requests saves less, and is waited for that much less.
 const BATCH_WORTHWHILE: i64 = 12;
 /// Even a node that is short of cores saves little by batches larger than this.
@@ -37,8 +39,15 @@ const DECLINE_WAIT: Span = Span::from_millis(1);
 pub struct Period(pub Span);
 
 impl Period {
+    /// A shorter period adds up to a half to the load, which must not bring the longer one back.
+    fn next(self, load: Load) -> Self {
+        let if_shorter = Load { node: load.node.saturating_add(load.node / 2), ..load };
+        Self::of(load).max(Self::of(if_shorter).min(self))
+    }
+
     pub fn of(load: Load) -> Self {
-        let worth = PERIOD_PER_CORE.as_micros() * i64::from(load.node.min(LOAD_MAX)) / 100;
+        let counted = if load.node > HEAVY { LOAD_MAX } else { load.node.min(100) };
+        let worth = PERIOD_PER_CORE.as_micros() * i64::from(counted) / 100;
         let rate = i64::from(load.requests_per_s);
         let for_load = worth.min(worth * (worth * rate) / (BATCH_WORTHWHILE * 1_000_000));
         let starved = i64::from(load.withheld.saturating_sub(WITHHELD_USUAL));
@@ -100,7 +109,7 @@ impl Batching {
         load: Load,
     ) {
         let middle = |it: Interval| Span::from_nanos((it.earliest + it.error_bound()).as_nanos());
-        (self.period, self.now) = (Period::of(load), now);
+        (self.period, self.now) = (self.period.next(load), now);
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
@@ -201,6 +210,25 @@ mod tests {
             [3_000, 12_000, 24_000]
         );
         assert_eq!(micros(900, 100_000, 60), 6_000);
+    }
+
+    #[test]
+    fn a_load_that_depends_on_the_period_does_not_make_it_flap() {
+        let mut period = Period::default();
+        let mut settled = |at_3_ms: Percent| {
+            let periods = [(); 5].map(|()| {
+                let node = match period.0.as_micros() {
+                    ..3_000 => at_3_ms * 14 / 10,
+                    3_000 => at_3_ms,
+                    _ => at_3_ms * 7 / 10,
+                };
+                period = period.next(Load { node, ..BUSY });
+                period.0.as_micros()
+            });
+            assert!(periods[2..].iter().all(|&it| it == periods[4]), "{periods:?}");
+            periods[4]
+        };
+        assert_eq!([55, 170, 230, 170, 35].map(&mut settled), [3_000, 3_000, 6_000, 3_000, 1_500]);
     }
 
     #[test]
