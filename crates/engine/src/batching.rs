@@ -99,6 +99,7 @@ pub struct Batching {
     start_at: Option<Monotonic>,
     propose_at: Option<Monotonic>,
     decline_at: Option<Monotonic>,
+    busy_until: Monotonic,
 }
 
 impl Batching {
@@ -113,12 +114,15 @@ impl Batching {
         self.time = clock.map_or(now - Monotonic::ZERO, middle);
     }
 
-    /// Whether this turn's requests start now, with any that have waited.
-    pub fn starts(&mut self, under_way: usize) -> bool {
-        match self.start_at {
-            Some(_) => take_due(&mut self.start_at, self.now),
-            None => under_way == 0 || self.period.0 == Span::ZERO,
+    /// Whether this turn's requests start now, with the `waiting` ones.
+    pub fn starts(&mut self, under_way: usize, waiting: usize) -> bool {
+        let is_due = take_due(&mut self.start_at, self.now);
+        // A busy lane that finishes a batch early would send the next request round all alone.
+        if is_due && waiting as i64 >= BATCH_WORTHWHILE {
+            self.busy_until = self.now + self.period.0;
         }
+        let is_idle = under_way == 0 && self.now >= self.busy_until;
+        is_due || self.start_at.is_none() && (is_idle || self.period.0 == Span::ZERO)
     }
 
     /// So many requests wait. Returns false if they are to start now after all.
@@ -235,16 +239,31 @@ mod tests {
     fn an_idle_lane_starts_at_once_and_a_busy_one_at_the_next_multiple_of_true_time() {
         let batching = &mut Batching::default();
         turn(batching, 30_100, Load::default());
-        assert!(batching.starts(9) && batching.proposes());
+        assert!(batching.starts(9, 0) && batching.proposes());
         turn(batching, 30_100, BUSY);
-        assert!(batching.starts(0) && !batching.starts(1) && batching.requests_wait(1));
+        assert!(batching.starts(0, 0) && !batching.starts(1, 0) && batching.requests_wait(1));
         assert_eq!(batching.wait().as_micros(), 2_900);
         turn(batching, 32_999, BUSY);
-        assert!(!batching.starts(0) && batching.requests_wait(BATCH_FULL - 1));
+        assert!(!batching.starts(0, 0) && batching.requests_wait(BATCH_FULL - 1));
         // However many are stuck behind a leader that is gone.
         turn(batching, 33_000, BUSY);
-        assert!(batching.starts(100_000) && batching.wait() == Span::MAX);
+        assert!(batching.starts(100_000, 0) && batching.wait() == Span::MAX);
         assert!(!batching.requests_wait(BATCH_FULL) && batching.room(0) == 0);
+    }
+
+    #[test]
+    fn a_lane_that_has_finished_a_full_batch_early_waits_for_the_next() {
+        for (waiting, starts_alone) in [(1, true), (40, false)] {
+            let batching = &mut Batching::default();
+            turn(batching, 29_000, BUSY);
+            assert!(batching.requests_wait(waiting));
+            turn(batching, 30_000, BUSY);
+            assert!(batching.starts(0, waiting));
+            turn(batching, 32_500, BUSY);
+            assert_eq!(batching.starts(0, 0), starts_alone);
+            turn(batching, 33_100, BUSY);
+            assert!(batching.starts(0, 0));
+        }
     }
 
     #[test]

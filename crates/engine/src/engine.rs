@@ -175,7 +175,7 @@ impl<D: Disk> Engine<D> {
 
     /// A request that is as much work as a page is a batch in itself, and does not wait for one.
     fn take_all(&mut self, inputs: impl IntoIterator<Item = Input<D::Book>>) {
-        let starts = self.lane.batching.starts(self.front.under_way());
+        let starts = self.lane.batching.starts(self.front.under_way(), self.next_batch.len());
         if starts {
             self.start_batch();
         }
