@@ -41,13 +41,12 @@ pub struct Period(pub Span);
 impl Period {
     /// A shorter period adds up to a half to the load, which must not bring the longer one back.
     fn next(self, load: Load) -> Self {
-        let if_shorter = Load { node: load.node.saturating_add(load.node / 2 * crate::knob!("sticky", 1) as u16), ..load };
+        let if_shorter = Load { node: load.node.saturating_add(load.node / 2), ..load };
         Self::of(load).max(Self::of(if_shorter).min(self))
     }
 
     pub fn of(load: Load) -> Self {
-        if crate::knob!("period", 0) > 0 { return Self(Span::from_micros(crate::knob!("period", 0))); }
-        let counted = if i64::from(load.node) > crate::knob!("heavy", HEAVY.into()) { LOAD_MAX } else { load.node.min(100) };
+        let counted = if load.node > HEAVY { LOAD_MAX } else { load.node.min(100) };
         let worth = PERIOD_PER_CORE.as_micros() * i64::from(counted) / 100;
         let rate = i64::from(load.requests_per_s);
         let for_load = worth.min(worth * (worth * rate) / (BATCH_WORTHWHILE * 1_000_000));
@@ -61,22 +60,22 @@ impl Period {
 
     /// How long a batch's records take to reach their groups, which then propose them.
     pub fn linger(self) -> Span {
-        Span::from_nanos(self.0.as_nanos() * crate::knob!("linger", 24) / 64)
+        self.sixteenths(6)
     }
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        Span::from_nanos(self.0.as_nanos() * crate::knob!("sync", 8) / 64)
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of a busy thread that turns lanes or serves peers.
     pub fn pace(self) -> Span {
-        Span::from_nanos(self.0.as_nanos() * crate::knob!("pace", 4) / 64)
+        self.sixteenths(1)
     }
 
     /// The same for a thread that serves clients, and the least time between a client's packets.
     pub fn client_pace(self) -> Span {
-        Span::from_nanos(self.0.as_nanos() * crate::knob!("cpace", 8) / 64)
+        self.sixteenths(2)
     }
 
     /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
@@ -119,7 +118,7 @@ impl Batching {
     pub fn starts(&mut self, under_way: usize, waiting: usize) -> bool {
         let is_due = take_due(&mut self.start_at, self.now);
         // A busy lane that finishes a batch early would send the next request round all alone.
-        if crate::knob!("busy", 1) > 0 && is_due && waiting as i64 >= BATCH_WORTHWHILE {
+        if is_due && waiting as i64 >= BATCH_WORTHWHILE {
             self.busy_until = self.now + self.period.0;
         }
         let is_idle = under_way == 0 && self.now >= self.busy_until;
@@ -148,7 +147,7 @@ impl Batching {
 
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
-        let at = self.next(self.period.sixteenths(crate::knob!("step", 8)), self.period.linger());
+        let at = self.next(self.period.sixteenths(8), self.period.linger());
         *self.propose_at.get_or_insert(at)
     }
 
@@ -156,7 +155,6 @@ impl Batching {
     /// would cost the whole node another round. A short period leaves too little time for a hop.
     pub fn decline_waits(&mut self) {
         let at = match self.period.linger() {
-            linger if crate::knob!("late", 0) > 0 => self.now + linger.max(DECLINE_WAIT),
             linger if linger < DECLINE_WAIT => self.now + DECLINE_WAIT,
             _ => self.records_wait(),
         };

@@ -31,7 +31,6 @@ impl SharedPeriod {
     /// It seldom changes, and a store at every turn would take the line from the readers' caches.
     pub fn set(&self, period: Period) {
         if self.get() != period {
- eprintln!("X {} period {}", crate::lane::wall(), period.0.as_micros());
             self.0.store(period.0.as_nanos(), Relaxed);
         }
     }
@@ -67,7 +66,6 @@ pub fn spawn_runtime(
     let handle = runtime.handle().clone();
     std::thread::Builder::new().name(name).spawn(move || {
         tighten_timers();
-        crate::lane::slice();
         runtime.block_on(std::future::pending::<()>());
     })?;
     Ok(handle)

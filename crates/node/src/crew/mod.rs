@@ -156,7 +156,7 @@ impl Crew {
         let mut ours: Vec<_> = locked.filter(|(seat, _)| is_ours(seat)).collect();
         let began = Instant::now();
         let mut now = began;
-        for _ in 0..meridian_engine::knob!("passes", PASSES as i64) {
+        for _ in 0..PASSES {
             for (seat, occupant) in &mut ours {
                 let Some(Occupant { work, due }) = occupant.as_mut() else { continue };
                 if seat.summoned.swap(false, SeqCst) || *due <= now {
@@ -188,12 +188,11 @@ impl Crew {
 
     fn work_as_hand(&self, worker: Worker, period: &SharedPeriod) {
         tighten_timers();
-        crate::lane::slice();
         self.gauge.watch_this_thread();
         let mut pacer = Pacer::default();
         loop {
             let (due, _) = self.round(worker);
-            pacer.rest(period.get().pace().to_duration() * meridian_engine::knob!("hpace", 4) as u32 / 4);
+            pacer.rest(period.get().pace().to_duration());
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
             {
@@ -247,7 +246,6 @@ impl Crew {
     }
 
     fn follow(&self, plan: &[Worker]) {
-        if self.seats.iter().zip(plan).any(|(s, w)| s.worker.load(SeqCst) != *w) { eprintln!("X {} plan {plan:?}", crate::lane::wall()); }
         self.seats.iter().zip(plan).for_each(|(seat, &worker)| self.assign(seat, worker));
     }
 

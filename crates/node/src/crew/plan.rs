@@ -84,12 +84,6 @@ impl Planner {
         for (load, new) in self.lanes.iter_mut().zip(newest).chain([(&mut self.sockets, sockets)]) {
             *load += (new - *load) * NEWEST;
         }
-        let fixed = meridian_engine::knob!("hands", -1);
-        if fixed >= 0 {
-            let own = meridian_engine::knob!("own", 0) as usize;
-            for (lane, w) in self.workers.iter_mut().enumerate() { *w = if fixed == 0 { 0 } else { lane % (fixed as usize + own) + 1 - own }; }
-            return &self.workers;
-        }
         let load = fullest(&self.workers, &self.lanes, self.sockets);
         let fewer = self.fewest_hands().filter(|&hands| hands < self.hands());
         self.room_for = if fewer.is_some() { self.room_for + period } else { Duration::ZERO };
@@ -112,7 +106,7 @@ impl Planner {
             self.gathered_for = Some(Duration::ZERO);
             self.deal(hands, load);
             // The loads were weighed with hands. As they are, they would undo the move at once.
-            if hands == 0 && meridian_engine::knob!("discount", 1) > 0 {
+            if hands == 0 {
                 self.lanes.iter_mut().for_each(|load| *load *= LANES_WITHOUT_HANDS);
                 self.sockets *= SOCKETS_WITHOUT_HANDS;
             }

@@ -44,7 +44,6 @@ pub struct Driver {
     batches: Vec<LogBatch>,
     has_replied: bool,
     turns: u64,
-    trace: String,
     busy: Duration,
 }
 
@@ -52,11 +51,9 @@ impl Work for Driver {
     fn turn(&mut self, began: Instant) -> Instant {
         let lanes = self.node.lanes.clone();
         let lane = &lanes.lanes[usize::from(self.me.lane)];
-        let before = (meridian_engine::knob!("slow", 0) > 1).then(super::usage);
         self.read_in_bulk();
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
-        let seen = (self.mail.inputs.len(), self.mail.frames.index.len(), self.mail.frames.bytes.len(), self.mail.submissions.iter().map(|it| it.weight).sum::<usize>());
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
         let now = (Instant::now(), clock.counter);
@@ -80,7 +77,6 @@ impl Work for Driver {
         }
 
         let turned = Instant::now();
-        let sent = effects.iter().filter(|it| matches!(it, Effect::Send { .. })).count(); let (all, persists) = (effects.len(), effects.iter().filter(|it| matches!(it, Effect::Persist(_))).count());
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
         if self.mail.status_wanted || self.turns == 0 {
@@ -94,14 +90,6 @@ impl Work for Driver {
         if took > SLOW_TURN {
             tracing::warn!(lane = self.me.lane, ?took, "a slow turn");
         }
-        if meridian_engine::knob!("slow", 0) > 0 && took > Duration::from_millis(4) {
-            let used = before.map(|b| { let a = super::usage(); [0, 1, 2, 3, 4].map(|i| a[i] - b[i]) });
-            eprintln!("X {} turn lane {} took {} seen {seen:?} cpu,min,maj,vol,invol {used:?}", super::wall(), self.me.lane, took.as_micros());
-        }
-        if meridian_engine::knob!("trace", 0) > 0 && super::wall() / 1000 % 1000 < 30 {
-            let mid = clock.interval.map_or(0, |it| it.earliest.as_nanos() / 1000);
-            self.trace += &format!("T {mid} n{} l{} took {} persisted,frames,bytes,reqs {seen:?} sent {sent} persists {persists} replies {}\n", self.me.node, self.me.lane, took.as_micros(), all - sent - persists);
-        } else if !self.trace.is_empty() { eprint!("{}", std::mem::take(&mut self.trace)); }
         self.turns += 1;
         self.busy += took;
         let due = if has_more { began } else { began + wait.to_duration().min(WAIT_MAX) };
@@ -138,7 +126,6 @@ impl Driver {
             batches: Vec::new(),
             has_replied: false,
             turns: 0,
-            trace: String::new(),
             busy: Duration::ZERO,
         }
     }

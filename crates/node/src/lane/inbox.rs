@@ -36,9 +36,9 @@ struct State<B> {
 /// frees, and the lane then reads them all in one sweep of memory.
 #[derive(Default)]
 pub struct Frames {
-    pub bytes: BytesMut,
+    bytes: BytesMut,
     /// The sender and the length of each.
-    pub index: Vec<(Endpoint, u32)>,
+    index: Vec<(Endpoint, u32)>,
 }
 
 impl Frames {

@@ -172,18 +172,3 @@ impl Lanes {
         reports
     }
 }
-
-pub fn wall() -> u128 { std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() }
-pub fn usage() -> [i64; 5] {
-    let mut u: libc::rusage = unsafe { std::mem::zeroed() };
-    unsafe { libc::getrusage(libc::RUSAGE_THREAD, &mut u) };
-    let cpu: Duration = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap();
-    [cpu.as_micros() as i64, u.ru_minflt, u.ru_majflt, u.ru_nvcsw, u.ru_nivcsw]
-}
-
-pub fn slice() {
-    let nanos = meridian_engine::knob!("slice", 0) as u64 * 1000;
-    let nice = unsafe { libc::nice(0) } as u32;
-    let attr: [u64; 6] = [48, 0, nice.into(), nanos, 0, 0];
-    if nanos > 0 { assert_eq!(unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &attr, 0) }, 0); }
-}

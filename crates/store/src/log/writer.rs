@@ -94,7 +94,6 @@ impl Tail {
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
         file.write(padded, offset).and_then(|()| file.sync_data()).in_file(path)?;
-        if self.log.host.now() - began > Duration::from_millis(4) { eprintln!("X {} sync took {} bytes {bytes} ready {} offset {offset}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros(), (self.log.host.now() - began).as_micros(), self.ready_bytes); }
         let counters = &self.log.counters;
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);
@@ -110,9 +109,7 @@ impl Tail {
         let is_full = u64::from(self.offset) >= self.log.file_bytes;
         let has_better = self.ready_bytes == 0 && self.log.files.has_spare();
         if is_full || has_better || self.log.is_condemned(self.file.number) {
-            let t = std::time::Instant::now();
             *self = Self::begin(self.log.clone(), self.file.number + 1, self.offset)?;
-            eprintln!("X {} turnover took {}", std::time::UNIX_EPOCH.elapsed().unwrap().as_micros(), t.elapsed().as_micros());
         }
         Ok(())
     }
