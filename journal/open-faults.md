@@ -12,7 +12,7 @@ No case here is known to lose data or give a wrong answer.
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
 
-- A write-off is a word that each replica keeps in memory and passes on. It could be one decision, made from one round of answers and written to the log.
+- Write-offs have since been [designed anew](write-offs.md), and are in the models. No review has attacked that design yet.
 - How far time may have gone beyond the last proof is guessed by each lane from its own counter, in `lane/past.rs`. A ceiling that nodes save *before* they answer
   above it, as the references do, would be a fact. Neither idea has been tried.
 
@@ -22,7 +22,6 @@ last mends are in no model. The next step should be a design and not another pat
 | seeds | what |
 |---|---|
 | 20044, 45060, 51332, 76844, 85460, 96356 | After a step back a node still refuses when the step and one second have passed, with 0.6 to 56 ms to go. A guess: once its peers resume, their proofs let its margin grow again. |
-| 36075 | A replica says that it was released, and its status is as before. Not looked into. |
 
 ## Other things
 - One wrong counter, together with a pause of 400 ms on another node, can stall three nodes for 2.1 s. The story is an ignored test in `sim/tests/clocks.rs`.

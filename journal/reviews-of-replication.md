@@ -336,3 +336,5 @@ f8ea61a is no gentler than the documents allow. [api.md](../docs/api.md#how-the-
 A client that knows one node which is dead but not retired is left alone. The old client's calls are still judged, and no check or limit changed. The new client escapes a cut that was aimed at the old one, for that cut's length.
 
 This round found lost data, so another is due. It made no run under load.
+
+The mends to write-offs from the fourth round to the sixth have since been replaced by [one design](write-offs.md).

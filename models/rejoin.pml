@@ -11,6 +11,9 @@
  * An old disk holds any prefix of the log, and has forgotten every later term, its vote and its
  * crash vector. The same disk may be put back more than once.
  *
+ * An operator's word names the nodes that have no copy at that moment. Its polls and its decision are
+ * later steps, so the word and every answer to it can be any amount late.
+ *
  * Left out: pre-votes, checkpoints, the follower's early commit, cluster files that
  * differ, the entry that adds a learner, and forgetting a removed replica's incarnation. An erased
  * replica is one that never speaks again.
@@ -51,11 +54,14 @@
 #ifndef LOSSES
 #define LOSSES 0   /* Nodes that go for good, whatever the limit on disks. */
 #endif
-#ifndef MINORITY_WRITE_OFF
-#define MINORITY_WRITE_OFF 0 /* 1: the write-off is of a minority. It only ends recoveries, and nobody takes over. */
+#ifndef RETURNS
+#define RETURNS 0  /* 1: those come back blank once they have been written off. */
 #endif
-#ifndef BLANK_WRITE_OFF
-#define BLANK_WRITE_OFF 0 /* 1: a recovering replica may be told to do without a blank one, which is filled later. */
+#ifndef WORDS
+#define WORDS 0    /* Write-offs, each given to one replica. */
+#endif
+#ifndef FOLLOWERS_ARE_TOLD
+#define FOLLOWERS_ARE_TOLD 1 /* 0: only a recovering replica is given one. */
 #endif
 #ifndef VICTIMS
 #define VICTIMS 255 /* The nodes that faults may strike, one bit each. */
@@ -67,7 +73,7 @@
 #define CUT_OFF 0    /* The nodes that never stand, and after a calm hear nobody from the first old disk on. */
 #endif
 #ifndef STARTS
-#define STARTS (RESTARTS + REWINDS + WIPES + 2 * TWINS) /* The highest incarnation. */
+#define STARTS (RESTARTS + REWINDS + WIPES + RETURNS + 2 * TWINS) /* The highest incarnation. */
 #endif
 
 #define NODES (N + MOVES)
@@ -101,15 +107,17 @@ typedef Replica {
 #ifdef NO_CRASH_VECTORS
     byte nominees;       /* Learners whose promotion is in a reported log, which it then asks too. */
 #endif
-#if BLANK_WRITE_OFF
-    byte excused;        /* The nodes that it has been told are blank, until it hears a leader. */
+#if WORDS
+    byte word;           /* The nodes that a write-off names, until it is decided or its view ends. */
+    byte asked;          /* Who has answered in that word's round. */
+    bool outranked;
 #endif
     byte bar;            /* It supports no log of lower rank. */
     byte salvaged        /* The voters that a write-off left it. */
 }
 Replica on[PROCESSES];
 
-byte restarts, rewinds, wipes, losses;
+byte restarts, rewinds, wipes, losses, words;
 byte used[NODES];        /* Incarnations are random in part, so no two are equal. */
 byte bad;                /* Nodes that count against the limit on disks. */
 byte replaced;           /* Nodes that the group has been whole without. */
@@ -126,14 +134,19 @@ hidden byte i, j, k, ok;
 #define electorate(r) (on[r].salvaged -> on[r].salvaged : applied(r))
 #define logged(r) on[r].voters[on[r].length]
 #define own(r) on[r].vector[node(r)]
-#define named (MINORITY_WRITE_OFF && written_off -> gone : 0)
-#if BLANK_WRITE_OFF
-#define awaited(r) (on[r].newest & ~on[r].excused)
-#define excuse(r, nodes) on[r].excused = nodes
+#if WORDS
+#define must_ask(r, p) (on[r].word && !((on[r].word | on[r].asked) & flag(p)))
+#define forget_word(r) on[r].word = 0; on[r].asked = 0; on[r].outranked = false
 #else
-#define awaited(r) (on[r].newest & ~named)
-#define excuse(r, nodes) skip
+#define must_ask(r, p) false
+#define forget_word(r) skip
 #endif
+#ifdef WORD_OUTLIVES_VIEW
+#define end_view(r) on[r].asked = 0; on[r].outranked = false
+#else
+#define end_view(r) forget_word(r)
+#endif
+#define outranks(p, r) (rank(p) > rank(r) || rank(p) == rank(r) && p < r)
 #define takes_part(r) (on[r].role != recovering && on[r].role != absent)
 #define is_behind(r) (on[r].role == recovering || on[r].bar > 0)
 #define is_established(r) (on[r].role == leader && on[r].commit == on[r].length && \
@@ -171,7 +184,16 @@ inline cut_log(who, keep) {
 
 /* Takes the lowest free incarnation above `floor`. Without one it stays down. */
 inline start(who, floor) {
-    step_down(who); forget_reports(who); on[who].bar = 0; on[who].salvaged = 0; excuse(who, 0);
+    step_down(who); forget_reports(who); on[who].bar = 0; on[who].salvaged = 0; end_view(who);
+#if WORDS && !defined(WORD_OUTLIVES_VIEW)
+    /* Its next answer shows another life, so a word that still needs one is as good as void. */
+    for (i : 0 .. NODES - 1) {
+        if
+        :: on[i].word && !((on[i].word | on[i].asked) & flag(who)) -> forget_word(i)
+        :: else
+        fi
+    }
+#endif
     k = floor + 1;
     do
     :: k <= STARTS && (used[node(who)] & 1 << k) -> k++
@@ -205,7 +227,7 @@ inline merge(who, from) {
     for (j : 0 .. NODES - 1) {
         if
         :: on[from].vector[j] > on[who].vector[j] && j != node(who) ->
-            on[who].vector[j] = on[from].vector[j]; excuse(who, on[who].excused & ~(1 << j));
+            on[who].vector[j] = on[from].vector[j];
             if
             :: on[who].role == leader ->
                 on[who].counted = on[who].counted & ~(1 << j); on[who].news = on[who].news | 1 << j
@@ -243,14 +265,16 @@ inline check_caught_up(who) {
 inline rejoin(who, highest, best) {
     if
     :: on[who].role == recovering ->
-        on[who].role = follower; hear(who, highest);
+        on[who].role = follower; on[who].bar = 255; hear(who, highest);
 #ifndef VOTE_IN_SAME_TERM
         on[who].vote = (on[who].vote == NOBODY -> node(who) : on[who].vote)
 #endif
     :: else
     fi;
-#ifndef NO_BAR
-    on[who].bar = best;
+#ifdef NO_BAR
+    on[who].bar = 0;
+#else
+    on[who].bar = min(on[who].bar, best);
 #endif
     check_caught_up(who)
 }
@@ -289,20 +313,20 @@ inline try_win(r) {
         assert(!(elected & 1 << on[r].term));                 /* One leader a term. */
         assert(on[r].term < safe_term || holds(r, safe_length)); /* Nothing committed is lost. */
         elected = elected | 1 << on[r].term;
-        on[r].role = leader; on[r].counted = 0; on[r].news = (1 << NODES) - 1
+        on[r].role = leader; on[r].counted = 0; on[r].news = (1 << NODES) - 1; end_view(r)
     :: else
     fi
 }
 
 /* Whether r has every report that it needs, in `ok`, and the best voter's log, in `k`. */
-inline weigh_reports(r) {
+inline weigh_reports(r, named) {
     ok = on[r].newest != 0; k = 0;
     for (i : 0 .. NODES - 1) {
         if
 #ifdef NO_CRASH_VECTORS
         :: ((on[r].newest | on[r].nominees) & 1 << i) && i != node(r) ->
 #else
-        :: (awaited(r) & 1 << i) && i != node(r) ->
+        :: (on[r].newest & ~named & 1 << i) && i != node(r) ->
 #endif
 #ifndef ONE_ANSWER_IS_ENOUGH
             ok = ok && on[r].reports[i] > 0;
@@ -312,20 +336,16 @@ inline weigh_reports(r) {
         fi
     }
 #ifndef ASKS_ONLY_VOTERS
-    /* The group may be elsewhere if few of these voters are wanted, or during a write-off if any is not. */
-    ok = ok && ((WANTED & ~on[r].answered & ~flag(r) & ~named) == 0 ||
-#ifndef MINORITY_WRITE_OFF_ASKS_ONLY_VOTERS
-        !((on[r].newest & named) && (on[r].newest & ~WANTED)) &&
-#endif
+    /* The group may be elsewhere if few of these voters are wanted. A write-off has asked everywhere. */
+    ok = ok && (named || (WANTED & ~on[r].answered & ~flag(r)) == 0 ||
         2 * count(WANTED & on[r].newest) > max(N, count(on[r].newest)))
 #endif
 }
 
-/* After a write-off, only the terms that a survivor knows of are bound to have one leader. */
-inline forget_lost_terms(r) {
+/* The highest term that a survivor knows of, in `j`. */
+inline surviving_term() {
     j = 0;
     for (i : 0 .. NODES - 1) { j = ((gone & 1 << i) -> j : max(j, on[i].term)) }
-    hear(r, j); elected = elected & (2 << j) - 1; safe_term = j + 1
 }
 
 /* What process r does to, or asks of, its peer p. */
@@ -357,7 +377,7 @@ end:
             meet(r, p);
             if
             :: ok ->
-                hear(p, on[r].term); step_down(p); on[p].salvaged = 0; excuse(p, 0);
+                hear(p, on[r].term); step_down(p); on[p].salvaged = 0; end_view(p);
                 if
                 :: rank(p) <= rank(r) ->
                     for (i : 0 .. ENTRIES) { on[p].terms[i] = on[r].terms[i]; on[p].voters[i] = on[r].voters[i] }
@@ -372,12 +392,33 @@ end:
                 fi
             :: else
             fi }
-    /* A poll. Even a recovering peer answers. Until r has caught up, newer reports replace its bar. */
-    :: d_step { on[r].role != absent && is_behind(r) && linked(r, p) &&
-                on[p].role != absent && ((applied(r) | on[r].newest | WANTED) & flag(p)) ->
+    /* A poll. Even a recovering peer answers. Until r has caught up, newer reports may lower its bar. */
+    :: d_step { on[r].role != absent && linked(r, p) && on[p].role != absent &&
+                (must_ask(r, p) || is_behind(r) && ((applied(r) | on[r].newest | WANTED) & flag(p))) ->
             meet(r, p);
+#if WORDS
             if
-            :: ok ->
+            :: ok && on[r].word && on[p].role != leader ->
+                on[r].asked = on[r].asked | flag(p) & ~on[r].word;
+                on[r].outranked = on[r].outranked || !on[p].blank && outranks(p, r);
+                /* Its poll claims the group, and a worse copy gives way. */
+                if
+                :: outranks(r, p) ->
+                    on[p].outranked = on[p].word != 0;
+                    if
+                    :: on[p].salvaged -> on[p].salvaged = 0; step_down(p)
+                    :: else
+                    fi
+                :: else
+                fi
+            :: else
+            fi;
+#ifdef WORD_IS_PASSED_ON
+            on[r].word = (ok && !on[r].blank -> on[r].word | on[p].word & ~flag(r) : on[r].word);
+#endif
+#endif
+            if
+            :: ok && is_behind(r) ->
                 if
                 :: !on[r].newest && !on[r].blank -> on[r].newest = applied(r); on[r].newest_at = on[r].commit
                 :: else
@@ -386,9 +427,6 @@ end:
                 if
                 :: !on[p].blank ->
                     on[r].reports[node(p)] = rank(p) + 1;
-#ifdef WORD_IS_PASSED_ON
-                    excuse(r, (on[r].blank -> 0 : on[r].excused | on[p].excused));
-#endif
                     if
                     :: !on[r].newest || on[p].commit > on[r].newest_at ->
                         on[r].newest = applied(p); on[r].newest_at = on[p].commit
@@ -405,7 +443,7 @@ end:
 #endif
                 :: else
                 fi;
-                weigh_reports(r);
+                weigh_reports(r, 0);
                 if
                 :: ok -> j = k; rejoin(r, 0, j)
                 :: else
@@ -420,9 +458,6 @@ end:
 #endif
                 on[r].vector[node(p)] == own(p) ->
             merge(p, r); j = rank(r); k = on[r].term; rejoin(p, k, j) }
-#endif
-#if BLANK_WRITE_OFF
-    :: d_step { on[r].role == recovering && !on[r].blank && on[p].blank -> excuse(r, on[r].excused | flag(p)) }
 #endif
     /* A move: first one voter more, and then one less. */
     :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged &&
@@ -479,7 +514,7 @@ end:
     /* A start that no peer hears of may be above a later one from a copy of the disk. */
     :: d_step { restarts < RESTARTS && on[r].role != absent && is_exposed(r) -> restarts++; j = own(r) + 1; start(r, j) }
     :: d_step { on[r].role == recovering && !(bad & flag(r)) ->
-            weigh_reports(r); j = flag(r);
+            weigh_reports(r, 0); j = flag(r);
             for (i : 0 .. NODES - 1) { j = (on[r].reports[i] -> j | 1 << i : j) }
             if
 #ifdef RELEASED_ALONE
@@ -494,46 +529,60 @@ end:
 
 #if LOSSES
     :: d_step { losses < LOSSES && on[r].role != absent && !written_off && safe_length >= CALM_UNTIL ->
-            losses++; gone = gone | flag(r); step_down(r); on[r].role = absent }
+            losses++; gone = gone | flag(r); step_down(r); forget_word(r); on[r].role = absent }
 #endif
-#if MINORITY_WRITE_OFF
-    :: d_step { on[r].role == recovering && gone && !written_off ->
-            written_off = true;
-            do
-            :: ok = false;
-                for (i : 0 .. NODES - 1) { ok = ok || !(gone & 1 << i) && holds(i, safe_length) }
-                if
-                :: ok -> break
-                :: else -> safe_terms[safe_length] = 0; safe_length--
-                fi
-            od;
-            forget_lost_terms(r) }
-#elif LOSSES
-    /* The operator names the nodes that are gone. The best log of those that r asks takes over. */
-    :: d_step { on[r].role == follower && !is_behind(r) && !written_off && !most(~gone, applied(r)) ->
-            ok = true;
-            for (i : 0 .. NODES - 1) {
-#ifdef WRITE_OFF_ASKS_ONLY_VOTERS
-                j = applied(r) & ~gone & 1 << i;
-#else
-                j = ~gone & 1 << i;
+#if RETURNS
+    :: d_step { (gone & flag(r)) && written_off ->
+            gone = gone & ~flag(r); rewind(r, 0, 0); on[r].blank = true }
 #endif
-                ok = ok && (!j || rank(i) <= rank(r) && on[i].role == follower)
-            }
+#if WORDS
+    /* The operator tells the truth. What only the nodes that are gone had, commits and terms, is given up. */
+    :: d_step { words < WORDS && !on[r].blank &&
+                (on[r].role == recovering || on[r].role == follower && FOLLOWERS_ARE_TOLD) &&
+                losses == LOSSES && (gone || wipes) ->
+            words++; forget_word(r); k = gone;
+            for (i : 0 .. NODES - 1) { k = (on[i].blank -> k | 1 << i : k) }
+            on[r].word = k;
             if
-            :: ok ->
-                written_off = true; on[r].salvaged = applied(r) & ~gone | flag(r);
+            :: gone && !written_off ->
+                written_off = true;
                 do
-                :: !holds(r, safe_length) ->
-                    /* Only what no survivor holds is given up. */
-                    for (i : 0 .. NODES - 1) { assert((gone & 1 << i) || !holds(i, safe_length)) }
-                    safe_terms[safe_length] = 0; safe_length--
-                :: else -> break
+                :: ok = false;
+                    for (i : 0 .. NODES - 1) { ok = ok || !(gone & 1 << i) && holds(i, safe_length) }
+                    if
+                    :: ok -> break
+                    :: else -> safe_terms[safe_length] = 0; safe_length--
+                    fi
                 od;
-                /* The code skips the terms that only the lost knew of. With so few, they are used again. */
-                forget_lost_terms(r)
+                /* The code skips the terms of the lost. With so few, they are used again. */
+                surviving_term(); elected = elected & (2 << j) - 1; safe_term = j + 1
             :: else
             fi }
+    /* The decision, once every node that is not named has answered. */
+#ifdef WRITE_OFF_ASKS_ONLY_VOTERS
+#define holders(r) (applied(r) | on[r].newest)
+#else
+#define holders(r) ((1 << NODES) - 1)
+#endif
+    :: d_step { on[r].word && on[r].role != absent && !on[r].blank &&
+                !(holders(r) & ~on[r].word & ~on[r].asked & ~flag(r)) ->
+            if
+            :: is_behind(r) ->
+                on[r].newest = (on[r].newest -> on[r].newest : applied(r));
+                weigh_reports(r, on[r].word);
+                if
+                :: ok -> surviving_term(); j = (written_off -> j : 0); rejoin(r, j, k)
+                :: else
+                fi
+            :: else
+            fi;
+            if
+            :: !is_behind(r) && !on[r].outranked && !most(~on[r].word, applied(r)) ->
+                on[r].salvaged = applied(r) & ~on[r].word | flag(r);
+                surviving_term(); hear(r, j); step_down(r)
+            :: else
+            fi;
+            forget_word(r) }
 #endif
     od
 }

@@ -216,21 +216,14 @@ impl<D: Disk> Engine<D> {
             }
             Input::Topology(_) => {}
             Input::Leave => lane.is_leaving = true,
-            Input::WriteOff { group, lost, epoch } => {
-                if (epoch <= lane.config.topology.epoch || !lane.keeps(Safeguard::BestCopy))
-                    && let Some(group) = self.groups.stir(group)
-                {
-                    group.replica.write_off(lane, &lost);
+            Input::Word { group, word } => {
+                if let Some(group) = self.groups.stir(group) {
+                    group.replica.take_word(lane, word);
                 }
             }
             Input::Resume { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.resume(lane);
-                }
-            }
-            Input::Release { group } => {
-                if let Some(group) = self.groups.stir(group) {
-                    group.replica.release(lane);
                 }
             }
         }

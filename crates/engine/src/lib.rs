@@ -42,7 +42,7 @@ pub use batching::Period;
 pub use engine::Engine;
 pub use ports::*;
 pub use sizes::FRAME_BYTES_MAX;
-pub use timing::{PROVED_SAVING, STAMP_AHEAD_MAX};
+pub use timing::{PROVED_SAVING, STAMP_AHEAD_MAX, WRITE_OFF};
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]
@@ -58,4 +58,3 @@ pub fn decode_all(bytes: &[u8]) {
 pub fn describe_frame(frame: &[u8]) -> String {
     format!("{:?}", wire::messages_of(frame))
 }
-pub use timing::WRITE_OFF_DELAY;

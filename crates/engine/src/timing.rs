@@ -80,8 +80,10 @@ pub const COPY_PATIENCE: Span = ms(2_000);
 pub const COPY_PATIENCE_MAX: Span = ms(600_000);
 /// A group with a sound majority begins to replace a damaged replica well within this.
 pub const REPAIR_OVERDUE: Span = ms(5_000);
-/// A group must have had no leader for this long before its voters can be written off.
+/// A group must have had no leader for this long before its survivors say that they lack a majority.
 pub const LEADERLESS: Span = ms(5_000);
+/// A write-off is refused if its round of polls takes longer.
+pub const WRITE_OFF: Span = ms(2_000);
 /// A checkpoint that takes longer shows that the store is not keeping up.
 pub const SAVING_SLOW: Span = ms(1_000);
 /// A lane with a write this old that is not yet durable is handed no group...
@@ -178,7 +180,3 @@ pub const REQUEST_DEADLINE: Span = ms(5_000);
 pub const EXPIRY: Span = ms(1_000);
 /// A read further ahead than this is a mistake, not something to wait for.
 pub const FUTURE_MAX: Span = ms(2_000);
-
-/// A write-off must wait this long by the counter before a lane is given it. The answers that it goes
-/// by are then all to polls from after the command, even if the machine was frozen just before.
-pub const WRITE_OFF_DELAY: Span = QUORUM;

@@ -8,7 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
+use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
@@ -56,15 +58,18 @@ pub fn run(args: Args) -> Result<()> {
     // A leader vouches for its replicas safely by itself, so a group with one is never released.
     let mut stuck = survey.groups_short_of(Goal::Led);
     stuck.retain(|group| args.groups.is_empty() || args.groups.contains(group));
-    let mut waiting: BTreeMap<NodeId, Vec<GroupId>> = BTreeMap::new();
+    let mut waiting: BTreeMap<NodeId, Vec<Replica>> = BTreeMap::new();
     let mut awaited = BTreeSet::new();
     for &group in &stuck {
         for (node, replica) in survey.replicas(group).filter(|it| is_concerned(it.1, &write_off)) {
-            waiting.entry(node).or_default().push(group);
+            waiting
+                .entry(node)
+                .or_default()
+                .extend(replica.view.map(|view| Replica { group, view }));
             awaited.extend(given_up(replica, &write_off).into_iter().map(|it| it as NodeId));
         }
     }
-    let groups: BTreeSet<_> = waiting.values().flatten().copied().collect();
+    let groups: BTreeSet<_> = waiting.values().flatten().map(|it| it.group).collect();
     if groups.is_empty() {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"
@@ -88,17 +93,21 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
-    let mut released = BTreeSet::new();
-    for (node, groups) in waiting {
-        let request = ReleaseRequest {
-            groups,
-            all_held: false,
-            write_off: write_off.clone(),
-            epoch: cluster.epoch,
-        };
-        match block_on(surveyor.client().release(node, request)) {
+    // All at once, since the first to act ends the others' views as soon as it leads.
+    let tell = |(node, replicas)| {
+        let request =
+            ReleaseRequest { replicas, write_off: write_off.clone(), epoch: cluster.epoch };
+        let reply = surveyor.client().release(node, request);
+        async move { (node, reply.await) }
+    };
+    let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
+    for (node, reply) in block_on(join_all(waiting.into_iter().map(tell))) {
+        match reply {
             Ok(groups) => released.extend(groups),
-            Err(error) => eprintln!("{} may not have heard: {error}", survey.name(node)),
+            Err(error) => {
+                eprintln!("{} has not said what it did: {error}", survey.name(node));
+                unsure.insert(node);
+            }
         }
     }
     let survey = await_leaders(&surveyor, &released);
@@ -124,6 +133,10 @@ pub fn run(args: Args) -> Result<()> {
     })?;
     match leaderless.difference(&released).count() {
         0 => Ok(()),
+        count if !unsure.is_empty() => bail!(
+            "{count} groups still have no leader, but {} may have acted, or may yet; try again",
+            names(&survey, unsure)
+        ),
         refused => bail!(
             "{refused} groups were not released, since a better copy may exist. Start the nodes that \
              they wait for, or name those too in --write-off if their data is gone for good. If \
@@ -132,14 +145,10 @@ pub fn run(args: Args) -> Result<()> {
     }
 }
 
-/// The nodes that a replica would do without. After an earlier write-off a recovering one no longer waits
-/// for the voters that were named, although it may still wait for a better copy.
+/// The nodes that a replica would do without.
 fn given_up(replica: &GroupStatus, write_off: &[u32]) -> Vec<u32> {
-    let matters = |peer: &u32| replica.waiting_for.contains(peer) || replica.voters.contains(peer);
-    match write_off {
-        [] => replica.waiting_for.clone(),
-        named => named.iter().copied().filter(matters).collect(),
-    }
+    let is_named = |peer: &&u32| write_off.is_empty() || write_off.contains(peer);
+    replica.waiting_for.iter().filter(is_named).copied().collect()
 }
 
 /// A write-off concerns a replica only if it names every voter that the replica waits for.
@@ -158,7 +167,7 @@ fn is_concerned(replica: &GroupStatus, write_off: &[u32]) -> bool {
 
 fn check_the_nodes(
     survey: &Survey,
-    waiting: &BTreeMap<NodeId, Vec<GroupId>>,
+    waiting: &BTreeMap<NodeId, Vec<Replica>>,
     groups: &BTreeSet<GroupId>,
     write_off: &[u32],
 ) -> Result<()> {

@@ -1,6 +1,8 @@
 //! The operator's last resort passes over no better copy, and says what it did.
 
-use meridian_fleet::{Goal, disk};
+use meridian_api::pb::ReleaseRequest;
+use meridian_api::pb::release_request::Replica;
+use meridian_fleet::{Goal, block_on, disk};
 
 use crate::harness::{Cluster, eventually, meridian};
 
@@ -44,24 +46,53 @@ fn a_write_off_waits_for_a_replica_that_the_survivor_has_never_heard_of() {
     std::thread::sleep(std::time::Duration::from_millis(2_500));
     cluster.run("release --accept-data-loss").fails(1, "were not released");
 
-    // The first ends the wait for the lost, so that only node3 stands in the way of the second.
     let write_off = "release --write-off node0,node1 --accept-data-loss";
     cluster.run(write_off).fails(1, "were not released");
     eventually("node2 misses a majority", || waits_for(3));
     meridian(&format!("{write_off} --cluster {}", old_file.display())).fails(1, "waits for node3");
     assert_eq!(surveyor.survey().total("write_offs"), 0);
+
+    // No word is kept, so the one that node3 missed must be said again.
     cluster.fleet.start("node3").unwrap();
+    eventually("both wait only for the lost", || {
+        let survey = surveyor.survey();
+        let waits =
+            |node, group| survey.replica(node, group).is_some_and(|it| it.waiting_for == [0, 1]);
+        (0..groups).all(|group| waits(2, group) && waits(3, group))
+    });
+    cluster.run(write_off).succeeds();
     cluster.fleet.wait_for(Goal::Led).unwrap();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
-/// Otherwise answers from before a freeze would pass for new ones.
+/// By the time that it arrives, the nodes that it names may have been filled again.
 #[test]
-fn a_node_takes_up_a_write_off_only_once_its_counter_has_moved_on() {
-    let cluster = Cluster::start();
-    let began = std::time::Instant::now();
-    cluster.run("fault node0 stall 4s").succeeds();
-    let request = meridian_api::pb::ReleaseRequest { write_off: vec![1], ..Default::default() };
-    meridian_fleet::block_on(cluster.client.release(0, request)).unwrap();
-    assert!(began.elapsed().as_secs() >= 4);
+fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
+    let mut cluster = Cluster::start();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    let request = || {
+        eventually("every group misses both", || {
+            let survey = surveyor.survey();
+            (0..groups).all(|it| survey.replica(0, it).is_some_and(|it| it.waiting_for == [1, 2]))
+        });
+        let survey = surveyor.survey();
+        let named =
+            |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
+        ReleaseRequest {
+            replicas: (0..groups).map(named).collect(),
+            write_off: vec![1, 2],
+            epoch: 0,
+        }
+    };
+    let late = request();
+    cluster.fleet.kill("node0").unwrap();
+    cluster.fleet.start("node0").unwrap();
+    // Sooner than 2 s after its start it would refuse any word.
+    request();
+    std::thread::sleep(std::time::Duration::from_millis(2_500));
+    let released = |request| block_on(surveyor.client().release(0, request)).unwrap().len();
+    assert_eq!((released(late), surveyor.survey().total("write_offs")), (0, 0));
+    assert_eq!(released(request()), groups as usize);
 }

@@ -11,7 +11,7 @@ use super::{Group, Groups};
 use crate::lane::{Lane, Quarantined};
 use crate::ports::{Book, Damage, Disk, Effect};
 use crate::timing;
-use crate::wire::{Members, ReplicaId, ReplicaMessage};
+use crate::wire::{Members, Poll, ReplicaId, ReplicaMessage};
 
 impl<B: Book> Group<B> {
     /// It is durable on return, so a restart does not bring the replica back.
@@ -69,14 +69,14 @@ impl<D: Disk> Groups<D> {
                 // No replica will come here to tell, so the others are asked.
                 None if !is_wanted(lane, id) => {
                     let from = ReplicaId::new(0, lane.config.me.node);
+                    let poll = Poll { from, is_recovering: false, round: 0, claim: None };
                     for node in lane.config.topology.placement[id as usize].wanted.clone() {
-                        let poll = ReplicaMessage::Poll {
-                            from,
-                            is_recovering: false,
-                            round: 0,
-                            asked_at: lane.counter(),
-                        };
-                        lane.send_to_replica(node, id, poll, Default::default());
+                        lane.send_to_replica(
+                            node,
+                            id,
+                            ReplicaMessage::Poll(poll),
+                            Default::default(),
+                        );
                     }
                 }
                 None | Some(Group { damage: Some(_), .. }) => note_if_overdue(lane, id),

@@ -82,6 +82,7 @@ impl<D: Disk> Groups<D> {
 
     fn erase(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
         lane.counters.replicas_destroyed += 1;
+        lane.end_life_of(id);
         lane.note(id, 0, why);
         lock(&self.disk).reset(id);
         lane.write(id, LogWrite::Clear);
@@ -213,18 +214,14 @@ impl<D: Disk> Groups<D> {
                 );
             }
             ReplicaMessage::Saved { to, end } if to == me => replica.leader_saved(end),
-            ReplicaMessage::Poll { from, is_recovering, round, asked_at } => {
-                replica.polled(lane, from, is_recovering, round, asked_at)
-            }
+            ReplicaMessage::Poll(poll) => replica.polled(lane, poll),
             ReplicaMessage::Report(report) => {
                 replica.reported(lane, *report, theirs);
                 if replica.may_be_erased(lane) {
                     self.drop_replica(lane, id, "dropping a replica that its group has removed");
                 }
             }
-            ReplicaMessage::NoCopy { round, asked_at, wanted } => {
-                replica.has_no_copy(lane, from.node, round, asked_at, &wanted)
-            }
+            ReplicaMessage::NoCopy(answer) => replica.has_no_copy(lane, from.node, answer),
             ReplicaMessage::Vouch { to, entry } if replica.is_vouched_for(lane, to, theirs) => {
                 if group.damage.is_none() {
                     replica.vouched(lane, entry);
@@ -251,11 +248,7 @@ impl<D: Disk> Groups<D> {
     ) {
         let answer = match message {
             ReplicaMessage::Raft(raft) => ReplicaMessage::Vacant(ReplicaId(raft.0.to)),
-            ReplicaMessage::Poll { round, asked_at, .. } => {
-                let placement = lane.config.topology.placement.get(id as usize);
-                let wanted = placement.map_or(vec![], |it| it.wanted.clone());
-                ReplicaMessage::NoCopy { round, asked_at, wanted }
-            }
+            ReplicaMessage::Poll(poll) => ReplicaMessage::NoCopy(lane.no_copy(id, poll.round)),
             ReplicaMessage::Create(_) if lane.is_disk_stalled() => return,
             ReplicaMessage::Create(replica) => return self.start_blank(lane, id, replica),
             ReplicaMessage::Report(report) => {

@@ -133,6 +133,10 @@ impl Links {
         self.links.entry(to).and_modify(|link| link.urgent = true);
     }
 
+    pub fn boot(&self) -> BootId {
+        self.boot
+    }
+
     pub fn knows_boot(&self, peer: Endpoint) -> bool {
         self.links.get(&peer).is_some_and(|link| link.boot != 0)
     }

@@ -81,6 +81,8 @@ pub struct Lane {
     pub is_leaving: bool,
     /// The groups whose replica here was damaged, and which are not yet whole again.
     pub quarantined: BTreeMap<GroupId, Quarantined>,
+    /// How often each group's copy here has been erased or found damaged.
+    copies_lost: BTreeMap<GroupId, u64>,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -131,6 +133,7 @@ impl Lane {
             safe_scans: vec![],
             wallets_of: BTreeMap::new(),
             quarantined: BTreeMap::new(),
+            copies_lost: BTreeMap::new(),
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
@@ -193,6 +196,21 @@ impl Lane {
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);
+    }
+
+    /// See [`Report::life`](crate::wire::Report::life).
+    pub fn life_of(&self, group: GroupId) -> u64 {
+        self.links.boot().wrapping_add(self.copies_lost.get(&group).copied().unwrap_or(0))
+    }
+
+    pub fn end_life_of(&mut self, group: GroupId) {
+        *self.copies_lost.entry(group).or_default() += 1;
+    }
+
+    pub fn no_copy(&self, group: GroupId, round: u64) -> crate::wire::NoCopy {
+        let placement = self.config.topology.placement.get(group as usize);
+        let wanted = placement.map_or(vec![], |it| it.wanted.clone());
+        crate::wire::NoCopy { wanted, round, life: self.life_of(group) }
     }
 
     #[cfg(feature = "sabotage")]

@@ -12,19 +12,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 )]
 pub struct Incarnation {
     pub count: u64,
-    /// Random, since two starts from one copy of a disk take the same count. The last bit is not.
+    /// Random, since two starts from one copy of a disk take the same count.
     pub salt: u32,
-}
-
-impl Incarnation {
-    pub fn new(count: u64, random: u32, is_blank: bool) -> Self {
-        Self { count, salt: random << 1 | u32::from(is_blank) }
-    }
-
-    /// Whether the replica had no copy when it started. It may have been given one since.
-    pub fn began_blank(self) -> bool {
-        self.salt & 1 == 1
-    }
 }
 
 /// By replica id, in ascending order.

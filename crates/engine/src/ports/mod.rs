@@ -121,6 +121,20 @@ impl Default for RequestTime {
     }
 }
 
+/// An operator's word to one replica of a group that has no leader. It may be late or repeated.
+#[derive(Clone, Debug)]
+pub struct Word {
+    /// Chosen by the driver, to match the ruling with.
+    pub id: u64,
+    /// The [`GroupStatus::view`] that the operator had read when the word was true.
+    pub view: u64,
+    /// A *write-off*: these nodes have no copy, and commits that only they held are given up. With none it
+    /// is a *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
+    pub lost: Vec<NodeId>,
+    /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
+    pub epoch: u32,
+}
+
 pub enum Input<B> {
     /// Any lane serves any request. It is cheapest on the lane that leads the owner's group.
     Request {
@@ -145,20 +159,10 @@ pub enum Input<B> {
     Topology(Arc<Topology>),
     /// The node is about to stop. The lane hands over the groups that it leads, and takes no more.
     Leave,
-    /// The operator's word that a replica in recovery (rule 4) may stop waiting for peers that do not
-    /// answer. If its disk is old, commits that only they held are lost.
-    Release {
+    /// The replica's [`GroupStatus::ruling`] says what came of it.
+    Word {
         group: GroupId,
-    },
-    /// The operator's word that these nodes' replicas are gone for good, to be given to every
-    /// survivor of a group with no leader. None then waits for their reports, and if they were half
-    /// of the voters, the best copy takes over. Commits that only they held are lost.
-    /// A driver first lets [`WRITE_OFF_DELAY`](crate::WRITE_OFF_DELAY) pass.
-    WriteOff {
-        group: GroupId,
-        lost: Vec<NodeId>,
-        /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
-        epoch: u32,
+        word: Word,
     },
     /// The operator's word that a replica may take transfers again after a [`Breach`].
     Resume {

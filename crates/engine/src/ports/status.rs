@@ -57,6 +57,14 @@ impl fmt::Display for Breach {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Ruling {
+    /// The [`Word::id`](crate::Word::id).
+    pub word: u64,
+    /// Whether the replica has stopped waiting, or has taken over. If not, it never will by this word.
+    pub has_acted: bool,
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupStatus {
     pub group: GroupId,
@@ -67,12 +75,13 @@ pub struct GroupStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The silent peers that keep a recovering or catching-up replica from rejoining. In any other role:
-    /// once silent voters have kept the group leaderless for some seconds, those voters and every
-    /// other silent node that may hold a copy.
+    /// The silent peers that keep it from rejoining, or its group from having a majority. After some
+    /// seconds with no leader, also every other node that a write-off would have to name.
     pub waiting_for: Vec<NodeId>,
-    /// How often an operator's release or write-off has had an effect on it.
-    pub releases: u32,
+    /// For an operator's [`Word`](crate::Word) to name. A leader takes none.
+    pub view: Option<u64>,
+    /// On the last word that it has decided.
+    pub ruling: Option<Ruling>,
     pub wallets: u32,
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.

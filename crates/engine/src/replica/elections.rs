@@ -233,6 +233,7 @@ impl Replica {
             _ if term != self.term() => {}
             MessageType::MsgAppend | MessageType::MsgHeartbeat => {
                 self.undo_write_off();
+                self.words.end_view();
                 (self.leader_heard_at, self.failed_candidacies) = (Some(lane.now), 0);
                 self.await_leader(lane);
             }

@@ -30,11 +30,6 @@ impl Fence {
     pub fn is_saved(&self) -> bool {
         !self.is_changed && self.saving.is_none()
     }
-
-    /// The newest replica on that node, and its incarnation.
-    pub fn newest_on(&self, node: NodeId) -> Option<(u64, Incarnation)> {
-        newest_on(&self.incarnations, node)
-    }
 }
 
 fn newest_on(incarnations: &Incarnations, node: NodeId) -> Option<(u64, Incarnation)> {
@@ -44,7 +39,7 @@ fn newest_on(incarnations: &Incarnations, node: NodeId) -> Option<(u64, Incarnat
 impl Replica {
     /// Begins an incarnation above `floor`, which must recover like any start.
     pub(super) fn start_anew(&mut self, lane: &mut Lane, floor: Incarnation) {
-        let incarnation = Incarnation::new(floor.count + 1, lane.rng.random(), self.is_blank());
+        let incarnation = Incarnation { count: floor.count + 1, salt: lane.rng.random() };
         let me = self.id;
         self.fence.incarnations.retain(|id| ReplicaId(id).node() != me.node());
         self.fence.incarnations.set(me.0, incarnation);
@@ -53,6 +48,7 @@ impl Replica {
         self.recall(|_| true);
         self.raft.raft.become_follower(self.term(), INVALID_ID);
         self.undo_write_off();
+        self.words.end_view();
         self.rejoin = Some(Rejoin::default());
         self.answers = Default::default();
         self.round += 1;

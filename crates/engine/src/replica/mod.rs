@@ -18,6 +18,7 @@ mod shortcut;
 #[cfg(test)]
 mod tests;
 mod withdrawal;
+mod words;
 
 use std::collections::VecDeque;
 
@@ -26,6 +27,7 @@ use meridian_model::{GroupId, NodeId};
 use meridian_time::Monotonic;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
+use rand::Rng;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
@@ -38,6 +40,7 @@ use polls::Answers;
 use rejoin::Rejoin;
 use salvage::Salvage;
 use shortcut::Shortcut;
+use words::Words;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
 const IN_FLIGHT: usize = 512;
@@ -74,12 +77,11 @@ pub struct Replica {
     fence: Fence,
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
-    round: u32,
+    round: u64,
     /// The nodes whose polls we have yet to answer, and their rounds.
-    pollers: Vec<(NodeId, u32, Monotonic)>,
+    pollers: Vec<(NodeId, u64)>,
     roster: Roster,
-    /// See [`GroupStatus::releases`](crate::GroupStatus::releases).
-    pub releases: u32,
+    words: Words,
     salvage: Salvage,
     shortcut: Shortcut,
     started_at: Monotonic,
@@ -143,6 +145,8 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
+        // An earlier replica's rounds and views may still be named by what is on its way here.
+        let first = lane.rng.random::<u64>() >> 1;
         let mut replica = Self {
             group,
             id,
@@ -154,10 +158,10 @@ impl Replica {
             rejoin: None,
             fence: Fence { incarnations, ..Fence::default() },
             answers: Answers::default(),
-            round: 0,
+            round: first,
             pollers: vec![],
             roster: Roster::default(),
-            releases: 0,
+            words: Words::new(first),
             salvage: Salvage::default(),
             shortcut: Shortcut::default(),
             started_at: lane.now,
@@ -185,6 +189,7 @@ impl Replica {
         (self.applied, self.members) = (base.applied, base.members);
         self.unpersisted.clear();
         self.salvage.written_off.clear();
+        self.words.end_view();
         self.shortcut = Shortcut::default();
         self.rewrite(lane);
         self.await_leader(lane);
@@ -308,7 +313,7 @@ impl Replica {
         }
         if ready.ss().is_some_and(|soft| soft.raft_state == StateRole::Leader) {
             self.roster = Roster::default();
-            self.salvage.lost.clear();
+            self.words.end_view();
             lane.note(self.group, self.term(), "elected");
         }
         self.send(lane, ready.take_messages());

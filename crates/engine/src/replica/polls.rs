@@ -1,6 +1,8 @@
 //! How a replica learns the state of its group without a leader's help: it polls every node that may
 //! hold a replica. Rejoining, moving, leaving and writing off all go by the answers.
 
+use std::ops::RangeInclusive;
+
 use meridian_model::NodeId;
 use meridian_time::Monotonic;
 
@@ -8,7 +10,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
 use crate::timing;
-use crate::wire::{Members, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{LogEnd, Members, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -17,29 +19,24 @@ const REPLAY_LAG_MAX: u64 = 256;
 #[derive(Default)]
 pub struct Answers(Vec<Answer>);
 
-struct Answer {
-    node: NodeId,
-    report: Option<Report>,
-    asked_at: Monotonic,
+pub struct Answer {
+    pub node: NodeId,
+    pub report: Option<Report>,
+    /// Where the node's cluster file wants the group.
+    pub wanted: Vec<NodeId>,
+    round: u64,
+    life: u64,
     heard_at: Monotonic,
 }
 
 impl Answers {
-    fn hear(&mut self, node: NodeId, report: Option<Report>, asked_at: Monotonic, now: Monotonic) {
-        self.0.retain(|earlier| earlier.node != node);
-        self.0.push(Answer { node, report, asked_at, heard_at: now });
-    }
-
-    fn recent(&self, now: Monotonic) -> impl Iterator<Item = &Answer> {
+    pub fn recent(&self, now: Monotonic) -> impl Iterator<Item = &Answer> + Clone {
         self.0.iter().filter(move |it| now - it.heard_at < timing::QUORUM)
     }
 
-    /// The nodes whose answers have come lately, but may have been given long ago.
-    pub fn delayed(&self, lane: &Lane) -> impl Iterator<Item = NodeId> {
-        let counter = lane.counter();
-        let is_new =
-            move |it: &Answer| (it.asked_at..it.asked_at + timing::QUORUM).contains(&counter);
-        self.recent(lane.now).filter(move |it| !is_new(it)).map(|it| it.node)
+    /// Those to the polls of these rounds, however long ago they came.
+    pub fn to(&self, rounds: RangeInclusive<u64>) -> impl Iterator<Item = &Answer> + Clone {
+        self.0.iter().filter(move |it| rounds.contains(&it.round))
     }
 
     /// Those that have come lately.
@@ -49,10 +46,6 @@ impl Answers {
 
     pub fn report_of(&self, replica: ReplicaId, now: Monotonic) -> Option<&Report> {
         self.reports(now).find(|report| report.from == replica)
-    }
-
-    pub fn has_answered_lately(&self, node: NodeId, now: Monotonic) -> bool {
-        self.recent(now).any(|it| it.node == node)
     }
 }
 
@@ -66,6 +59,34 @@ impl Replica {
     pub(super) fn newest_members(&self, lane: &Lane) -> &Members {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
         reported.fold(&self.members, |a, b| if b.changed_at > a.changed_at { b } else { a })
+    }
+
+    /// The same by these answers, and by all that a start has heard.
+    pub(super) fn members_by<'a>(
+        &'a self,
+        answers: impl Iterator<Item = &'a Answer>,
+    ) -> &'a Members {
+        let reported = answers.filter_map(|it| Some(&it.report.as_ref()?.members));
+        reported.fold(self.known_members(), |a, b| if b.changed_at > a.changed_at { b } else { a })
+    }
+
+    /// Those of `replicas`, other than this one, that have no sound report among the answers.
+    pub(super) fn silent<'a>(
+        &self,
+        replicas: &[ReplicaId],
+        answers: impl Iterator<Item = &'a Answer> + Clone,
+    ) -> impl Iterator<Item = ReplicaId> {
+        let reporters = answers.filter_map(|it| Some(it.report.as_ref()?.from));
+        replicas
+            .iter()
+            .copied()
+            .filter(move |&it| it != self.id && reporters.clone().all(|from| from != it))
+    }
+
+    pub(super) fn best_voters_log<'a>(&self, answers: impl Iterator<Item = &'a Answer>) -> LogEnd {
+        let (voters, reports) =
+            (&self.known_members().voters, answers.filter_map(|it| it.report.as_ref()));
+        reports.filter(|it| voters.contains(&it.from)).map(|it| it.log).max().unwrap_or_default()
     }
 
     /// Whether [`Replica::members`] has every change that we know to be committed.
@@ -86,24 +107,20 @@ impl Replica {
         let has_waited = || lane.now - self.started_at > timing::LEADERLESS;
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
+        let claim = self.words.pending.is_some().then(|| self.log_end());
+        let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
         for node in nodes {
-            let (from, round, asked_at) = (self.id, self.round, lane.counter());
-            self.tell(lane, node, ReplicaMessage::Poll { from, is_recovering, round, asked_at });
+            self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
-        self.weigh_reports(lane);
+        self.weigh_answers(lane);
     }
 
-    pub fn polled(
-        &mut self,
-        lane: &mut Lane,
-        from: ReplicaId,
-        is_recovering: bool,
-        round: u32,
-        asked_at: Monotonic,
-    ) {
-        self.pollers.retain(|it| it.0 != from.node());
-        self.pollers.push((from.node(), round, asked_at));
-        self.answer_polls(lane);
+    pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
+        if claim.is_none_or(|log| self.admits_claim(from, log)) {
+            self.pollers.retain(|it| it.0 != from.node());
+            self.pollers.push((from.node(), round));
+            self.answer_polls(lane);
+        }
         if is_recovering {
             self.vouch_for(lane, from);
         }
@@ -116,21 +133,21 @@ impl Replica {
         }
         let can_report = self.fence.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
-        if !can_report && !is_unreadable {
+        // Its life ends when it withdraws, and until then it must not say that it has no copy.
+        let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };
+        if !can_answer {
             return;
         }
-        for (node, round, asked_at) in std::mem::take(&mut self.pollers) {
+        for (node, round) in std::mem::take(&mut self.pollers) {
             let answer = match self.is_blank() || is_unreadable {
-                true => {
-                    ReplicaMessage::NoCopy { round, asked_at, wanted: self.line(lane).to_vec() }
-                }
-                false => ReplicaMessage::Report(Box::new(self.report(lane, asked_at))),
+                true => ReplicaMessage::NoCopy(lane.no_copy(self.group, round)),
+                false => ReplicaMessage::Report(Box::new(self.report(lane, round))),
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: &Lane, asked_at: Monotonic) -> Report {
+    fn report(&self, lane: &Lane, round: u64) -> Report {
         Report {
             from: self.id,
             term: self.term(),
@@ -139,24 +156,35 @@ impl Replica {
             has_rejoined: self.has_rejoined(),
             is_damaged: self.has_withdrawn,
             wanted: self.line(lane).to_vec(),
-            lost: self.salvage.lasting_losses(),
-            asked_at,
+            round,
+            life: lane.life_of(self.group),
         }
     }
 
-    pub fn has_no_copy(
-        &mut self,
-        lane: &mut Lane,
-        node: NodeId,
-        round: u32,
-        asked_at: Monotonic,
-        wanted: &[NodeId],
-    ) {
-        self.answers.hear(node, None, asked_at, lane.now);
+    pub fn has_no_copy(&mut self, lane: &mut Lane, node: NodeId, answer: NoCopy) {
+        let NoCopy { round, life, wanted } = answer;
         if round == self.round {
-            self.count_answer(lane, node, wanted);
+            self.count_answer(lane, node, &wanted);
         }
+        self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.now });
+        self.weigh_answers(lane);
+    }
+
+    fn hear(&mut self, answer: Answer) {
+        let is_alike = |it: &Answer| {
+            (it.node, it.life, it.report.is_some())
+                == (answer.node, answer.life, answer.report.is_some())
+        };
+        if !self.answers.0.iter().any(is_alike) {
+            self.words.end_view();
+        }
+        self.answers.0.retain(|earlier| earlier.node != answer.node);
+        self.answers.0.push(answer);
+    }
+
+    fn weigh_answers(&mut self, lane: &mut Lane) {
         self.weigh_reports(lane);
+        self.weigh_write_off(lane);
     }
 
     pub fn reported(&mut self, lane: &mut Lane, report: Report, theirs: &Incarnations) {
@@ -172,11 +200,17 @@ impl Replica {
             if raft.raft_log.maybe_commit(changed_at, changed_in) && report.term > raft.term {
                 raft.become_follower(report.term, raft::INVALID_ID);
             }
-            self.hear_of_losses_in(lane, &report);
         }
-        let sound = (!report.is_damaged).then(|| report.clone());
-        self.answers.hear(report.from.node(), sound, report.asked_at, lane.now);
+        self.hear(Answer {
+            node: report.from.node(),
+            report: (!report.is_damaged).then(|| report.clone()),
+            wanted: report.wanted.clone(),
+            round: report.round,
+            life: report.life,
+            heard_at: lane.now,
+        });
         self.count_report(lane, report);
+        self.weigh_answers(lane);
         self.take_new_id(lane);
     }
 }

@@ -5,9 +5,10 @@
 //! acts as if its vote in that term were spent, and its log as long as the bar. It gets them from:
 //!
 //! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too;
-//! - or a leader that *vouches* for it, having committed an entry without it since it started.
+//! - or a leader that *vouches* for it, having committed an entry without it since it started;
+//! - or an operator, who can excuse it from hearing some voters: see `words`.
 //!
-//! Either way those peers have saved its new incarnation, so `fence` voids what was still under way.
+//! In each case those peers have saved its new incarnation, so `fence` voids what was still under way.
 
 use meridian_model::NodeId;
 use raft::INVALID_ID;
@@ -30,17 +31,11 @@ pub struct Rejoin {
     rounds: usize,
     /// None while the replica is recovering.
     bar: Option<LogEnd>,
-    /// An operator has said not to wait for the minority of voters who do not answer.
-    released: bool,
 }
 
 impl Rejoin {
     fn members<'a>(&'a self, own: &'a Members) -> &'a Members {
         if self.newest.changed_at > own.changed_at { &self.newest } else { own }
-    }
-
-    fn has_voter_on(&self, node: NodeId, own: &Members) -> bool {
-        self.members(own).voters.iter().any(|it| it.node() == node)
     }
 
     /// The reports that set the bar. Every commit is on a majority of the voters. A learner or a
@@ -60,71 +55,66 @@ impl Replica {
         self.rejoin.is_none()
     }
 
+    /// The newest that we have applied, or that any peer has reported since our start.
+    pub(super) fn known_members(&self) -> &Members {
+        self.rejoin.as_ref().map_or(&self.members, |rejoin| rejoin.members(&self.members))
+    }
+
     /// The nodes whose answers are lacking for a complete round.
     pub(super) fn unheard(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
-        let voters = &rejoin.members(&self.members).voters;
-        let agrees = |report: &Report| self.expects(lane, rejoin, &report.wanted);
-        let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
-        // A release says that our disk is good, not that no copy of it will ever be started. Such a
-        // twin must hear of our incarnation to go above it, so a majority must have saved that.
-        let aware = voters.iter().filter(|&&it| it == self.id || has_reported(it)).count();
-        let is_excused = rejoin.released && 2 * aware > voters.len();
-        let silent = voters.iter().filter(|&&it| !is_excused && !has_reported(it));
-        let mut nodes: Vec<_> = silent.map(|voter| voter.node()).collect();
-        nodes.retain(|&node| node != self.id.node() && !self.is_known_lost(node));
-        nodes.extend(self.unsearched(lane, rejoin));
+        let mut nodes = self.unreported(lane, rejoin);
+        if self.may_have_moved(lane, rejoin) {
+            nodes.extend(self.unsearched(lane, rejoin));
+        }
         nodes.sort_unstable();
         nodes.dedup();
         nodes
     }
 
+    /// The nodes of the other voters that have yet to report.
+    fn unreported(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
+        let agrees = |report: &Report| self.expects(lane, rejoin, &report.wanted);
+        let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
+        let silent = rejoin.members(&self.members).voters.iter().filter(|&&it| !has_reported(it));
+        silent.map(|voter| voter.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
     /// The nodes that the group may have moved to, and that have yet to answer in this round.
     fn unsearched(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        if !self.may_have_moved(lane, rejoin) {
-            return vec![];
-        }
         let mut nodes = [self.line(lane), &self.wanted_in_between(lane, rejoin)].concat();
         nodes.retain(|it| *it != self.id.node() && !rejoin.searched.contains(it));
-        // A lost voter's peers would know if it had been filled. Of any other node nobody here would.
-        nodes.retain(|&it| !(rejoin.has_voter_on(it, &self.members) && self.is_known_lost(it)));
         nodes
     }
 
-    /// Ends the search if every node is either named or answering, since a group whose nodes an
-    /// operator is writing off has no leader to move it. Otherwise the word is not kept for the
-    /// search: by the time that the rest answer, the group may have moved to a node that was named.
-    pub(super) fn end_search_without(&mut self, lane: &Lane, named: &[NodeId]) {
-        let Some(rejoin) = &mut self.rejoin else { return };
-        let mut searched = std::mem::take(&mut rejoin.searched);
-        searched.retain(|&it| {
-            rejoin.has_voter_on(it, &self.members) || self.answers.has_answered_lately(it, lane.now)
-        });
-        rejoin.searched = searched;
-        let rejoin = self.rejoin.as_ref().expect("it has not rejoined");
-        let unsearched = self.unsearched(lane, rejoin);
-        if self.may_have_moved(lane, rejoin) && unsearched.iter().all(|it| named.contains(it)) {
-            let rounds = self.wanted_in_between(lane, rejoin).len();
-            let rejoin = self.rejoin.as_mut().expect("it has not rejoined");
-            rejoin.searched.extend(unsearched);
-            rejoin.rounds = rejoin.rounds.max(rounds);
-        }
+    /// Replicas that have been replaced do not count against the limit on old disks. If they can be
+    /// most of the voters that we know of, the group may be elsewhere whatever they all say.
+    /// So it may if we know only of the few that a write-off left.
+    fn must_search(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
+        let (voters, wanted) = (&rejoin.members(&self.members).voters, self.line(lane));
+        let staying = voters.iter().filter(|voter| wanted.contains(&voter.node())).count();
+        2 * staying <= voters.len().max(wanted.len()) && lane.keeps(Safeguard::AskWanted)
     }
 
+    /// Fewer can hide a move only beyond that limit, with another voter that has missed it. A short
+    /// wait then lets any living node speak.
     fn may_have_moved(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
         let (voters, wanted) = (&rejoin.members(&self.members).voters, self.line(lane));
-        // Replicas that have been replaced do not count against the limit on old disks. If they can be
-        // most of the voters that we know of, the group may be elsewhere whatever they all say.
-        // So it may if we know only of the few that a write-off left.
-        let staying = voters.iter().filter(|voter| wanted.contains(&voter.node())).count();
-        let most_may_be_replaced = 2 * staying <= voters.len().max(wanted.len());
-        // Fewer can hide a move only beyond that limit, with another voter that has missed it. But a
-        // write-off is for just such times, and otherwise a short wait lets any living node speak.
-        let is_writing_off = voters.iter().any(|voter| self.is_known_lost(voter.node()));
-        let is_wary = is_writing_off && lane.keeps(Safeguard::BestCopy)
-            || !rejoin.released && lane.now - self.started_at < timing::LEADERLESS;
-        (most_may_be_replaced || is_wary && staying < voters.len())
-            && lane.keeps(Safeguard::AskWanted)
+        let is_wary = lane.now - self.started_at < timing::LEADERLESS
+            && voters.iter().any(|voter| !wanted.contains(&voter.node()))
+            && lane.keeps(Safeguard::AskWanted);
+        is_wary || self.must_search(lane, rejoin)
+    }
+
+    /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
+    /// must hear of our incarnation to go above it, so a majority must have saved that.
+    pub(super) fn may_be_released(&self, lane: &Lane) -> bool {
+        let Some(rejoin) = &self.rejoin else { return false };
+        let voters = &rejoin.members(&self.members).voters;
+        2 * self.unreported(lane, rejoin).len() < voters.len()
+            && (!self.must_search(lane, rejoin) || self.unsearched(lane, rejoin).is_empty())
+            && self.knows_its_members()
+            && !self.waiting_for(lane).is_empty()
     }
 
     /// The group may not have arrived yet, and be on nodes that the file has wanted since our voters.
@@ -177,15 +167,26 @@ impl Replica {
             .collect()
     }
 
-    /// The peers whose silence holds us. Once rejoined, it is a majority that is missing.
+    /// The peers whose silence keeps us from rejoining, or our group from having a majority. Once
+    /// there has been no leader for a while, also the others that a write-off would have to name.
     pub fn waiting_for(&self, lane: &Lane) -> Vec<NodeId> {
-        match &self.rejoin {
-            None => self.missing_for_write_off(lane),
+        let recent = || self.answers.recent(lane.now);
+        let mut nodes = match self.rejoin.as_ref().map(|rejoin| rejoin.bar) {
+            None if self.lacks_a_majority(lane) => return self.missing(lane, recent()),
+            None => vec![],
             Some(_) if self.has_withdrawn => vec![],
-            Some(_) if self.is_recovering() => self.unheard(lane),
-            Some(_) if !self.is_orphaned(lane) => vec![],
-            Some(_) => [self.unheard(lane), self.quiet_ahead(lane)].concat(),
+            Some(None) => self.unheard(lane),
+            Some(Some(bar)) if !self.is_orphaned(lane) || self.best_voters_log(recent()) >= bar => {
+                vec![]
+            }
+            Some(Some(_)) => [self.unheard(lane), self.quiet_ahead(lane)].concat(),
+        };
+        if !nodes.is_empty() && self.is_orphaned(lane) {
+            nodes.extend(self.missing(lane, recent()));
         }
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes
     }
 
     pub(super) fn count_report(&mut self, lane: &mut Lane, report: Report) {
@@ -198,43 +199,9 @@ impl Replica {
             rejoin.newest = report.members.clone();
         }
         self.count_answer(lane, report.from.node(), &report.wanted);
-        // An operator's word does without a damaged peer, although that goes on reporting.
-        let is_lost = self.is_known_lost(report.from.node());
-        if let Some(rejoin) = &mut self.rejoin
-            && !(report.is_damaged && (rejoin.released || is_lost))
-        {
+        if let Some(rejoin) = &mut self.rejoin {
             rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
             rejoin.reports.push(report);
-            self.weigh_reports(lane);
-        }
-    }
-
-    /// The operator's word that this disk is not an old copy. That cannot be said of a blank one.
-    pub fn release(&mut self, lane: &mut Lane) {
-        if self.has_rejoined() || self.is_blank() || self.waiting_for(lane).is_empty() {
-            return;
-        }
-        let quiet = self.quiet_ahead(lane);
-        let rejoin = self.rejoin.as_mut().expect("it has not rejoined");
-        let was_released = std::mem::replace(&mut rejoin.released, true);
-        if !self.unheard(lane).is_empty() {
-            // Most voters do not answer, or a node that the group may have moved to. The word is not
-            // kept until they do, since by then a twin may have made this disk an old one.
-            self.rejoin.as_mut().expect("it has not rejoined").released = was_released;
-            return;
-        }
-        self.disregard(&quiet);
-        self.releases += 1;
-        lane.counters.releases += 1;
-        lane.note(self.group, self.term(), "released by an operator, without every voter's report");
-        self.weigh_reports(lane);
-    }
-
-    /// The logs that these nodes reported can no longer be had. What they told of the members stays.
-    pub(super) fn disregard(&mut self, nodes: &[NodeId]) {
-        if let Some(rejoin) = &mut self.rejoin {
-            let lost = rejoin.reports.iter_mut().filter(|it| nodes.contains(&it.from.node()));
-            lost.for_each(|report| report.log = LogEnd::default());
         }
     }
 
@@ -247,20 +214,26 @@ impl Replica {
             && self.unheard(lane).is_empty()
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
-            // Only we may have known of the terms that the lost have led, and we may have forgotten.
             // A sole voter needs no vote, so it may have led a term that it never saved.
             let members = rejoin.members(&self.members);
             let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
             let is_sole_voter = members.voters == [self.id] && has_peers;
-            if self.is_recovering() && (is_sole_voter || !self.salvage.lost.is_empty()) {
+            if self.is_recovering() && is_sole_voter {
                 self.skip_lost_terms(lane);
             }
-            self.set_bar(lane, best.unwrap_or_default());
+            self.lower_bar(lane, best.unwrap_or_default());
         }
     }
 
-    fn set_bar(&mut self, lane: &mut Lane, bar: LogEnd) {
-        if self.rejoin.as_mut().is_some_and(|rejoin| rejoin.bar.replace(bar).is_none()) {
+    /// Ends the recovery. Every bar that we are given is enough by itself, so the lowest stands.
+    /// Returns whether that is this one.
+    pub(super) fn lower_bar(&mut self, lane: &mut Lane, bar: LogEnd) -> bool {
+        let is_higher = |it: &&mut Rejoin| it.bar.is_none_or(|before| before > bar);
+        let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
+            self.check_caught_up(lane);
+            return false;
+        };
+        if rejoin.bar.replace(bar).is_none() {
             let raft = &mut self.raft.raft;
             if raft.vote == INVALID_ID {
                 raft.vote = raft.id;
@@ -268,6 +241,7 @@ impl Replica {
             self.expect_election(lane);
         }
         self.check_caught_up(lane);
+        true
     }
 
     /// For a member that is recovering. It asks until it is answered, so nothing waits here for the commit.
@@ -299,7 +273,7 @@ impl Replica {
         if entry.term > self.term() {
             self.raft.raft.become_follower(entry.term, INVALID_ID);
         }
-        self.set_bar(lane, entry);
+        self.lower_bar(lane, entry);
     }
 
     pub(super) fn check_caught_up(&mut self, lane: &mut Lane) {

@@ -11,6 +11,7 @@ use crate::lane::Lane;
 impl Replica {
     pub fn withdraw(&mut self, lane: &mut Lane) {
         self.has_withdrawn = true;
+        lane.end_life_of(self.group);
         self.start_anew(lane, self.fence.incarnations.of(self.id.0));
         self.handover = None;
         self.taking_over_until = Default::default();

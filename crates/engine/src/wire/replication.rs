@@ -4,10 +4,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
-use meridian_time::Monotonic;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
-
-use crate::ports::Incarnation;
 
 /// Raft's id for a replica: the index of the entry that added it, and its node. So an id is
 /// never used twice, and a later replica on a node has a higher one.
@@ -89,6 +86,17 @@ pub struct Digests {
     pub list: Vec<Digest>,
 }
 
+/// Asks a node what it has of a group.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Poll {
+    pub from: ReplicaId,
+    /// It asks a leader to vouch for it too.
+    pub is_recovering: bool,
+    pub round: u64,
+    /// The end of its log, if it may take over by the answers.
+    pub claim: Option<LogEnd>,
+}
+
 /// The answer to a poll.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Report {
@@ -101,29 +109,24 @@ pub struct Report {
     pub is_damaged: bool,
     /// Where its cluster file wants the group.
     pub wanted: Vec<NodeId>,
-    pub lost: Vec<Loss>,
-    pub asked_at: Monotonic,
+    /// The poll's.
+    pub round: u64,
+    /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
+    pub life: u64,
 }
 
-/// An operator's word that a node's data is gone for good.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Loss {
-    pub node: NodeId,
-    /// The newest replica that was known there, and its incarnation.
-    pub last_start: Option<(u64, Incarnation)>,
+/// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct NoCopy {
+    pub wanted: Vec<NodeId>,
+    pub round: u64,
+    pub life: u64,
 }
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub enum ReplicaMessage {
     Raft(RaftMessage),
-    /// Asks for a report, and one that `is_recovering` asks a leader to vouch for it too.
-    Poll {
-        from: ReplicaId,
-        is_recovering: bool,
-        round: u32,
-        /// The poller's counter. The answer brings it back, to show how old that may be.
-        asked_at: Monotonic,
-    },
+    Poll(Poll),
     Report(Box<Report>),
     /// A Raft message came for this replica, and the node does not have it.
     Vacant(ReplicaId),
@@ -134,13 +137,7 @@ pub enum ReplicaMessage {
         to: ReplicaId,
         end: LogEnd,
     },
-    /// Answers a poll of that round, from a node with no replica or a blank one.
-    NoCopy {
-        round: u32,
-        asked_at: Monotonic,
-        /// Where the sender's cluster file wants the group.
-        wanted: Vec<NodeId>,
-    },
+    NoCopy(NoCopy),
     /// The leader proposed this entry after it heard of the start of `to`, and has committed it.
     Vouch {
         to: ReplicaId,

@@ -295,6 +295,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         voters: widen(&group.voters),
         learners: widen(&group.learners),
         waiting_for: widen(&group.waiting_for),
+        view: group.view,
         wallets: group.wallets,
         open_prepares: group.open_prepares as u64,
         records: group.records,

@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_api::pb;
 use meridian_cluster::{Error, Role};
-use meridian_engine::{Input, WRITE_OFF_DELAY};
+use meridian_engine::{Input, WRITE_OFF, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
-use meridian_time::Span;
-use meridian_timekeeper::Clock;
 use tonic::{Request, Response, Status};
 
 use super::access::require;
@@ -18,15 +16,8 @@ use crate::Node;
 
 pub struct Admin(pub Arc<Node>);
 
-/// Time in which the counter stands still does not count.
-async fn wait_by_counter(clock: &Clock, mut left: Span) {
-    let mut last = clock.read().counter;
-    while left > Span::ZERO {
-        tokio::time::sleep(left.to_duration()).await;
-        let now = clock.read().counter;
-        left = left - (now - std::mem::replace(&mut last, now)).max(Span::ZERO);
-    }
-}
+/// How often a release looks for its replicas' rulings.
+const RULING_POLL: Duration = Duration::from_millis(20);
 
 impl Admin {
     fn allow_fault<T>(&self, call: &Request<T>) -> Result<(), Status> {
@@ -51,32 +42,36 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
-        let pb::ReleaseRequest { groups, all_held, write_off, epoch } = call.into_inner();
+        let pb::ReleaseRequest { replicas, write_off, epoch } = call.into_inner();
         let lost = write_off.iter().map(|&node| NodeId::try_from(node));
         let lost = lost.collect::<Result<Vec<_>, _>>();
         let lost = lost.map_err(|_| Status::invalid_argument("no node has such a number"))?;
-        if !lost.is_empty() {
-            wait_by_counter(&self.0.clock, WRITE_OFF_DELAY).await;
-        }
-        let mut asked = BTreeMap::new();
-        for replica in self.0.survey().await.groups() {
-            let group = replica.group;
-            if (all_held || groups.contains(&group)) && !replica.waiting_for.is_empty() {
-                let input = match lost.is_empty() {
-                    true => Input::Release { group },
-                    false => Input::WriteOff { group, lost: lost.clone(), epoch },
-                };
+        let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
+        let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
+        for group in self.0.survey().await.groups().map(|it| it.group) {
+            if let Some(view) = views.remove(&group) {
                 tracing::warn!(group, ?write_off, "the operator asks to release a waiting replica");
-                self.0.lanes.tell(self.0.lanes.of_group(group), input);
-                asked.insert(group, replica.releases);
+                let word = Word { id, view, lost: lost.clone(), epoch };
+                self.0.lanes.tell(self.0.lanes.of_group(group), Input::Word { group, word });
+                undecided.push(group);
             }
         }
-        // The first may be answered by a report that a lane was already making.
-        self.0.survey().await;
-        let survey = self.0.survey().await;
-        let acted =
-            survey.groups().filter(|it| asked.get(&it.group).is_some_and(|&n| it.releases > n));
-        let released = acted.map(|replica| replica.group).collect();
+        undecided.sort_unstable();
+        let deadline = Instant::now() + 2 * WRITE_OFF.to_duration();
+        while !undecided.is_empty() {
+            if Instant::now() > deadline {
+                let what = format!("groups {released:?} acted, and {undecided:?} have not said");
+                return Err(Status::deadline_exceeded(what));
+            }
+            tokio::time::sleep(RULING_POLL).await;
+            for replica in self.0.survey().await.groups() {
+                if let Some(ruling) = replica.ruling.filter(|it| it.word == id)
+                    && let Ok(at) = undecided.binary_search(&replica.group)
+                {
+                    released.extend(Some(undecided.remove(at)).filter(|_| ruling.has_acted));
+                }
+            }
+        }
         Ok(Response::new(pb::ReleaseReply { released }))
     }
 

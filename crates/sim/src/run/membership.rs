@@ -218,9 +218,34 @@ impl Nemesis {
         self.operate(world)
     }
 
-    pub(super) fn operate(&self, world: &World) -> Vec<Fault> {
+    /// A word may be held up or repeated, and its recipient may stop or go deaf in the middle of its round.
+    pub(super) fn operate(&mut self, world: &World) -> Vec<Fault> {
         let is_damaged = |node, group| self.damaged.contains(node, group);
         let leaderless = (0..world.shape.groups).filter(|&it| world.leader_of(it).is_none());
-        leaderless.flat_map(|it| words_for(world, &is_damaged, it, Patience::None)).collect()
+        let words = leaderless.flat_map(|it| words_for(world, &is_damaged, it, Patience::None));
+        let mut faults: Vec<_> = words.collect();
+        let recipients = faults.iter().filter_map(|word| match *word {
+            Fault::Release { node, .. } | Fault::WriteOff { node, .. } => Some(node),
+            _ => None,
+        });
+        let Some(&node) = self.dice.some(&recipients.collect::<Vec<_>>(), 1).first() else {
+            return faults;
+        };
+        let (length, after) = (self.outage_length(), self.dice.up_to(world.shape.lan_delay * 4));
+        let soon = |fault| Fault::Later { after, fault: Box::new(fault) };
+        match self.dice.below(6) {
+            0 | 1 => faults
+                .insert(0, Fault::LateWords { node, length, is_repeated: self.dice.percent(50) }),
+            2 if world.other_clocks_are_right(node) => {
+                faults.push(soon(Fault::Freeze { node, length }))
+            }
+            2 | 3 => faults.push(soon(Fault::Pause { node, length })),
+            4 => {
+                let cut = Cut { from: self.some_others(world, node), to: vec![node], delays: true };
+                faults.push(Fault::Cut { cut, length });
+            }
+            _ => {}
+        }
+        faults
     }
 }

@@ -260,6 +260,12 @@ pub enum Fault {
         group: GroupId,
         lost: Vec<NodeId>,
     },
+    /// The operator's words to the node arrive only after `length`, or at once and then again.
+    LateWords {
+        node: NodeId,
+        length: Span,
+        is_repeated: bool,
+    },
     /// The operator's word for a replica that rule 4 holds.
     Release {
         node: NodeId,
@@ -390,7 +396,10 @@ impl World {
                 self.nodes[usize::from(node)].disk = self.disk_after(node, Loss::Everything, 0);
             }
             Fault::WriteOff { node, group, lost } => self.write_off(node, group, lost),
-            Fault::Release { node, group } => self.say(node, group, Input::Release { group }),
+            Fault::Release { node, group } => self.say(node, group, vec![]),
+            Fault::LateWords { node, length, is_repeated } => {
+                self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
+            }
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, Load, LogBatch, Proof, Status,
 };
-use meridian_model::{Endpoint, NodeId, Topology};
+use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_store::Job;
 use meridian_time::{Span, Timestamp};
 
@@ -37,6 +37,10 @@ pub struct Node {
     pub is_gone: bool,
     /// An operator has written it off while it was gone, so it must never return.
     pub is_written_off: bool,
+    /// Until when the operator's words to it are held up, and whether a copy of each gets through.
+    pub late_words: (Timestamp, bool),
+    /// The groups that it has been given words for, by the words' ids.
+    pub words: Vec<GroupId>,
     /// Which of its starts the process is from, so that one life's events do not reach another.
     pub life: u32,
     /// Extra delay to its masters (or, if negative, from them), and until when.
@@ -214,7 +218,7 @@ impl World {
         };
         let load = Load { wanted: load.max(usual.wanted), ..usual };
         let reading = self.read_clock(me.node, load);
-        let words = self.words_in_inbox(me);
+        let words = self.status_before_words(me);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());

@@ -1,24 +1,32 @@
 //! An operator's words to a replica, `release` and `release --write-off`, and the check that a
 //! replica acts only when it is named, and says that it has acted only if it has.
 
-use meridian_engine::{GroupStatus, Input};
+use meridian_engine::{GroupStatus, Input, Word};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
-use super::World;
-use crate::disk::NodeBook;
+use super::{Event, World};
 use crate::oracle::{Judgement, require};
 use crate::{Check, Violation};
 
-/// The groups that a lane is about to hear a word for, and the state of its replicas before.
-pub struct Words {
-    groups: Vec<GroupId>,
-    before: Vec<GroupStatus>,
-}
-
 impl World {
-    pub(super) fn say(&mut self, node: NodeId, group: GroupId, word: Input<NodeBook>) {
-        if self.is_running(node) {
-            self.deliver(self.topology.endpoint(node, group), word);
+    /// As the command does it: the replica's view is read now, and the word then makes its way.
+    pub(super) fn say(&mut self, node: NodeId, group: GroupId, lost: Vec<NodeId>) {
+        let replica = self.replicas_on(node).into_iter().find(|it| it.group == group);
+        let Some(view) = replica.and_then(|it| it.view).filter(|_| self.is_running(node)) else {
+            return;
+        };
+        let (to, state) = (self.topology.endpoint(node, group), &mut self.nodes[usize::from(node)]);
+        let word = Word { id: state.words.len() as u64, view, lost, epoch: self.topology.epoch };
+        state.words.push(group);
+        let (until, is_repeated) = state.late_words;
+        if until > self.now {
+            self.count("late words");
+            // It is bound to no life, as a caller's retry would reach whichever process runs by then.
+            let input = Input::Word { group, word: word.clone() };
+            self.schedule(until, node, Event::Input { lane: to.lane, input });
+        }
+        if until <= self.now || is_repeated {
+            self.deliver(to, Input::Word { group, word });
         }
     }
 
@@ -30,39 +38,37 @@ impl World {
         let replicas = survivors.flat_map(|it| self.replicas_on(it)).filter(|it| it.group == group);
         let known = replicas.max_by_key(|it| it.applied_index).map_or(vec![], |it| it.voters);
         self.logs[group as usize].write_off(&lost, &known);
-        self.say(node, group, Input::WriteOff { group, lost, epoch: self.topology.epoch });
+        self.say(node, group, lost);
     }
 
-    pub(super) fn words_in_inbox(&mut self, me: Endpoint) -> Option<Words> {
-        let group_of = |input: &Input<_>| match *input {
-            Input::Release { group } | Input::WriteOff { group, .. } => Some(group),
-            _ => None,
-        };
-        let lane = self.lane(me);
-        let groups: Vec<_> = lane.inbox.iter().filter_map(group_of).collect();
-        (!groups.is_empty()).then(|| Words { groups, before: lane.engine.status().groups })
+    /// A ruling can come in any turn after the word.
+    pub(super) fn status_before_words(&mut self, me: Endpoint) -> Option<Vec<GroupStatus>> {
+        let has_had_words = !self.nodes[usize::from(me.node)].words.is_empty();
+        has_had_words.then(|| self.lane(me).engine.status().groups)
     }
 
-    pub(super) fn watch_words(&mut self, me: Endpoint, words: Option<Words>) {
-        let Some(words) = words else { return };
-        let judgement =
-            self.lane(me).engine.status().groups.iter().try_for_each(|it| words.led_to(it));
+    pub(super) fn watch_words(&mut self, me: Endpoint, before: Option<Vec<GroupStatus>>) {
+        let Some(before) = before else { return };
+        let now = self.lane(me).engine.status().groups;
+        let words = &self.nodes[usize::from(me.node)].words;
+        let judgement = now.iter().try_for_each(|it| judge(words, &before, it));
         self.take_judgement(me.node, judgement);
     }
 }
 
-impl Words {
-    fn led_to(&self, now: &GroupStatus) -> Judgement {
-        let group = now.group;
-        let before = self.before.iter().find(|it| it.group == group);
-        let Some(before) = before.filter(|it| now.releases > it.releases) else { return Ok(()) };
-        require!(self.groups.contains(&group), WriteOff, "group {group}: it was released unasked");
-        require!(
-            (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
-            WriteOff,
-            "group {group}: it says that it was released, and waits for {:?} as before",
-            now.waiting_for
-        );
-        Ok(())
-    }
+fn judge(words: &[GroupId], before: &[GroupStatus], now: &GroupStatus) -> Judgement {
+    let group = now.group;
+    let before = before.iter().find(|it| it.group == group && it.ruling != now.ruling);
+    let (Some(before), Some(ruling)) = (before, now.ruling.filter(|it| it.has_acted)) else {
+        return Ok(());
+    };
+    let is_named = words.get(ruling.word as usize) == Some(&group);
+    require!(is_named, WriteOff, "group {group}: it was released unasked");
+    require!(
+        (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
+        WriteOff,
+        "group {group}: it says that it was released, and waits for {:?} as before",
+        now.waiting_for
+    );
+    Ok(())
 }

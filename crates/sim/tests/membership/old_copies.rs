@@ -243,11 +243,11 @@ fn a_replaced_replica_that_repeats_an_old_write_off_ends_no_search() -> Ending {
     newcomers.into_iter().for_each(|node| story.stop(node));
     founders.into_iter().for_each(|node| story.start(node));
     story.wait(secs(7))?;
-    story.part(&[believer], &[stays, second, newcomers[0], newcomers[1]]);
     for node in founders {
         assert_eq!(story.replica(node).unwrap().waiting_for, newcomers);
-        story.then(Fault::WriteOff { node, group: 0, lost: newcomers.to_vec() });
     }
+    assert!(story.write_off(&founders, &newcomers)?);
+    story.part(&[believer], &[stays, second, newcomers[0], newcomers[1]]);
     story.wait(secs(3))?;
     newcomers.into_iter().for_each(|node| story.start(node));
     story.wait(secs(30))?;
@@ -267,6 +267,27 @@ fn a_replaced_replica_that_repeats_an_old_write_off_ends_no_search() -> Ending {
 /// By the time that these answer, the group has left them for the nodes that were written off.
 #[test]
 fn a_write_off_that_does_not_end_a_search_is_not_kept_for_it() -> Ending {
+    the_group_moves_to_nodes_that_were_written_off(|_| None)
+}
+
+/// Here it is the word that waits, and every answer in its round is new and true.
+#[test]
+fn a_late_write_off_does_not_end_a_search() -> Ending {
+    the_group_moves_to_nodes_that_were_written_off(|node| {
+        Some(Fault::LateWords { node, length: secs(20), is_repeated: false })
+    })
+}
+
+/// Here the round lasts as long as the move, and the founders' counters do not show it.
+#[test]
+fn nor_does_one_whose_round_is_frozen() -> Ending {
+    the_group_moves_to_nodes_that_were_written_off(|node| {
+        let fault = Box::new(Fault::Freeze { node, length: secs(20) });
+        Some(Fault::Later { after: BRIEFLY, fault })
+    })
+}
+
+fn the_group_moves_to_nodes_that_were_written_off(delay: fn(NodeId) -> Option<Fault>) -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let (founders, between, last) = ([0, 1, 2], [3, 4, 5], [6, 7, 8]);
     founders.into_iter().for_each(|node| story.then(Fault::BackUp { node }));
@@ -282,7 +303,9 @@ fn a_write_off_that_does_not_end_a_search_is_not_kept_for_it() -> Ending {
     story.part(&founders, &[between, last].concat());
     founders.into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
     story.wait(secs(7))?;
+    let delays_end = story.world.now() + secs(20);
     for node in founders {
+        delay(node).into_iter().for_each(|fault| story.then(fault));
         story.then(Fault::WriteOff { node, group: 0, lost: last.to_vec() });
     }
     last.into_iter().for_each(|node| story.start(node));
@@ -290,6 +313,10 @@ fn a_write_off_that_does_not_end_a_search_is_not_kept_for_it() -> Ending {
 
     story.then(Fault::Mend);
     story.part(&founders, &last);
+    if delay(0).is_some() {
+        assert!(story.world.now() < delays_end, "the move took too long to matter");
+        story.wait(delays_end - story.world.now())?;
+    }
     story.wait(secs(6))?;
     story.read(0);
     story.pay(0, 3, secs(1))?;
@@ -428,7 +455,7 @@ fn a_pause_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
     story.end(&[first, second])
 }
 
-/// The same with a counter that stands still. It fails without the wait that a driver adds.
+/// The same with a counter that stands still.
 #[test]
 fn a_freeze_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -446,7 +473,7 @@ fn a_freeze_does_not_let_a_write_off_pass_over_a_better_copy() -> Ending {
         assert!(story.replica(node).is_none(), "the group has left");
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
-    story.wait(secs(1) + BRIEFLY + meridian_engine::WRITE_OFF_DELAY)?;
+    story.wait(secs(1) + BRIEFLY)?;
     story.then(Fault::WriteOff { node: paused, group: 0, lost: vec![first, second] });
     story.wait(secs(6))?;
     story.read(paused);

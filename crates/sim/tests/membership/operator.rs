@@ -95,7 +95,9 @@ fn a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist() -> En
         story.then(Fault::WriteOff { node, group: 0, lost: vec![lost] });
     }
     story.wait(secs(3))?;
-    assert_eq!(story.replica(survivor).unwrap().waiting_for, [newcomer]);
+    for replica in [survivor, replaced].map(|node| story.replica(node).unwrap()) {
+        assert_eq!((replica.role, replica.waiting_for), (Role::Recovering, vec![lost, newcomer]));
+    }
 
     story.start(newcomer);
     story.replace(lost);
@@ -116,10 +118,11 @@ fn a_copy_outlives_its_source(hears_of_the_takeover: bool) -> Ending {
         story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
     }
     story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &[source, replaced])?);
     if !hears_of_the_takeover {
+        assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
         story.part(&[survivor], &[learner]);
     }
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![source, replaced] });
     story.wait(secs(30))?;
     story.then(Fault::Mend);
     story.wait(secs(10))?;
@@ -222,8 +225,8 @@ fn outlive_a_write_off() -> Result<Story, meridian_sim::Violation> {
     story.wait(secs(7))?;
     for node in held {
         assert_eq!(story.replica(node).unwrap().waiting_for, [refilled]);
-        story.then(Fault::WriteOff { node, group: 0, lost: vec![refilled] });
     }
+    assert!(story.write_off(&held, &[refilled])?);
     story.part(&[believer], &[first, second, third, refilled]);
     story.wait(secs(30))?;
     assert_eq!(story.replica(refilled).unwrap().role, Role::Follower);
@@ -342,4 +345,48 @@ fn without_seeking_the_best_copy_a_write_off_passes_over_it() {
         let story = |options| a_write_off_after_a_missed_move(options, why);
         assert_eq!(without(Safeguard::BestCopy, story), Some(Check::OneLog));
     }
+}
+
+/// The release does without two silent voters. The write-off, which names only one, must not undo that.
+#[test]
+fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [first, second, behind, silent, lost] = story.nodes();
+    story.stop(behind);
+    assert!(story.pay(first, 2, secs(1))?);
+    [first, second, silent].into_iter().for_each(|node| story.stop(node));
+    story.then(Fault::Crash { node: lost, loss: Loss::Everything, length: Span::MAX });
+    story.replace(lost);
+    [first, second, behind].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(7))?;
+    story.then(Fault::Release { node: behind, group: 0 });
+    story.then(Fault::WriteOff { node: behind, group: 0, lost: vec![lost] });
+    story.wait(secs(3))?;
+    let replica = story.replica(behind).unwrap();
+    assert_eq!((replica.role, replica.waiting_for), (Role::CatchingUp, vec![]));
+    story.start(silent);
+    story.end(&[lost])
+}
+
+/// The caller's retry arrives when the group has grown back on the same nodes, and gone on without the survivor.
+#[test]
+fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    for node in gone {
+        story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
+    }
+    story.wait(secs(7))?;
+    let retried_at = story.world.now() + secs(40);
+    story.then(Fault::LateWords { node: survivor, length: secs(40), is_repeated: true });
+    assert!(story.write_off(&[survivor], &gone)?);
+    gone.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(25), |it| it.world.unsettled().is_none())?);
+
+    story.part(&[survivor], &gone);
+    assert!(story.pay(second, 2, secs(5))?);
+    story.wait(retried_at + secs(3) - story.world.now())?;
+    assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
+    story.end(&[])
 }

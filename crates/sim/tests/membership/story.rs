@@ -117,6 +117,19 @@ impl Story {
         self.wait_until(Span::from_millis(300), is_free).map(drop)
     }
 
+    /// Tells all of `nodes` at once, and returns as soon as they have ruled: whether all have acted.
+    pub fn write_off(&mut self, nodes: &[NodeId], lost: &[NodeId]) -> Result<bool, Violation> {
+        let ruling = |story: &Self, node| story.replica(node).and_then(|it| it.ruling);
+        let before: Vec<_> = nodes.iter().map(|&node| (node, ruling(self, node))).collect();
+        for &node in nodes {
+            self.then(Fault::WriteOff { node, group: 0, lost: lost.to_vec() });
+        }
+        assert!(
+            self.wait_until(secs(3), |it| before.iter().all(|&(n, old)| ruling(it, n) != old))?
+        );
+        Ok(nodes.iter().all(|&node| ruling(self, node).is_some_and(|it| it.has_acted)))
+    }
+
     /// As `meridian replace` does. Returns the new node.
     pub fn replace(&mut self, node: NodeId) -> NodeId {
         self.then(Fault::AddNode { region: 0 });

@@ -76,8 +76,8 @@ fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
     story.wait(ms(500))?;
     [source, replaced].into_iter().for_each(|node| lose(&mut story, node));
     story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &[source, replaced])?);
     story.delay(survivor, learner, secs(3));
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![source, replaced] });
 
     // The world objects for as long as the learner has that entry, and then to nothing more.
     let (end, mut objections) = (story.world.now() + secs(4), 0);

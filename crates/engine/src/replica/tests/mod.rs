@@ -3,6 +3,7 @@
 
 mod changes;
 mod starts;
+mod words;
 
 use std::sync::Arc;
 
@@ -11,9 +12,9 @@ use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType};
 
 use super::*;
-use crate::ports::{Config, Effect, Incarnation, Limits};
+use crate::ports::{Config, Effect, Incarnation, Limits, Word};
 use crate::timing;
-use crate::wire::{self, Header, Report};
+use crate::wire::{self, Header, NoCopy, Poll, Report};
 
 const fn founder(node: NodeId) -> ReplicaId {
     ReplicaId(FOUNDING.index << NodeId::BITS | node as u64)
@@ -121,8 +122,8 @@ impl Scene {
             has_rejoined: true,
             is_damaged: false,
             wanted,
-            lost: vec![],
-            asked_at: self.lane.counter(),
+            round: self.replica.round,
+            life: 0,
         }
     }
 
@@ -140,8 +141,8 @@ impl Scene {
     }
 
     fn has_no_copy(&mut self, node: NodeId) {
-        let now = self.lane.counter();
-        self.replica.has_no_copy(&mut self.lane, node, self.replica.round, now, &[]);
+        let answer = NoCopy { wanted: vec![], round: self.replica.round, life: 0 };
+        self.replica.has_no_copy(&mut self.lane, node, answer);
     }
 
     fn rejoin(&mut self) {
@@ -205,7 +206,7 @@ impl Scene {
     }
 
     fn vouches_for(&mut self, replica: ReplicaId) -> bool {
-        self.replica.polled(&mut self.lane, replica, true, 0, Monotonic::ZERO);
+        self.polled(replica, None);
         self.said(|message| matches!(message, ReplicaMessage::Vouch { .. }))
     }
 
@@ -213,8 +214,26 @@ impl Scene {
         self.lane.now += span + Span::from_secs(1);
     }
 
+    fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
+        self.replica.polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, claim });
+    }
+
+    fn say(&mut self, lost: &[NodeId]) {
+        let word = Word { id: 0, view: self.replica.view().unwrap(), lost: lost.into(), epoch: 1 };
+        self.replica.take_word(&mut self.lane, word);
+    }
+
+    /// The nodes that have been answering say the same in its round. Returns whether we take over.
     fn write_off(&mut self, lost: &[NodeId]) -> bool {
-        self.replica.write_off(&mut self.lane, lost);
+        let recent = self.replica.answers.recent(self.lane.now);
+        let answers: Vec<_> = recent.map(|it| (it.node, it.report.clone())).collect();
+        self.say(lost);
+        for (node, report) in answers {
+            match report {
+                Some(report) => self.hear(Report { round: self.replica.round, ..report }),
+                None => self.has_no_copy(node),
+            }
+        }
         self.lane.counters.write_offs > 0
     }
 }

@@ -45,7 +45,7 @@ fn a_report_counts_only_if_its_sender_has_saved_the_start() {
 
     scene.sent();
     scene.accepts(B, B, 1);
-    scene.replica.polled(&mut scene.lane, B, true, 0, Monotonic::ZERO);
+    scene.polled(B, None);
     scene.replica.advance(&mut scene.lane);
     let is_report = |it: &ReplicaMessage| matches!(it, ReplicaMessage::Report(_));
     assert!(!scene.said(is_report));
@@ -73,8 +73,9 @@ fn a_leader_vouches_only_by_an_entry_committed_since_the_start_and_removes_nobod
 fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
     [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
-    scene.replica.release(&mut scene.lane);
-    assert_eq!((scene.replica.waiting_for(&scene.lane), scene.replica.releases), (vec![3, 4], 0));
+    scene.say(&[]);
+    assert_eq!(scene.replica.waiting_for(&scene.lane), [3, 4]);
+    assert!(!scene.replica.ruling().unwrap().has_acted);
     [3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
     assert!(scene.replica.has_rejoined());
 }
