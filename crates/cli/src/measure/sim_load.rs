@@ -55,6 +55,9 @@ pub struct Args {
     /// Multiply the rate for a while.
     #[arg(long, value_name = "AT,SECONDS,FACTOR")]
     surge: Option<Surge>,
+    /// The nodes' work takes so many times as long for a while, as on a noisy host.
+    #[arg(long, value_name = "AT,SECONDS,FACTOR")]
+    hiccup: Vec<Surge>,
     /// Clients, in each region if they have hosts of their own [default: as `bench` would].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     senders: Option<u32>,
@@ -169,6 +172,7 @@ impl Args {
             Config { warmup, deadline, senders: *senders, region: *region, ..Config::new(load) };
         let mut run = LoadRun::new(self.shape(&size)?, config, seed);
         run.slow_client = self.slow_client.into();
+        run.hiccups = self.hiccup.clone();
         match self.cut[..] {
             [] => {}
             [region, at, length] => run.cut_region(region as u16, span_of(at), span_of(length)),

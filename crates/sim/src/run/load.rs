@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use meridian_bench::{Config, Report, Script, Usage};
+use meridian_bench::{Config, Report, Script, Surge, Usage};
 use meridian_model::{OPEN_WALLETS_MAX, Terms};
 use meridian_time::{Monotonic, Span, Timestamp};
 
@@ -24,11 +24,13 @@ pub struct LoadRun {
     pub faults: Vec<(Span, Fault)>,
     /// The first client's work takes so many percent of the usual time.
     pub slow_client: i64,
+    /// Times in which the nodes' work takes so many times as long.
+    pub hiccups: Vec<Surge>,
 }
 
 impl LoadRun {
     pub fn new(shape: Shape, config: Config, seed: u64) -> Self {
-        Self { shape, config, seed, faults: Vec::new(), slow_client: 100 }
+        Self { shape, config, seed, faults: Vec::new(), slow_client: 100, hiccups: Vec::new() }
     }
 
     /// Cuts a region's nodes off from the others. Its clients still reach both sides.
@@ -51,6 +53,10 @@ impl LoadRun {
         let mut script = Script::new(config, regions, (counter_at(start), start), *seed);
         script.options.iter().for_each(|&options| _ = world.add_client(options));
         world.slow_client(0, self.slow_client);
+        for &Surge { at, seconds, factor } in &self.hiccups {
+            let after = |seconds: f64| start + Span::from_nanos((seconds * 1e9) as i64);
+            world.slow_nodes(after(at)..after(at + seconds), factor);
+        }
         for (at, fault) in self.faults.iter().cloned() {
             world.inject(Fault::Later { after: LEAD_IN + at, fault: Box::new(fault) });
         }

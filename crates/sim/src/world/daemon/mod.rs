@@ -22,6 +22,7 @@ mod log;
 mod peers;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use meridian_engine::{Effect, RequestTime};
 use meridian_model::{Endpoint, NodeId, Request};
@@ -86,6 +87,8 @@ pub struct Daemon {
 pub struct Scheduler {
     hosts: FxHashMap<Host, Cores>,
     threads: FxHashMap<Thread, ThreadState>,
+    /// When a neighbour takes the nodes' cores, and how many times as long their jobs then last.
+    hiccups: Vec<(Range<Timestamp>, f64)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -116,6 +119,11 @@ struct ThreadState {
 }
 
 impl World {
+    /// For that time every job of a node keeps its core `factor` times as long, as on a noisy host.
+    pub fn slow_nodes(&mut self, during: Range<Timestamp>, factor: f64) {
+        self.scheduler.hiccups.push((during, factor));
+    }
+
     fn hardware(&self) -> Hardware {
         self.shape.hardware.expect("only a world with hardware has threads")
     }
@@ -260,6 +268,9 @@ impl World {
             };
             self.thread(thread).busy += took;
             self.scheduler.hosts.entry(host).or_default().in_use += 1;
+            let hiccup = self.scheduler.hiccups.iter().find(|it| it.0.contains(&self.now));
+            let factor = hiccup.filter(|_| thread.node().is_some()).map_or(1.0, |it| it.1);
+            let took = Span::from_nanos((took.as_nanos() as f64 * factor) as i64);
             self.happen(self.now + took, Outside::Done(thread));
             let lost = thread.node().map_or(Span::ZERO, |node| self.loops_after(node, took));
             if lost > Span::ZERO {
