@@ -45,6 +45,10 @@ impl Routes {
         self.topology.nodes.len()
     }
 
+    pub fn groups(&self) -> u32 {
+        self.topology.sharding.groups
+    }
+
     pub fn active(&self) -> &[NodeId] {
         &self.active
     }

@@ -2,7 +2,7 @@
 //!
 //! After a surge there may be millions. Sent as fast as the nodes take them, they keep every queue
 //! full, and new items are slow or refused for as long as the backlog lasts. So the backlog gets
-//! only the room that leaves first tries quick, though never less than a tenth of theirs.
+//! only the room that leaves first tries quick, unless it would then miss its deadlines.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,6 @@ const QUICK: Span = Span::from_millis(12);
 /// What first tries usually take is the best second of this many.
 const SECONDS_REMEMBERED: usize = 16;
 const ALLOWED_MIN: usize = 64;
-const LEAST_SHARE: i64 = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -72,8 +71,8 @@ impl Courtesy {
         self.any_refused = true;
     }
 
-    /// Called after each turn's retries.
-    pub fn adapt(&mut self, now: Monotonic) {
+    /// Called after each turn's retries, with the least rate that will do for the backlog.
+    pub fn adapt(&mut self, now: Monotonic, due_per_s: i64) {
         self.most_out = self.most_out.max(self.out);
         let period = now - self.period_began;
         if period < PERIOD_MIN.max(self.usual) {
@@ -86,8 +85,8 @@ impl Courtesy {
         let is_slow = answered.mean().is_some_and(|mean| mean > bearable);
         if std::mem::take(&mut self.any_refused) || is_slow {
             // By Little's law.
-            let first_tries_out = answered.total.as_nanos() / period.as_nanos();
-            let least = ALLOWED_MIN.max((first_tries_out / LEAST_SHARE) as usize);
+            let due = due_per_s * answered.mean().unwrap_or(period).as_micros() / 1_000_000;
+            let least = ALLOWED_MIN.max(due as usize);
             self.allowed = (self.allowed.min(most_out) * 3 / 4).max(least);
         } else if let Some(mean) = answered.mean().filter(|_| most_out >= self.allowed) {
             let room = (bearable - mean).as_nanos() * self.allowed as i64 / bearable.as_nanos();

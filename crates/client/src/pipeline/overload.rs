@@ -1,38 +1,100 @@
-//! Whether what a busy node has refused is sent again.
+//! What a pipeline does while nodes refuse its items for want of room.
 //!
-//! A burst is worth it: the client is the queue for what the nodes had no room for. A load that
-//! stays above capacity is not. Its retries would only make every item wait, and keep the nodes
-//! overloaded long after it had ended. The two differ in that a burst's backlog soon stops growing.
+//! A refusal costs a node about a third of what a transfer does. So each group has a window of first
+//! tries, about as many as its node took, and the excess stays here.
+//!
+//! There it waits, because a burst or a hiccup passes and a late answer is better than a refusal.
+//! A load above capacity does not pass, and would only make every item wait. The two differ in that
+//! the backlog of the first stops growing.
 
-use meridian_model::{BURST_MAX, CALM};
-use meridian_time::Monotonic;
+use meridian_model::GroupId;
+use meridian_time::{Monotonic, Span};
+
+/// The trouble is over when no node has refused for this long.
+const CALM: Span = Span::from_secs(1);
+/// A backlog may grow for one such part of the deadline. The rest is for working it off.
+const GROWTH_SHARE: i64 = 4;
+/// A window grows by one for so many answers, so about one try in as many is refused by its node.
+const ANSWERS_PER_PLACE: usize = 16;
 
 /// A run of refusals with no [`CALM`] in it.
 struct Run {
-    began: Monotonic,
     last: Monotonic,
-    backlog_most: usize,
+    /// The backlog's height, and since when it has not been well below that.
+    height: usize,
+    growing_since: Monotonic,
     is_lasting: bool,
 }
 
-#[derive(Default)]
-pub struct Refusals(Option<Run>);
+#[derive(Clone, Copy)]
+struct Window {
+    out: usize,
+    /// In answers: see [`ANSWERS_PER_PLACE`].
+    size: usize,
+}
+
+pub struct Refusals {
+    pub growth_max: Span,
+    run: Option<Run>,
+    /// By group.
+    windows: Vec<Window>,
+}
 
 impl Refusals {
+    pub fn new(groups: u32, deadline: Span) -> Self {
+        Self {
+            growth_max: Span::from_nanos(deadline.as_nanos() / GROWTH_SHARE),
+            run: None,
+            windows: vec![Window { out: 0, size: usize::MAX }; groups as usize],
+        }
+    }
+
+    pub fn begin_turn(&mut self, now: Monotonic) {
+        if self.run.take_if(|run| now - run.last >= CALM).is_some() {
+            self.windows.iter_mut().for_each(|window| window.size = usize::MAX);
+        }
+    }
+
+    /// Whether a new item may be sent. It then counts until its first try has ended.
+    #[inline]
+    pub fn admits(&mut self, group: GroupId) -> bool {
+        let window = &mut self.windows[group as usize];
+        let has_room = window.out <= window.size / ANSWERS_PER_PLACE;
+        window.out += usize::from(has_room);
+        has_room
+    }
+
+    #[inline]
+    pub fn first_try_ended(&mut self, group: GroupId, was_refused: bool) {
+        let Window { out, size } = &mut self.windows[group as usize];
+        *size = match was_refused {
+            // Answers come in batches, so fewer may be out just now than the node has room for.
+            true => (*size).min(*out * ANSWERS_PER_PLACE * 3 / 2).saturating_sub(ANSWERS_PER_PLACE),
+            false => size.saturating_add(1),
+        };
+        *out -= 1;
+    }
+
     /// A node was too busy for an item. `backlog` is all the items that have not completed.
     /// Returns whether such refusals have just become final.
     pub fn note(&mut self, now: Monotonic, backlog: usize) -> bool {
-        self.0.take_if(|run| now - run.last >= CALM);
-        let run =
-            self.0.get_or_insert(Run { began: now, last: now, backlog_most: 0, is_lasting: false });
-        let turns = !run.is_lasting && backlog > run.backlog_most && now - run.began >= BURST_MAX;
-        run.is_lasting |= turns;
-        (run.last, run.backlog_most) = (now, run.backlog_most.max(backlog));
-        turns
+        let new = Run { last: now, height: 0, growing_since: now, is_lasting: false };
+        let run = self.run.get_or_insert(new);
+        let was_lasting = run.is_lasting;
+        // Smaller changes are only those of the items that are under way.
+        if backlog > run.height + run.height / 16 {
+            run.height = backlog;
+            run.is_lasting |= now - run.growing_since >= self.growth_max;
+        } else if backlog < run.height - run.height / 4 {
+            (run.height, run.growing_since) = (backlog, now);
+        }
+        run.last = now;
+        run.is_lasting && !was_lasting
     }
 
-    /// If so, such a refusal ends its item.
-    pub fn are_final(&self, now: Monotonic) -> bool {
-        self.0.as_ref().is_some_and(|run| run.is_lasting && now - run.last < CALM)
+    /// If so, an item that finds no room ends at once.
+    #[inline]
+    pub fn are_final(&self) -> bool {
+        self.run.as_ref().is_some_and(|run| run.is_lasting)
     }
 }

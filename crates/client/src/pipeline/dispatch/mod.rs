@@ -11,7 +11,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use meridian_api::{Malformed, pb};
-use meridian_model::{Invalid, LEGS_MAX, NodeId, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply};
+use meridian_model::{
+    Failure, Invalid, LEGS_MAX, NodeId, Overload, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Reply,
+};
 use meridian_time::{Monotonic, Span};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
@@ -38,6 +40,9 @@ const GATHER_MAX: Span = Span::from_millis(20);
 /// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
 const ROUTES_GAP: Span = Span::from_millis(100);
 const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
+
+/// What an item hears that was not sent, because its node has been refusing the like.
+const NO_ROOM: Cause = Cause::Node(Failure::Refused(Overload::Lasting.refusal()));
 
 /// The connections, as the dispatcher sees them.
 pub trait Wires {
@@ -110,6 +115,7 @@ impl<T> Dispatcher<T> {
             linger: options.linger.into(),
             eager: options.eager,
             links,
+            refusals: Refusals::new(routes.groups(), options.deadline.into()),
             routes,
             routes_asked_at: Monotonic::ZERO,
             to_dial,
@@ -119,7 +125,6 @@ impl<T> Dispatcher<T> {
             refused: VecDeque::new(),
             budget: Budget::new(Monotonic::ZERO),
             courtesy: Courtesy::new(),
-            refusals: Refusals::default(),
             rng: SmallRng::seed_from_u64(seed),
             completed: Vec::new(),
         }
@@ -151,13 +156,15 @@ impl<T> Dispatcher<T> {
         if let Some(late) = self.wake_at.map(|due| now - due).filter(|&late| late > STALL) {
             self.links.iter_mut().for_each(|link| link.excuse(late, now));
         }
+        self.refusals.begin_turn(now);
         events.into_iter().for_each(|(node, event)| self.handle(node, event, wires));
         for node in 0..self.links.len() as NodeId {
             self.watch(node, wires);
         }
         self.ring_alarms();
         self.retry_parked();
-        self.courtesy.adapt(now);
+        let due_per_s = self.backlog_due_per_s();
+        self.courtesy.adapt(now, due_per_s);
         submitted.into_iter().for_each(|(tag, item)| self.admit(tag, item));
         self.to_dial.drain(..).for_each(|node| wires.open(node));
         self.ask_routes(wires);
@@ -196,26 +203,33 @@ impl<T> Dispatcher<T> {
                 Ok(self.routes.to_read(wallets.first().map_or(0, |&w| w)))
             }
         };
-        match destination {
+        let destination = match destination {
+            Ok(destination) => destination,
             Err(invalid) => {
-                self.completed.push(Completion { tag, item, result: Err(invalid.into()) })
+                return self.completed.push(Completion { tag, item, result: Err(invalid.into()) });
             }
-            Ok(destination) => {
-                let key = self.table.insert(Pending {
-                    tag,
-                    item,
-                    destination,
-                    deadline: self.now + self.deadline,
-                    open_tries: 0,
-                    failures: 0,
-                    last_cause: None,
-                    avoid: None,
-                    paid: false,
-                    resumed: false,
-                });
-                self.enqueue(key);
-            }
+        };
+        let is_admitted = self.refusals.admits(destination.group);
+        if !is_admitted && self.refusals.are_final() {
+            return self.completed.push(Completion {
+                tag,
+                item,
+                result: Err(Error::Refused(NO_ROOM)),
+            });
         }
+        let key = self.table.insert(Pending {
+            tag,
+            item,
+            destination,
+            deadline: self.now + self.deadline,
+            open_tries: 0,
+            failures: 0,
+            last_cause: None,
+            avoid: None,
+            paid: false,
+            resumed: false,
+        });
+        if is_admitted { self.enqueue(key) } else { self.keep_back(key) }
     }
 
     /// Queues the current try for the best node there is.
@@ -349,6 +363,7 @@ impl<T> Dispatcher<T> {
         let took = self.now + self.deadline - pending.deadline;
         if pending.failures == 0 {
             self.courtesy.first_try_took(took);
+            self.refusals.first_try_ended(pending.destination.group, false);
         }
         if key.is_first_try() {
             self.links[usize::from(node)].answer_took(took);

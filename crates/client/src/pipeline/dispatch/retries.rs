@@ -5,8 +5,7 @@ use std::mem;
 use meridian_model::{Failure, NodeId, Overload, Refusal};
 use rand::Rng;
 
-use super::Dispatcher;
-use super::Pending;
+use super::{Dispatcher, NO_ROOM, Pending};
 use crate::Cause;
 use crate::pipeline::alarms::Alarm;
 use crate::pipeline::table::Key;
@@ -61,15 +60,18 @@ impl<T> Dispatcher<T> {
         let overloaded = matches!(cause, Cause::Node(Failure::Refused(Refusal::Overloaded { .. })));
         pending.avoid = (!overloaded).then_some(node);
         pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
-        if overloaded && pending.failures == 1 {
-            self.courtesy.first_try_refused();
+        if pending.failures == 1 {
+            self.refusals.first_try_ended(pending.destination.group, is_excess(&cause));
+            if overloaded {
+                self.courtesy.first_try_refused();
+            }
         }
         let hopeless = cause.is_permanent() || self.now >= pending.deadline;
         // A try that the deadline cut short says less than the failure before it.
         if !(hopeless && cause == Cause::NoAnswer && pending.last_cause.is_some()) {
             pending.last_cause = Some(Box::new(cause));
         }
-        if hopeless || pending.is_excess() && self.refusals.are_final(self.now) {
+        if hopeless || pending.is_excess() && self.refusals.are_final() {
             return self.give_up(key);
         }
         if pending.failures == 1 {
@@ -81,6 +83,29 @@ impl<T> Dispatcher<T> {
             let alarm = if overloaded { Alarm::Resume } else { Alarm::Retry };
             self.alarms.set(self.now + wait, alarm, key);
         }
+    }
+
+    /// A new item for which there is no room joins those that a node has refused.
+    pub(super) fn keep_back(&mut self, key: Key) {
+        let key = self.table.next_try(key);
+        let pending = self.table.get_mut(key).expect("the key is current");
+        (pending.failures, pending.last_cause) = (1, Some(Box::new(NO_ROOM)));
+        self.alarms.set(pending.deadline, Alarm::Deadline, key);
+        self.courtesy.first_try_refused();
+        self.refused.push_back(key);
+    }
+
+    /// How fast what was refused must go for all of it to be in time. There is no hurry while it may
+    /// yet prove to be the excess of a lasting overload.
+    pub(super) fn backlog_due_per_s(&mut self) -> i64 {
+        let Some(oldest) = self.refused.front().and_then(|&key| self.table.get_mut(key)) else {
+            return 0;
+        };
+        let (left, last) = (oldest.deadline - self.now, self.deadline.as_nanos() / LAST_SHARE);
+        if self.deadline - left < self.refusals.growth_max {
+            return 0;
+        }
+        self.refused.len() as i64 * 1_000_000_000 / (left.as_nanos() - last).max(last).max(1)
     }
 
     fn give_up(&mut self, key: Key) {
@@ -109,11 +134,13 @@ impl<T> Dispatcher<T> {
 
     /// An item that was refused for overload has backed off for long enough.
     fn resume(&mut self, key: Key) {
-        let is_final = self.refusals.are_final(self.now) && self.table.is_current(key);
-        if is_final && self.table.get_mut(key).is_some_and(|pending| pending.is_excess()) {
-            self.give_up(key);
-        } else {
-            self.refused.push_back(key);
+        let is_current = self.table.is_current(key);
+        match self.table.get_mut(key).filter(|_| is_current) {
+            None => {}
+            Some(pending) if pending.is_excess() && self.refusals.are_final() => self.give_up(key),
+            // It has had its turn once, and does not go behind the newer ones.
+            Some(pending) if pending.failures > 1 => self.refused.push_front(key),
+            Some(_) => self.refused.push_back(key),
         }
     }
 
@@ -122,8 +149,8 @@ impl<T> Dispatcher<T> {
         while self.retry_one(true) {}
     }
 
-    /// If the budget allows, and from either end. The oldest are about to miss their deadline. The
-    /// newest can still be quick, and should not all wait out an old backlog.
+    /// If the budget allows. What was refused goes in order, behind all first tries. The rest go from
+    /// either end: the oldest are about to miss their deadline, and the newest can still be quick.
     ///
     /// One that expires on its way never returns its token, and at the old end of a long backlog
     /// they all would. So those go last.
@@ -137,7 +164,8 @@ impl<T> Dispatcher<T> {
         }
         let oldest = self.table.get_mut(queue[0]).expect("the key is current");
         let has_time = (oldest.deadline - self.now) * LAST_SHARE > self.deadline;
-        let key = if has_time && self.rng.random() { queue.pop_front() } else { queue.pop_back() };
+        let is_oldest = has_time && (of_refused || self.rng.random());
+        let key = if is_oldest { queue.pop_front() } else { queue.pop_back() };
         let key = key.expect("it is not empty");
         let pending = self.table.get_mut(key).expect("the key is current");
         (pending.paid, pending.resumed) = (true, of_refused);

@@ -1,5 +1,7 @@
 //! The dispatcher against scripted nodes, in virtual time.
 
+mod overload;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -417,57 +419,6 @@ fn overload_is_not_amplified_and_its_backlog_drains_afterwards() {
     world.run(1_000, || load.clone());
     world.run(5, Vec::new);
     assert_eq!(world.done.len(), 150_000);
-    world.slowest_success();
-}
-
-#[test]
-fn new_items_are_quick_again_as_soon_as_a_surge_ends_and_its_backlog_takes_the_spare_room() {
-    let mut world = World::new();
-    world.set(0, Mood::Finishing(100));
-    let item = world.transfer_to(0);
-    world.run(2_000, || vec![item.clone(); 50]);
-    world.run(2_000, || vec![item.clone(); 200]);
-    let calm_from = world.now + Span::from_millis(250);
-    // The backlog of 200,000 needs four of these seconds if no room is wasted.
-    world.run(4_500, || vec![item.clone(); 50]);
-    assert!(world.dispatcher.len() < 1_000);
-    world.slowest_success();
-    let later = world.done.iter().filter(|(_, done)| done.tag > calm_from);
-    assert!(later.map(|&(took, _)| took).max() < Some(Span::from_millis(25)));
-}
-
-#[test]
-fn the_excess_of_a_lasting_surge_is_refused_at_once_and_new_items_are_quick_when_it_ends() {
-    let mut world = World::new();
-    world.wires.cause = Overload::Lasting;
-    world.set(0, Mood::Finishing(100));
-    let item = world.transfer_to(0);
-    world.run(2_000, || vec![item.clone(); 50]);
-    let lasting_from = world.now + Span::from_millis(1_300);
-    world.run(2_000, || vec![item.clone(); 200]);
-    let calm_from = world.now + Span::from_millis(250);
-    world.run(4_500, || vec![item.clone(); 50]);
-    assert!(world.dispatcher.len() < 1_000);
-
-    let since = |from| world.done.iter().filter(move |(_, done)| done.tag > from);
-    assert!(since(lasting_from).all(|&(took, _)| took < Span::from_millis(60)));
-    assert!(
-        since(calm_from).all(|(took, done)| *took < Span::from_millis(25) && done.result.is_ok())
-    );
-    let failed = world.done.iter().filter_map(|(_, done)| done.result.as_ref().err());
-    assert!(failed.clone().all(|error| matches!(error, Error::Refused(_))));
-    assert!(failed.count() <= 200_000, "the node had room for the rest");
-}
-
-#[test]
-fn a_burst_that_the_node_has_no_room_for_waits_in_the_client_beside_other_traffic() {
-    let mut world = World::new();
-    world.wires.cause = Overload::Full;
-    world.set(0, Mood::Finishing(100));
-    let item = world.transfer_to(0);
-    world.run(200, || vec![item.clone(); 1_000]);
-    world.run(9_000, || vec![item.clone(); 20]);
-    assert!(world.dispatcher.len() < 1_000);
     world.slowest_success();
 }
 

@@ -1,0 +1,105 @@
+//! A node that has room for only so much.
+
+use super::*;
+
+/// It finishes 100 items a millisecond, and refuses the rest as excess.
+fn busy_world() -> (World, Item) {
+    let mut world = World::new();
+    world.wires.cause = Overload::Lasting;
+    world.set(0, Mood::Finishing(100));
+    let item = world.transfer_to(0);
+    (world, item)
+}
+
+#[test]
+fn new_items_are_quick_again_as_soon_as_a_surge_ends_and_its_backlog_takes_the_spare_room() {
+    let mut world = World::new();
+    world.set(0, Mood::Finishing(100));
+    let item = world.transfer_to(0);
+    world.run(2_000, || vec![item.clone(); 50]);
+    world.run(2_000, || vec![item.clone(); 200]);
+    let calm_from = world.now + Span::from_millis(250);
+    // The backlog of 200,000 needs four of these seconds if no room is wasted.
+    world.run(4_500, || vec![item.clone(); 50]);
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+    let later = world.done.iter().filter(|(_, done)| done.tag > calm_from);
+    assert!(later.map(|&(took, _)| took).max() < Some(Span::from_millis(25)));
+}
+
+#[test]
+fn the_excess_of_a_lasting_surge_is_refused_at_once_and_new_items_are_quick_when_it_ends() {
+    let mut world = World::new();
+    world.wires.cause = Overload::Lasting;
+    world.set(0, Mood::Finishing(100));
+    let item = world.transfer_to(0);
+    world.run(2_000, || vec![item.clone(); 50]);
+    // A quarter of the deadline goes by before it is known to be no hiccup.
+    let lasting_from = world.now + Span::from_millis(2_800);
+    world.run(3_500, || vec![item.clone(); 200]);
+    let calm_from = world.now + Span::from_millis(250);
+    world.run(4_500, || vec![item.clone(); 50]);
+    assert!(world.dispatcher.len() < 1_000);
+
+    let since = |from| world.done.iter().filter(move |(_, done)| done.tag > from);
+    assert!(since(lasting_from).all(|&(took, _)| took < Span::from_millis(60)));
+    assert!(
+        since(calm_from).all(|(took, done)| *took < Span::from_millis(25) && done.result.is_ok())
+    );
+    let failed = world.done.iter().filter_map(|(_, done)| done.result.as_ref().err());
+    assert!(failed.clone().all(|error| matches!(error, Error::Refused(_))));
+    assert!(failed.count() <= 350_000, "the node had room for the rest");
+}
+
+#[test]
+fn a_burst_that_the_node_has_no_room_for_waits_in_the_client_beside_other_traffic() {
+    let mut world = World::new();
+    world.wires.cause = Overload::Full;
+    world.set(0, Mood::Finishing(100));
+    let item = world.transfer_to(0);
+    world.run(200, || vec![item.clone(); 1_000]);
+    world.run(9_000, || vec![item.clone(); 20]);
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+}
+
+#[test]
+fn the_excess_stays_in_the_client_and_the_node_is_kept_busy() {
+    for offered in [105, 200, 500] {
+        let (mut world, item) = busy_world();
+        world.run(5_000, || vec![item.clone(); offered]);
+        let before = world.received()[0];
+        world.done.clear();
+        world.run(2_000, || vec![item.clone(); offered]);
+        let served = world.done.iter().filter(|(_, done)| done.result.is_ok()).count();
+        let sent = world.received()[0] - before;
+        assert!(served >= 198_000 && sent <= 220_000, "{served} were served, of {sent}");
+        assert!(world.done.iter().all(|&(took, _)| took < Span::from_millis(60)));
+    }
+}
+
+#[test]
+fn a_node_that_is_slow_for_two_seconds_now_and_then_misses_nothing() {
+    let (mut world, item) = busy_world();
+    for _ in 0..2 {
+        world.run(1_000, || vec![item.clone(); 75]);
+        world.set(0, Mood::Finishing(10));
+        world.run(2_000, || vec![item.clone(); 75]);
+        world.set(0, Mood::Finishing(100));
+        world.run(9_000, || vec![item.clone(); 75]);
+    }
+    assert!(world.dispatcher.len() < 1_000);
+    world.slowest_success();
+}
+
+/// Its new items always find the node full, and must not starve those that were refused before.
+#[test]
+fn a_job_that_keeps_its_backlog_full_misses_nothing() {
+    let (mut world, item) = busy_world();
+    for _ in 0..25_000 {
+        let room = 300_000 - world.dispatcher.len();
+        world.run(1, || vec![item.clone(); room.min(2_000)]);
+    }
+    assert!(world.done.len() >= 2_400_000, "{} were served", world.done.len());
+    world.slowest_success();
+}
