@@ -189,15 +189,10 @@ pub enum Refusal {
     OverLimit(Limit),
 }
 
-/// A backlog that lasts longer than this is overload, and not a burst or a failover.
-pub const BURST_MAX: Span = Span::from_secs(1);
-/// Overload is over when nothing has been refused for this long.
-pub const CALM: Span = Span::from_millis(500);
-
 /// Why a node had no room for a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overload {
-    /// It could not start promptly, and requests have been late for [`BURST_MAX`].
+    /// It could not start promptly, and requests have been late for longer than a burst lasts.
     Lasting,
     /// It has waited so long that its client will have asked elsewhere.
     Waited,

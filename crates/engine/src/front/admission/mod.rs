@@ -3,7 +3,7 @@
 //! Work that is let in faster than it is finished outlives its timeouts and is done again, and
 //! throughput collapses. So each leader has a [window], and the rest wait for it, unstamped and at
 //! no cost. A queue is right for a burst. One that lasts only makes everything late, so after
-//! [`BURST_MAX`] the lane counts as overloaded, and refuses whatever cannot start promptly.
+//! [`WAIT_MAX`] the lane counts as overloaded, and refuses whatever cannot start promptly.
 
 pub mod leaders;
 #[cfg(test)]
@@ -12,22 +12,19 @@ mod window;
 
 use std::collections::VecDeque;
 
-use meridian_model::{BURST_MAX, CALM, GroupId, Overload};
+use meridian_model::{GroupId, Overload};
 use meridian_time::{Monotonic, Span};
 
 use crate::timing::Profile;
 use window::Window;
 
 /// A lane with fewer than this under way starts a request whatever its window says, because a
-/// leader that was asked little has not shown what it can do.
-const UNDER_WAY_FREE: usize = 8_192;
-/// The same while it is overloaded. With fewer, its slowness is not of its own making.
-const UNDER_WAY_LIGHT: usize = 1_024;
-/// Clients ask another node after this long, and a stale copy would only be work done twice.
+/// leader that was asked little has not shown what it can do. It is the same in overload: were it
+/// less, a cluster whose commits are slow would never get out again.
+const UNDER_WAY_FREE: usize = 4_096;
+/// The longest wait. Clients then ask another node, and a stale copy would only be work done twice.
+/// So it is also the longest burst that a queue can help.
 const WAIT_MAX: Span = Span::from_secs(1);
-
-/// A longer time in which no request was late parts one burst from the next.
-const GAP_MAX: Span = Span::from_millis(100);
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
@@ -63,8 +60,10 @@ pub struct Admission<T> {
     waiting: VecDeque<GroupId>,
     under_way: usize,
     queued: usize,
-    /// The first and the last moment of the present run of late requests.
-    late: Option<(Monotonic, Monotonic)>,
+    /// The time for which requests have been late, less the time for which none has. A short lull
+    /// so buys only a short grace, and a load that is right at capacity does not get a new one.
+    strain: Span,
+    swept_at: Monotonic,
 }
 
 impl<T> Admission<T> {
@@ -77,7 +76,8 @@ impl<T> Admission<T> {
             waiting: VecDeque::new(),
             under_way: 0,
             queued: 0,
-            late: None,
+            strain: Span::ZERO,
+            swept_at: Monotonic::ZERO,
         }
     }
 
@@ -85,10 +85,8 @@ impl<T> Admission<T> {
         self.queued
     }
 
-    /// Whether requests have been late for longer than any burst lasts, and still are.
-    #[inline]
-    pub fn is_overloaded(&self, now: Monotonic) -> bool {
-        self.late.is_some_and(|(first, last)| last - first >= BURST_MAX && now - last < CALM)
+    fn is_overloaded(&self) -> bool {
+        self.strain >= WAIT_MAX
     }
 
     /// For a request that has just come. `held` is all that the lane holds besides the queues.
@@ -114,9 +112,6 @@ impl<T> Admission<T> {
         if room == 0 {
             return Decision::Refuse(Overload::Full);
         }
-        if waited.here > self.profile.admitted_latency && self.is_busy() && self.note_late(now) {
-            return Decision::Refuse(Overload::Lasting);
-        }
         if queued == 0 && self.has_room(now, group) { Decision::Start } else { Decision::Queue }
     }
 
@@ -133,7 +128,7 @@ impl<T> Admission<T> {
     pub fn next(&mut self, now: Monotonic) -> Option<(GroupId, T)> {
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front()?;
-            let (has_room, is_overloaded) = (self.has_room(now, group), self.is_overloaded(now));
+            let (has_room, is_overloaded) = (self.has_room(now, group), self.is_overloaded());
             let queue = &mut self.queues[group as usize];
             // Some will be refused in any case, and it is better that the others be quick.
             let next = match (has_room, is_overloaded) {
@@ -156,16 +151,17 @@ impl<T> Admission<T> {
 
     /// Gives up the queued requests that have waited too long. Due every few milliseconds.
     pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
+        let (is_overloaded, mut any_late) = (self.is_overloaded(), false);
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
             let is_stalled = self.is_stalled(now, group);
             while let Some(oldest) = self.queues[group as usize].front() {
                 let (here, in_all) = (now - oldest.read_at, now - oldest.sent_at);
+                let is_late = !is_stalled && here > self.profile.admitted_latency;
+                any_late |= is_late;
                 let cause = match is_stalled {
-                    false if here > self.profile.admitted_latency && self.note_late(now) => {
-                        Overload::Lasting
-                    }
+                    _ if is_late && is_overloaded => Overload::Lasting,
                     _ if in_all <= WAIT_MAX => break,
                     false => Overload::Waited,
                     true => Overload::SlowLeader,
@@ -180,6 +176,12 @@ impl<T> Admission<T> {
                 self.waiting.push_back(group);
             }
         }
+        // A pause of this node is no overload either.
+        let passed = now - std::mem::replace(&mut self.swept_at, now);
+        self.strain = match any_late {
+            true => (self.strain + passed.min(self.profile.silence)).min(WAIT_MAX * 2),
+            false => (self.strain - passed).max(Span::ZERO),
+        };
     }
 
     #[inline]
@@ -203,9 +205,8 @@ impl<T> Admission<T> {
 
     #[inline]
     fn has_room(&mut self, now: Monotonic, group: GroupId) -> bool {
-        let free = if self.is_overloaded(now) { UNDER_WAY_LIGHT } else { UNDER_WAY_FREE };
         // Under a small limit some of it is left for the queues, which the simulator then reaches.
-        self.under_way < free.min(self.requests_max.div_ceil(2))
+        self.under_way < UNDER_WAY_FREE.min(self.requests_max.div_ceil(2))
             || self.windows[group as usize].has_room(now, self.profile.admitted_latency)
     }
 
@@ -213,18 +214,7 @@ impl<T> Admission<T> {
         !self.windows[group as usize].has_room(now, self.profile.admitted_latency)
     }
 
-    fn is_busy(&self) -> bool {
-        self.under_way >= UNDER_WAY_LIGHT
-    }
-
     fn is_stalled(&self, now: Monotonic, group: GroupId) -> bool {
         self.windows[group as usize].is_stalled(now, self.profile.silence)
-    }
-
-    /// A request has waited longer than the target. Returns whether the lane is overloaded.
-    fn note_late(&mut self, now: Monotonic) -> bool {
-        let goes_on = |&(_, last): &_| self.is_overloaded(now) || now - last <= GAP_MAX;
-        self.late = Some((self.late.filter(goes_on).map_or(now, |(first, _)| first), now));
-        self.is_overloaded(now)
     }
 }

@@ -105,7 +105,7 @@ fn a_dead_leader_fills_only_its_own_window() {
     scene.run(4_000, [40; 2]);
     assert!(scene.slowest(1) <= MILLISECOND * 10, "{}", scene.slowest(1));
     assert!(scene.refused.iter().all(|it| (it.0, it.2) == (0, Overload::SlowLeader)));
-    assert!(!scene.refused.is_empty() && !scene.admission.is_overloaded(scene.now));
+    assert!(!scene.refused.is_empty() && !scene.admission.is_overloaded());
 }
 
 #[test]
