@@ -23,7 +23,7 @@ use crate::lane::Lane;
 use crate::ports::{Effect, RequestTime, Safeguard, Ticket};
 use crate::timing;
 use crate::wire::{Answer, CallId};
-use admission::{Admission, Decision, Waited, leaders};
+use admission::{Admission, Decision, leaders};
 use advance::Advance;
 use asking::{backoff, resend_if_due, send};
 use calls::{CALLS_MAX, Call, Calls, Stage};
@@ -99,8 +99,7 @@ impl Front {
         if leaders::are_too_slow(lane, &request, || self.admission.is_full(now, window)) {
             return refuse(lane, ticket, Overload::SlowLeader.refusal());
         }
-        let since = |moment: Monotonic| (counter - moment).max(Span::ZERO);
-        let waited = Waited { here: since(time.read), in_all: since(time.sent) };
+        let waited = (counter - time.sent).max(Span::ZERO);
         let arrival = Arrival { ticket, request, deadline };
         match self.admission.decide(lane.now, window, waited, self.calls.len()) {
             Decision::Start => self.admit(lane, window, arrival),

@@ -108,8 +108,6 @@ impl Default for Limits {
 pub struct RequestTime {
     /// When its client sent it, as near as the node can tell.
     pub sent: Monotonic,
-    /// When the node read it.
-    pub read: Monotonic,
     /// It is not started after this.
     pub deadline: Monotonic,
 }
@@ -117,7 +115,7 @@ pub struct RequestTime {
 impl Default for RequestTime {
     /// It has not waited, and has no deadline.
     fn default() -> Self {
-        Self { sent: Monotonic::MAX, read: Monotonic::MAX, deadline: Monotonic::MAX }
+        Self { sent: Monotonic::MAX, deadline: Monotonic::MAX }
     }
 }
 

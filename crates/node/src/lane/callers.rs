@@ -154,19 +154,14 @@ impl Callers {
         let is_limited = share.is_some();
         let key = self.waiting.insert(Waiting { arrived, reply_to, share });
         let tickets = (key as Ticket) << 32..;
-        let read = now.1 - Span::from(now.0 - arrived);
-        let sent = read - submission.transit;
-        // A wait for its token's turn must not make the lane seem overloaded.
-        let (read, sent_for_wait) = if is_limited { (now.1, now.1) } else { (read, sent) };
+        let sent = now.1 - Span::from(now.0 - arrived) - submission.transit;
+        // A wait for its token's turn is no reason to refuse it.
+        let sent_for_wait = if is_limited { now.1 } else { sent };
         let mut millis_left = submission.millis_left.into_iter();
         submission.requests.into_iter().zip(tickets).map(move |(request, ticket)| {
             let left = millis_left.next().filter(|&millis| millis > 0);
             let deadline = left.map_or(Monotonic::MAX, |it| sent + Span::from_millis(it.into()));
-            Input::Request {
-                ticket,
-                request,
-                time: RequestTime { sent: sent_for_wait, read, deadline },
-            }
+            Input::Request { ticket, request, time: RequestTime { sent: sent_for_wait, deadline } }
         })
     }
 

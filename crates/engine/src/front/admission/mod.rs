@@ -3,7 +3,7 @@
 //! Work that is let in faster than it is finished outlives its timeouts and is done again, and
 //! throughput collapses. So each leader has a [window], and the rest wait for it, unstamped and at
 //! no cost. A queue is right for a burst. One that lasts only makes everything late, so after
-//! [`WAIT_MAX`] the lane counts as overloaded, and refuses whatever cannot start promptly.
+//! [`WAIT_MAX`] the lane counts as overloaded, and keeps none.
 
 pub mod leaders;
 #[cfg(test)]
@@ -19,24 +19,15 @@ use crate::timing::Profile;
 use window::Window;
 
 /// A lane with fewer than this under way starts a request whatever its window says, because a
-/// leader that was asked little has not shown what it can do. It is the same in overload: were it
-/// less, a cluster whose commits are slow would never get out again.
-const UNDER_WAY_FREE: usize = 4_096;
-/// The longest wait. Clients then ask another node, and a stale copy would only be work done twice.
-/// So it is also the longest burst that a queue can help.
+/// leader that was asked little has not shown what it can do. In overload it is half. With much
+/// less, a cluster whose commits are slow could not carry its usual load, and would stay overloaded.
+const UNDER_WAY_FREE: usize = 8_192;
+/// Clients ask another node after this long, and a stale copy would only be work done twice. So it
+/// is also the longest burst that a queue here can help.
 const WAIT_MAX: Span = Span::from_secs(1);
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
-
-/// How long a request has waited so far.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Waited {
-    /// Since the node read it. Only this part is made shorter by refusing others.
-    pub here: Span,
-    /// Since its client sent it.
-    pub in_all: Span,
-}
 
 pub enum Decision {
     Start,
@@ -44,24 +35,18 @@ pub enum Decision {
     Refuse(Overload),
 }
 
-struct Queued<T> {
-    read_at: Monotonic,
-    sent_at: Monotonic,
-    item: T,
-}
-
 pub struct Admission<T> {
     profile: Profile,
     requests_max: usize,
-    /// Both by group.
+    /// Both by group. Each request is queued with the time at which its client sent it.
     windows: Vec<Window>,
-    queues: Vec<VecDeque<Queued<T>>>,
+    queues: Vec<VecDeque<(Monotonic, T)>>,
     /// The groups that have a queue. They take turns.
     waiting: VecDeque<GroupId>,
     under_way: usize,
     queued: usize,
-    /// The time for which requests have been late, less the time for which none has. A short lull
-    /// so buys only a short grace, and a load that is right at capacity does not get a new one.
+    /// The time for which there has been a queue, less the time for which there has been none. So a
+    /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
     strain: Span,
     swept_at: Monotonic,
 }
@@ -89,20 +74,20 @@ impl<T> Admission<T> {
         self.strain >= WAIT_MAX
     }
 
-    /// For a request that has just come. `held` is all that the lane holds besides the queues.
+    /// For a request that was sent `waited` ago. `kept` is all that the lane has besides the queues.
     #[inline]
     pub fn decide(
         &mut self,
         now: Monotonic,
         group: GroupId,
-        waited: Waited,
-        held: usize,
+        waited: Span,
+        kept: usize,
     ) -> Decision {
         let (queued, room) = (
             self.queues[group as usize].len(),
-            self.requests_max.saturating_sub(held + self.queued),
+            self.requests_max.saturating_sub(kept + self.queued),
         );
-        if waited.in_all > WAIT_MAX {
+        if waited > WAIT_MAX {
             return Decision::Refuse(Overload::Waited);
         }
         // The rest of the room is for leaders that work.
@@ -115,12 +100,12 @@ impl<T> Admission<T> {
         if queued == 0 && self.has_room(now, group) { Decision::Start } else { Decision::Queue }
     }
 
-    pub fn queue(&mut self, now: Monotonic, group: GroupId, waited: Waited, item: T) {
+    pub fn queue(&mut self, now: Monotonic, group: GroupId, waited: Span, item: T) {
         let queue = &mut self.queues[group as usize];
         if queue.is_empty() {
             self.waiting.push_back(group);
         }
-        queue.push_back(Queued { read_at: now - waited.here, sent_at: now - waited.in_all, item });
+        queue.push_back((now - waited, item));
         self.queued += 1;
     }
 
@@ -128,60 +113,50 @@ impl<T> Admission<T> {
     pub fn next(&mut self, now: Monotonic) -> Option<(GroupId, T)> {
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front()?;
-            let (has_room, is_overloaded) = (self.has_room(now, group), self.is_overloaded());
-            let queue = &mut self.queues[group as usize];
-            // Some will be refused in any case, and it is better that the others be quick.
-            let next = match (has_room, is_overloaded) {
-                (false, _) => None,
-                (true, false) => queue.pop_front(),
-                (true, true) => queue.pop_back(),
-            };
-            if queue.is_empty() {
-                queue.shrink_to(QUEUE_KEPT);
-            } else {
-                self.waiting.push_back(group);
-            }
-            if let Some(next) = next {
+            let has_room = self.has_room(now, group);
+            let next = self.queues[group as usize].pop_front_if(|_| has_room);
+            self.end_turn_of(group);
+            if let Some((_, item)) = next {
                 self.queued -= 1;
-                return Some((group, next.item));
+                return Some((group, item));
             }
         }
         None
     }
 
-    /// Gives up the queued requests that have waited too long. Due every few milliseconds.
+    /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
     pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
-        let (is_overloaded, mut any_late) = (self.is_overloaded(), false);
+        let mut is_strained = false;
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
-            let is_stalled = self.is_stalled(now, group);
-            while let Some(oldest) = self.queues[group as usize].front() {
-                let (here, in_all) = (now - oldest.read_at, now - oldest.sent_at);
-                let is_late = !is_stalled && here > self.profile.admitted_latency;
-                any_late |= is_late;
-                let cause = match is_stalled {
-                    _ if is_late && is_overloaded => Overload::Lasting,
-                    _ if in_all <= WAIT_MAX => break,
-                    false => Overload::Waited,
-                    true => Overload::SlowLeader,
-                };
-                let oldest = self.queues[group as usize].pop_front().expect("it was just seen");
+            let cause = match (self.is_stalled(now, group), self.is_overloaded()) {
+                (true, _) => Overload::SlowLeader,
+                (false, true) => Overload::Lasting,
+                (false, false) => Overload::Waited,
+            };
+            is_strained |= cause != Overload::SlowLeader;
+            let is_over =
+                |it: &mut (Monotonic, T)| cause == Overload::Lasting || now - it.0 > WAIT_MAX;
+            while let Some((_, item)) = self.queues[group as usize].pop_front_if(is_over) {
                 self.queued -= 1;
-                refuse(oldest.item, cause);
+                refuse(item, cause);
             }
-            if self.queues[group as usize].is_empty() {
-                self.queues[group as usize].shrink_to(QUEUE_KEPT);
-            } else {
-                self.waiting.push_back(group);
-            }
+            self.end_turn_of(group);
         }
-        // A pause of this node is no overload either.
         let passed = now - std::mem::replace(&mut self.swept_at, now);
-        self.strain = match any_late {
+        self.strain = match is_strained {
+            // Nor is a pause of this node.
             true => (self.strain + passed.min(self.profile.silence)).min(WAIT_MAX * 2),
             false => (self.strain - passed).max(Span::ZERO),
         };
+    }
+
+    fn end_turn_of(&mut self, group: GroupId) {
+        match &mut self.queues[group as usize] {
+            queue if queue.is_empty() => queue.shrink_to(QUEUE_KEPT),
+            _ => self.waiting.push_back(group),
+        }
     }
 
     #[inline]
@@ -205,8 +180,9 @@ impl<T> Admission<T> {
 
     #[inline]
     fn has_room(&mut self, now: Monotonic, group: GroupId) -> bool {
+        let free = if self.is_overloaded() { UNDER_WAY_FREE / 2 } else { UNDER_WAY_FREE };
         // Under a small limit some of it is left for the queues, which the simulator then reaches.
-        self.under_way < UNDER_WAY_FREE.min(self.requests_max.div_ceil(2))
+        self.under_way < free.min(self.requests_max.div_ceil(2))
             || self.windows[group as usize].has_room(now, self.profile.admitted_latency)
     }
 

@@ -10,6 +10,8 @@ struct Scene {
     admission: Admission<(GroupId, Monotonic)>,
     /// Of each leader.
     capacity: [usize; 2],
+    /// The least that a request takes.
+    commit: Span,
     under_way: [VecDeque<(Monotonic, Monotonic)>; 2],
     /// The group and how long it took, since the last run began.
     served: Vec<(GroupId, Span)>,
@@ -22,6 +24,7 @@ impl Scene {
             now: Monotonic::ZERO,
             admission: Admission::new(Profile::ONE_REGION, REQUESTS_MAX, 2),
             capacity: [50, 50],
+            commit: MILLISECOND * 5,
             under_way: Default::default(),
             served: vec![],
             refused: vec![],
@@ -30,14 +33,14 @@ impl Scene {
 
     fn start(&mut self, group: GroupId, came: Monotonic) {
         self.admission.start(self.now, group);
-        self.under_way[group as usize].push_back((came, self.now + MILLISECOND * 5));
+        self.under_way[group as usize].push_back((came, self.now + self.commit));
     }
 
     fn run(&mut self, millis: u32, offered: [usize; 2]) {
         (self.served, self.refused) = (vec![], vec![]);
         for millisecond in 0..millis {
             self.now += MILLISECOND;
-            let (now, waited) = (self.now, Waited::default());
+            let (now, waited) = (self.now, Span::ZERO);
             for group in 0..2 {
                 for _ in 0..self.capacity[group as usize] {
                     let under_way = &mut self.under_way[group as usize];
@@ -84,6 +87,31 @@ fn lasting_overload_is_served_at_capacity_and_the_excess_is_refused_promptly() {
         scene.run(1_000, [30; 2]);
         assert_eq!((scene.slowest(0), scene.refused.len()), (MILLISECOND * 5, 0));
     }
+}
+
+#[test]
+fn a_lull_in_an_overload_does_not_buy_a_new_second_of_queueing() {
+    let mut scene = Scene::new();
+    scene.run(3_000, [100; 2]);
+    for _ in 0..3 {
+        scene.run(600, [40; 2]);
+        scene.run(1_500, [100; 2]);
+        assert!(scene.slowest(0) <= Span::from_millis(80), "{}", scene.slowest(0));
+    }
+}
+
+#[test]
+fn overload_ends_with_its_cause_though_commits_take_longer_than_the_target() {
+    let mut scene = Scene::new();
+    scene.commit = MILLISECOND * 60;
+    scene.run(1_000, [30; 2]);
+    scene.capacity = [10; 2];
+    scene.run(2_000, [30; 2]);
+    assert!(scene.admission.is_overloaded());
+    scene.capacity = [50; 2];
+    scene.run(1_000, [30; 2]);
+    scene.run(1_000, [30; 2]);
+    assert_eq!((scene.slowest(0), scene.refused.len()), (scene.commit, 0));
 }
 
 #[test]

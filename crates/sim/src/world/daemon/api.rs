@@ -121,7 +121,6 @@ impl World {
                     let sent = read - transit.of(batch.sent_micros, read);
                     let mut times = batch.take_millis_left().map(|left| RequestTime {
                         sent,
-                        read,
                         deadline: sent + Span::from_millis(left.into()),
                     });
                     let each = |tag, request| match (request, times.next().expect("each has one")) {
