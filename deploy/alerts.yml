@@ -194,6 +194,14 @@ groups:
           summary: "{{ $labels.instance }} cannot take a peer's cluster file."
           action: "Its log says why. See 'The cluster files have parted' in the runbook."
 
+      - alert: MeridianLinkCut
+        expr: meridian_links_cut > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} reaches {{ $value }} of its peers only through another node."
+          action: "It fires at both ends, and `meridian status` names the link. See 'A link is cut' in the runbook."
+
       - alert: MeridianLanesBusy
         expr: rate(meridian_lane_busy_seconds_total[5m]) / meridian_lanes > 0.8
         for: 10m

@@ -24,6 +24,7 @@ last mends are in no model. The next step should be a design and not another pat
 | 20044, 45060, 51332, 76844, 85460, 96356 | After a step back a node still refuses when the step and one second have passed, with 0.6 to 56 ms to go. A guess: once its peers resume, their proofs let its margin grow again. |
 
 ## Other things
+- In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - One wrong counter, together with a pause of 400 ms on another node, can stall three nodes for 2.1 s. The story is an ignored test in `sim/tests/clocks.rs`.
 - The simulator's check of order did not flag the transfers of the fifth clock review, and nobody found out why.
 - Sixteen journals over wide transfers raise payers' p99 from 1 ms to 5 or 6 ms on 32 cores, and from about 4 to 22 on 8. Nothing is missed, but the aim was twice at most.

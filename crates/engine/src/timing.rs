@@ -150,8 +150,6 @@ const _: () = assert!(2 * YOUNG.as_nanos() <= SILENCE.as_nanos());
 /// The first gap between two probes for a lost leader. It doubles up to the most.
 pub const PROBE: Span = ms(100);
 pub const PROBE_MAX: Span = ms(800);
-/// A lane goes round the relays at most this often, because each time may cost new connections.
-pub const BYPASS: Span = ms(500);
 pub const GREETING: Span = ms(20);
 /// A question to a live peer is presumed lost after this long.
 pub const RESEND: Span = ms(600);

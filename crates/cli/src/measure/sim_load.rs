@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{anyhow, bail, ensure};
 use meridian_bench::{Config, Load, Mix, Report, Surge};
 use meridian_history::Trace;
-use meridian_sim::{Costs, Fault, Hardware, LoadRun, Shape};
+use meridian_sim::{Costs, Cut, Fault, Hardware, LoadRun, Loss, Shape};
 use meridian_time::Span;
 
 use crate::common::{Output, Usage};
@@ -74,7 +74,8 @@ pub struct Args {
     #[arg(long, value_name = "REGION,AT,SECONDS", value_delimiter = ',')]
     cut: Vec<f64>,
     /// Make a node sick: loss=PERCENT of its packets, delay=MS, loops=COUNT on its one core,
-    /// slow=PERCENT of the usual time for its work, disk=MS for each sync, or disk=hung.
+    /// slow=PERCENT of the usual time for its work, disk=MS for each sync, disk=hung,
+    /// process=killed, process=paused, or cut=NODE for what it sends to that one.
     #[arg(long, value_name = "NODE,AT,SECONDS,KIND=AMOUNT", value_parser = sick)]
     sick: Vec<(u16, Span, Fault)>,
 }
@@ -95,14 +96,18 @@ fn sick(text: &str) -> anyhow::Result<(u16, Span, Fault)> {
         bail!("it has four parts");
     };
     let (node, length) = (node.parse()?, span_of(length.parse()?));
-    let fault = match sickness.strip_prefix("disk=") {
-        Some("hung") => Fault::SlowDisk { node, length },
-        Some(millis) => {
+    let fault = match sickness.split_once('=') {
+        Some(("disk", "hung")) => Fault::SlowDisk { node, length },
+        Some(("disk", millis)) => {
             Fault::SlowSyncs { node, by: span_of(millis.parse::<f64>()? / 1e3), length }
         }
-        None => {
-            Fault::Sick { node, sickness: sickness.parse().map_err(anyhow::Error::msg)?, length }
-        }
+        Some(("process", "killed")) => Fault::Crash { node, loss: Loss::Unsynced, length },
+        Some(("process", "paused")) => Fault::Pause { node, length },
+        Some(("cut", to)) => Fault::Cut {
+            cut: Cut { from: vec![node], to: vec![to.parse()?], delays: true },
+            length,
+        },
+        _ => Fault::Sick { node, sickness: sickness.parse().map_err(anyhow::Error::msg)?, length },
     };
     Ok((node, span_of(at.parse()?), fault))
 }

@@ -83,6 +83,8 @@ struct NodeReport {
     held: usize,
     /// The groups whose replica here was damaged and is not yet repaired, and what was wrong.
     quarantined: std::collections::BTreeMap<u32, String>,
+    /// The peers to which its own link is cut, each with the node through which it reaches them.
+    detours: std::collections::BTreeMap<String, String>,
     /// What its unfinished copies lack of their sources' checkpoints.
     copy_missing_bytes: u64,
     cpu_seconds: f64,
@@ -166,6 +168,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 replicas: it.groups.len(),
                 held: it.groups.iter().filter(|replica| replica.role() == Role::Held).count(),
                 quarantined: it.quarantined.clone().into_iter().collect(),
+                detours: it.detours.clone().into_iter().collect(),
                 copy_missing_bytes: (it.groups.iter().filter_map(|replica| replica.copy))
                     .map(|copy| copy.total_bytes.saturating_sub(copy.bytes))
                     .sum(),
@@ -261,6 +264,11 @@ fn render(report: &Report) -> String {
     if let Some(group) = &report.stopped_example {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);
+    }
+    for NodeReport { name, detours, .. } in &report.nodes {
+        text.extend(detours.iter().map(|(peer, through)| {
+            format!("The link from {name} to {peer} is cut. Its traffic goes through {through}.\n")
+        }));
     }
     let settled = match report.nodes.iter().map(|node| node.groups_borrowed).sum() {
         0 => "Every group is whole and led by its preferred node.".to_owned(),

@@ -14,6 +14,7 @@ mod faults;
 mod harness;
 mod ledger;
 mod limits;
+mod links;
 mod long_reads;
 mod measuring;
 mod observe;

@@ -96,6 +96,14 @@ fn promtool_accepts(cluster: &Cluster, metrics: &str) {
 }
 
 #[test]
+fn the_console_and_the_metrics_show_a_cut_link() {
+    let cluster = Cluster::start();
+    cluster.run("fault node1 cut node0").succeeds();
+    once_it_shows(&["meridian_links_cut 1"], || cluster.metrics());
+    once_it_shows(&["1 link cut, between node0 and node1"], || cluster.console());
+}
+
+#[test]
 fn the_console_shows_a_lying_master_and_a_dead_node() {
     let mut cluster = Cluster::start();
     let wanted = ["All is well", "12 healthy", "limit 10 ms", "class=\"master blue\""];

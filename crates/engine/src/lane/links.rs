@@ -96,6 +96,10 @@ impl Links {
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
         let link = self.links.entry(from).or_default();
+        // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
+        if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
+            return false;
+        }
         (link.fitness, link.burden) = (header.fitness, header.burden);
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
@@ -104,9 +108,7 @@ impl Links {
         }
         link.heard_at = now;
         link.pinged = None;
-        if link.heard.0 != header.from_boot || link.heard.1 < header.sequence {
-            link.heard = (header.from_boot, header.sequence);
-        }
+        link.heard = (header.from_boot, header.sequence);
         self.lags.hear(&mut link.round_trips, header, now);
         let current = header.from_boot == link.boot && header.to_boot == self.boot;
         let fresh = current && header.sequence > link.newest_sequence;
@@ -126,11 +128,6 @@ impl Links {
     #[inline]
     pub fn has_sent(&self, sequence: Sequence) -> bool {
         self.boot >> 1 < sequence && sequence <= self.sequence
-    }
-
-    /// For the frame that is being filled.
-    pub fn bypass_relays(&mut self, to: Endpoint) {
-        self.links.entry(to).and_modify(|link| link.urgent = true);
     }
 
     pub fn boot(&self) -> BootId {

@@ -13,11 +13,6 @@ use super::Lane;
 use crate::timing;
 use crate::wire::{LedgerMessage, Message};
 
-/// These last longer than an election. After so many it may be a relay that loses them.
-const RELAYED_PROBES: u32 = 3;
-/// The same while some peer is far behind. Then the leader is likelier slow than out of reach, and a
-/// call from every lane that waits for it would finish it off.
-const RELAYED_PROBES_WHEN_SLOW: u32 = 12;
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
 
@@ -41,7 +36,6 @@ pub struct Routes {
     pub announced: Vec<Option<(NodeId, u64)>>,
     /// A leader was found since the last sweep.
     pub found: bool,
-    bypass_after: Monotonic,
 }
 
 /// When, and by which route, a question was last sent.
@@ -68,7 +62,7 @@ impl Routes {
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
         let announced = vec![None; topology.sharding.groups as usize];
-        Self { routes, announced, found: false, bypass_after: Monotonic::ZERO }
+        Self { routes, announced, found: false }
     }
 
     #[inline]
@@ -190,19 +184,8 @@ impl Lane {
                 route.silent.map_or(self.links.lags.usual(), |it| self.links.lag(it, self.now));
             route.probe_after = self.now + gap + lag;
             route.probes = route.probes.saturating_add(1);
-            let is_slow = self.links.lags.any_unbearable(self.now);
-            let relayed = if is_slow { RELAYED_PROBES_WHEN_SLOW } else { RELAYED_PROBES };
-            let bypass = route.probes > relayed && self.now >= self.routes.bypass_after;
-            if bypass {
-                self.counters.bypasses += 1;
-                // The jitter keeps one search from always coming just ahead of another.
-                self.routes.bypass_after = self.now + timing::BYPASS + self.jitter(timing::BYPASS);
-            }
             for to in self.possible_replicas(group) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
-                if bypass {
-                    self.links.bypass_relays(to);
-                }
             }
         }
     }

@@ -41,6 +41,11 @@ pub async fn render(node: &Node) -> String {
         node.transport.connected_peers(),
     );
     page.gauge(
+        "links_cut",
+        "Peers that it reaches only through another node. `meridian status` names them.",
+        node.transport.detours().len(),
+    );
+    page.gauge(
         "filter_bytes",
         "Memory for telling that a transfer is new. It stops at --filter-mib.",
         node.store.stats().filter_bytes,

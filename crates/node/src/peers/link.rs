@@ -7,11 +7,10 @@
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
-use meridian_engine::relay::{LINK_TICK, SILENT_TICKS_MAX, SILENT_TICKS_OF_RELAY, Way};
 use meridian_model::NodeId;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -20,7 +19,7 @@ use tokio::time::Instant;
 
 use super::Transport;
 use super::handshake;
-use super::wire::{Decoder, Frame, Purpose, SIGN_OF_LIFE};
+use super::wire::{Decoder, Frame, Purpose, RECEIPT, ROUTER};
 use crate::port::Connection;
 
 /// Beyond this a peer is so far behind that Raft's own retry serves it better than our queue.
@@ -42,19 +41,11 @@ pub struct Link {
     has_queued: Notify,
     /// One of them is not to wait for the link's turn.
     hurried: AtomicBool,
-    /// The peer was late, or a connection failed, and nothing has been heard since.
-    failing: AtomicBool,
+    /// A write is due even if no frame waits.
+    is_prompted: AtomicBool,
+    hang_up: Notify,
     calls: mpsc::Sender<Connection>,
     called_at: Mutex<Option<Instant>>,
-    pub connected: AtomicBool,
-}
-
-/// What each side of a connection has not yet heard from the other.
-#[derive(Default)]
-struct Liveness {
-    we_owe: AtomicBool,
-    /// Zero unless we are waiting to hear something.
-    silent_ticks: AtomicU32,
 }
 
 impl Link {
@@ -65,10 +56,10 @@ impl Link {
             queued: Mutex::default(),
             has_queued: Notify::new(),
             hurried: AtomicBool::new(false),
-            failing: AtomicBool::new(false),
+            is_prompted: AtomicBool::new(false),
+            hang_up: Notify::new(),
             calls,
             called_at: Mutex::default(),
-            connected: AtomicBool::new(false),
         });
         transport.runtime.spawn(link.clone().run(transport.clone(), incoming));
         link
@@ -82,7 +73,7 @@ impl Link {
             return false;
         }
         frame.encode(&mut queued);
-        let hurries = frame.way == Way::Direct && !self.hurried.swap(true, Relaxed);
+        let hurries = frame.way.is_urgent && !self.hurried.swap(true, Relaxed);
         drop(queued);
         if waiting == 0 || hurries {
             self.has_queued.notify_one();
@@ -90,17 +81,13 @@ impl Link {
         true
     }
 
-    /// Also makes the call, if there is no connection.
-    pub fn show_life(&self) {
-        let mut queued = self.queued.lock();
-        if queued.is_empty() {
-            queued.extend_from_slice(&SIGN_OF_LIFE);
-            self.has_queued.notify_one();
-        }
+    pub fn prompt(&self) {
+        self.is_prompted.store(true, Relaxed);
+        self.has_queued.notify_one();
     }
 
-    pub fn is_failing(&self) -> bool {
-        self.failing.load(Relaxed)
+    pub fn hang_up(&self) {
+        self.hang_up.notify_waiters();
     }
 
     /// The peer has called. Its connection replaces ours, which it evidently does not have.
@@ -119,6 +106,7 @@ impl Link {
         let mut answered = None;
         let mut backoff = Duration::ZERO;
         loop {
+            let mut has_connected = false;
             let life = async {
                 let connection = match answered.take() {
                     Some(mut connection) => {
@@ -127,7 +115,8 @@ impl Link {
                     }
                     None => self.call(&transport, backoff).await?,
                 };
-                self.connected.store(true, Relaxed);
+                has_connected = true;
+                transport.router.lock().connected(self.peer);
                 transport.counters.connections.fetch_add(1, Relaxed);
                 self.carry(&transport, connection).await
             };
@@ -137,11 +126,11 @@ impl Link {
             };
             answered = call;
             *self.called_at.lock() = None;
-            if self.connected.swap(false, Relaxed) {
+            if has_connected {
                 backoff = Duration::ZERO;
             }
             if let Err(error) = ended {
-                self.failing.store(true, Relaxed);
+                transport.router.lock().broke(self.peer);
                 if backoff.is_zero() {
                     let peer = &transport.peers()[usize::from(self.peer)].name;
                     tracing::warn!(peer, %error, "no connection to a peer");
@@ -170,7 +159,7 @@ impl Link {
     }
 
     async fn wait_for_queued(&self) {
-        while self.queued.lock().is_empty() {
+        while self.queued.lock().is_empty() && !self.is_prompted.swap(false, Relaxed) {
             self.has_queued.notified().await;
         }
     }
@@ -183,11 +172,12 @@ impl Link {
 
     async fn carry(&self, transport: &Arc<Transport>, connection: Connection) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(connection);
-        let liveness = Liveness::default();
         tokio::select! {
-            ended = self.read(transport, reader, &liveness) => ended,
-            ended = self.write(transport, writer, &liveness) => ended,
-            ended = self.watch(transport, &liveness) => ended,
+            ended = self.read(transport, reader) => ended,
+            ended = self.write(transport, writer) => ended,
+            () = self.hang_up.notified() => {
+                Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has gone silent"))
+            }
         }
     }
 
@@ -195,7 +185,6 @@ impl Link {
         &self,
         transport: &Arc<Transport>,
         mut reader: impl AsyncRead + Unpin,
-        liveness: &Liveness,
     ) -> io::Result<()> {
         let mut decoder = Decoder::default();
         loop {
@@ -204,15 +193,20 @@ impl Link {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer hung up"));
             }
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
-            liveness.silent_ticks.store(0, Relaxed);
-            self.failing.store(false, Relaxed);
-            // Part of a long frame is answered too, but a sign of life is not.
-            let mut owe = bytes > SIGN_OF_LIFE.len();
+            let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
+            let mut has_frames = bytes > RECEIPT.len();
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
-                transport.arrived(self.peer, frame);
-                owe = true;
+                has_frames = true;
+                if !is_cut {
+                    transport.arrived(self.peer, frame);
+                } else if frame.to.lane != ROUTER {
+                    transport.count_drop(false);
+                }
             }
-            liveness.we_owe.fetch_or(owe, Relaxed);
+            let has_receipt = std::mem::take(&mut decoder.has_receipt);
+            if !is_cut {
+                transport.router.lock().read(self.peer, has_receipt, has_frames);
+            }
         }
     }
 
@@ -220,7 +214,6 @@ impl Link {
         &self,
         transport: &Transport,
         mut writer: impl AsyncWrite + Unpin,
-        liveness: &Liveness,
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
         let mut written_at = Instant::now();
@@ -232,10 +225,11 @@ impl Link {
             }
             written_at = Instant::now();
             self.hurried.store(false, Relaxed);
+            self.is_prompted.store(false, Relaxed);
             std::mem::swap(&mut bytes, &mut self.queued.lock());
-            liveness.we_owe.store(false, Relaxed);
-            if bytes != SIGN_OF_LIFE {
-                liveness.silent_ticks.fetch_max(1, Relaxed);
+            let is_cut = transport.slot(self.peer).cut_to.load(Relaxed);
+            if transport.router.lock().take_receipt(self.peer) && !is_cut {
+                bytes.extend_from_slice(&RECEIPT);
             }
             writer.write_all(&bytes).await?;
             writer.flush().await?;
@@ -245,28 +239,4 @@ impl Link {
             bytes.shrink_to(KEPT_BYTES_MAX);
         }
     }
-
-    /// TCP alone would retry into a partition ever more rarely, and so outlast it by minutes.
-    async fn watch(&self, transport: &Transport, liveness: &Liveness) -> io::Result<()> {
-        loop {
-            // All links tick at the same moments, so that hundreds of them cost one wake-up.
-            let next = ticks(transport, Instant::now()) + 1;
-            tokio::time::sleep_until(transport.started + LINK_TICK.to_duration() * next).await;
-            if liveness.we_owe.swap(false, Relaxed) {
-                self.show_life();
-            }
-            if liveness.silent_ticks.load(Relaxed) >= SILENT_TICKS_OF_RELAY {
-                self.failing.store(true, Relaxed);
-            }
-            if liveness.silent_ticks.load(Relaxed) > 0
-                && liveness.silent_ticks.fetch_add(1, Relaxed) >= SILENT_TICKS_MAX
-            {
-                return Err(io::Error::new(io::ErrorKind::TimedOut, "the peer has gone silent"));
-            }
-        }
-    }
-}
-
-fn ticks(transport: &Transport, at: Instant) -> u32 {
-    (at - transport.started).div_duration_f64(LINK_TICK.to_duration()) as u32
 }

@@ -3,7 +3,8 @@
 //! Sending never blocks a lane: it appends to a bounded queue, and one paced thread does all the
 //! encrypting, writing and reading, so that the frames of all lanes for a peer share a packet.
 //!
-//! Frames may be lost. In a large cluster most go through relays, as [`meridian_engine::relay`] decides.
+//! Frames may be lost. They go through other nodes in a large cluster, and round a cut link, as
+//! [`meridian_engine::relay`] decides.
 
 mod copy;
 mod delay;
@@ -13,7 +14,6 @@ mod link;
 mod tests;
 mod wire;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Deref;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,8 +25,9 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::Address;
 use meridian_engine::FRAME_BYTES_MAX;
-use meridian_engine::relay::{DIRECT_FOR, LinkState, RELAY_CHECK, Relays, Way};
+use meridian_engine::relay::{Errand, LINK_TICK, Relays, Router, Signal, Way};
 use meridian_model::{Endpoint, GroupId, NodeId};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::pace::{SharedPeriod, spawn_runtime};
@@ -37,7 +38,7 @@ pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 pub use link::GAP_MIN;
 use link::Link;
-use wire::{Frame, Purpose};
+use wire::{Frame, Purpose, ROUTER};
 
 /// What the cluster file says of another node.
 #[derive(Clone, Debug)]
@@ -74,23 +75,21 @@ struct Slot {
     link: OnceLock<Arc<Link>>,
     cut_to: AtomicBool,
     cut_from: AtomicBool,
-    /// In milliseconds since the transport started.
-    direct_until: AtomicU64,
 }
 
 pub struct Transport {
     credentials: Credentials,
     /// Indexed by [`NodeId`]. It only ever grows.
     peers: ArcSwap<Vec<Peer>>,
-    /// One for every possible [`NodeId`], so that sending takes no lock to find its link.
+    /// One for every possible [`NodeId`].
     slots: Box<[Slot]>,
+    router: Mutex<Router>,
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<Frame>>>,
     injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
     runtime: Handle,
-    started: tokio::time::Instant,
     pub counters: Counters,
 }
 
@@ -109,7 +108,8 @@ impl Transport {
         let listener = port::adopt(listener)?;
         let transport = Arc::new(Self {
             credentials,
-            peers: ArcSwap::from_pointee(peers),
+            peers: ArcSwap::default(),
+            router: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
@@ -117,19 +117,21 @@ impl Transport {
             period,
             copies: copy::Permits::default(),
             runtime: runtime.clone(),
-            started: tokio::time::Instant::now(),
             counters: Counters::default(),
         });
+        transport.set_peers(peers);
         let this = transport.clone();
         acceptor
             .spawn(port.listen(listener, move |socket, place| this.clone().meet(socket, place)));
-        runtime.spawn(transport.clone().keep_relays_ready());
+        runtime.spawn(transport.clone().watch_links());
         Ok(transport)
     }
 
     pub fn set_peers(&self, peers: Vec<Peer>) {
         assert!(peers.len() >= self.peers().len(), "nodes are retired, never removed");
+        let relays = peers.iter().map(|peer| peer.relays).collect();
         self.peers.store(Arc::new(peers));
+        self.router.lock().lay_out(self.credentials.me, relays);
     }
 
     fn peers(&self) -> Arc<Vec<Peer>> {
@@ -155,8 +157,14 @@ impl Transport {
     }
 
     pub fn connected_peers(&self) -> usize {
-        let links = self.slots[..self.peers().len()].iter().filter_map(|slot| slot.link.get());
-        links.filter(|link| link.connected.load(Relaxed)).count()
+        self.router.lock().connected_peers()
+    }
+
+    /// The peers whose own links are cut, each with the neighbour through which it is reached.
+    pub fn detours(&self) -> Vec<(String, String)> {
+        let (router, peers) = (self.router.lock(), self.peers.load());
+        let name = |node: NodeId| peers[usize::from(node)].name.clone();
+        router.detours().map(|(peer, through)| (name(peer), name(through))).collect()
     }
 
     pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: &[u8], direct: bool) {
@@ -165,15 +173,13 @@ impl Transport {
         let frame = Frame { from, to, way, payload };
         let injected = Duration::from_micros(self.injected_delay_micros.load(Relaxed));
         let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay + injected);
-        let cut = self.slot(to.node).cut_to.load(Relaxed);
         let taken = match delay {
             None => false,
-            Some(_) if cut => false,
             Some(_) if payload.len() > FRAME_BYTES_MAX => {
                 tracing::error!(to = to.node, bytes = payload.len(), "a frame is too long to send");
                 false
             }
-            Some(Duration::ZERO) => self.dispatch(frame),
+            Some(Duration::ZERO) => self.dispatch(from.node, frame),
             Some(delay) => self
                 .wan()
                 .delay(Frame { from, to, way, payload: Bytes::copy_from_slice(payload) }, delay),
@@ -182,64 +188,61 @@ impl Transport {
     }
 
     /// Queues a frame, our own or one passing through, on the next link of its way.
-    fn dispatch(self: &Arc<Self>, mut frame: Frame<impl Deref<Target = [u8]>>) -> bool {
-        let to = frame.to.node;
-        if frame.way == Way::Direct {
-            self.keep_direct(to);
-        }
-        let relays = self.peers.load()[usize::from(to)].relays;
-        let next = frame.way.step(to, relays, |node| self.link_state(node));
-        self.link(next).queue(&frame)
+    fn dispatch(
+        self: &Arc<Self>,
+        last: NodeId,
+        mut frame: Frame<impl Deref<Target = [u8]>>,
+    ) -> bool {
+        let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
+        self.queue(next, &frame)
     }
 
-    fn link_state(&self, node: NodeId) -> LinkState {
-        let slot = self.slot(node);
-        slot.link.get().map_or(LinkState::default(), |link| LinkState {
-            is_connected: link.connected.load(Relaxed),
-            is_failing: link.is_failing(),
-            is_direct: slot.direct_until.load(Relaxed) > self.millis(),
-        })
-    }
-
-    fn keep_direct(&self, node: NodeId) {
-        let until = self.millis() + DIRECT_FOR.to_duration().as_millis() as u64;
-        self.slot(node).direct_until.store(until, Relaxed);
+    fn queue(self: &Arc<Self>, next: NodeId, frame: &Frame<impl Deref<Target = [u8]>>) -> bool {
+        !self.slot(next).cut_to.load(Relaxed) && self.link(next).queue(frame)
     }
 
     /// The least time between two writes to `node`. Replicas and witnesses never wait.
     fn gap(&self, node: NodeId) -> Duration {
-        if self.link_state(node).is_direct {
+        if self.router.lock().is_direct(node) {
             Duration::ZERO
         } else {
             self.period.get().link_gap().to_duration()
         }
     }
 
-    fn millis(&self) -> u64 {
-        self.started.elapsed().as_millis() as u64
-    }
-
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.
     fn arrived(self: &Arc<Self>, neighbour: NodeId, frame: Frame) {
-        let (Frame { from, to, way, .. }, me) = (&frame, self.credentials.me);
+        let (from, to, way, me) = (frame.from, frame.to, frame.way, self.credentials.me);
         let is_known = usize::from(from.node.max(to.node)) < self.peers.load().len();
-        let is_sound = match way {
-            Way::Direct => (from.node, to.node) == (neighbour, me),
-            Way::Any { .. } => is_known && from.node != me,
-        };
-        let is_cut = |node| self.slot(node).cut_from.load(Relaxed);
-        let taken = if !is_sound || is_cut(neighbour) {
+        let taken = if !is_known || from.node == to.node {
             false
         } else if to.node != me {
-            self.counters.frames_relayed.fetch_add(1, Relaxed);
-            self.dispatch(frame)
+            self.counters.frames_relayed.fetch_add((to.lane != ROUTER).into(), Relaxed);
+            self.dispatch(neighbour, frame)
+        } else if to.lane == ROUTER {
+            let signal = Signal::decode(&frame.payload);
+            let answer = signal.and_then(|it| self.router.lock().hear(neighbour, from.node, it));
+            answer.inspect(|&errand| self.perform(neighbour, errand));
+            true
         } else {
-            if *way == Way::Direct {
-                self.keep_direct(neighbour);
+            if way.is_urgent && from.node == neighbour {
+                self.router.lock().heard_directly(neighbour);
             }
-            !is_cut(from.node) && self.receiver.frame(*from, to.lane, frame.payload)
+            self.receiver.frame(from, to.lane, frame.payload)
         };
-        self.count_drop(taken);
+        self.count_drop(taken || to.lane == ROUTER);
+    }
+
+    fn perform(self: &Arc<Self>, neighbour: NodeId, errand: Errand) {
+        match errand {
+            Errand::Write => self.link(neighbour).prompt(),
+            Errand::HangUp => self.link(neighbour).hang_up(),
+            Errand::Signal { to, way, signal } => {
+                let [from, to] =
+                    [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
+                self.queue(neighbour, &Frame { from, to, way, payload: signal.encode() });
+            }
+        }
     }
 
     pub fn count_drop(&self, taken: bool) {
@@ -266,18 +269,26 @@ impl Transport {
     fn wan(self: &Arc<Self>) -> &DelayLine<Frame> {
         self.wan.get_or_init(|| {
             let this = self.clone();
-            DelayLine::start(move |frame| this.count_drop(this.dispatch(frame)))
+            DelayLine::start(move |frame| {
+                this.count_drop(this.dispatch(this.credentials.me, frame))
+            })
         })
     }
 
-    /// Otherwise the first load would find every node calling its neighbours at once, and each slow
-    /// call would send frames round by yet more new links.
-    async fn keep_relays_ready(self: Arc<Self>) {
+    async fn watch_links(self: Arc<Self>) {
+        let mut known = Vec::new();
         loop {
-            let peers = self.peers();
-            let relays: BTreeSet<_> = peers.iter().flat_map(|peer| peer.relays).flatten().collect();
-            relays.into_iter().for_each(|relay| self.link(relay).show_life());
-            tokio::time::sleep(RELAY_CHECK.to_duration()).await;
+            let errands = self.router.lock().tick();
+            errands.into_iter().for_each(|(neighbour, errand)| self.perform(neighbour, errand));
+            let detours = self.detours();
+            if detours != known {
+                tracing::warn!(
+                    ?detours,
+                    "the peers that are reached round a cut link, and through whom"
+                );
+                known = detours;
+            }
+            tokio::time::sleep(LINK_TICK.to_duration()).await;
         }
     }
 

@@ -373,3 +373,30 @@ fn a_relay_that_cannot_be_reached_is_passed_over() {
         c.received.try_recv().is_ok()
     });
 }
+
+#[test]
+fn frames_go_round_a_link_that_goes_silent_and_come_back_to_it() {
+    let cluster = Cluster::new();
+    let [a, b, c] = [0, 1, 2].map(|node| End::start(cluster.credentials(node)));
+    let (ports, (port, era)) = ([a.port, b.port, c.port], relay(c.port));
+    b.transport.set_peers(peers_at(ports, Duration::ZERO));
+    a.transport.set_peers(peers_at([a.port, b.port, port], Duration::ZERO));
+    a.reach(&b, "a neighbour");
+    a.reach(&c, "before");
+
+    // The connection stalls, and no call is answered.
+    let deaf = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
+    let deaf_port = deaf.local_addr().unwrap().port();
+    a.transport.set_peers(peers_at([a.port, b.port, deaf_port], Duration::ZERO));
+    c.transport.set_peers(peers_at([deaf_port, b.port, c.port], Duration::ZERO));
+    era.fetch_add(1, Relaxed);
+    a.reach(&c, "round");
+    c.reach(&a, "and back");
+    assert!(b.transport.counters.frames_relayed.load(Relaxed) >= 2);
+    assert_eq!(a.transport.detours(), [("n2".into(), "n1".into())]);
+
+    a.transport.set_peers(peers_at(ports, Duration::ZERO));
+    until("the healed link", || {
+        a.transport.detours().is_empty() && c.transport.detours().is_empty()
+    });
+}

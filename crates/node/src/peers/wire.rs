@@ -1,8 +1,8 @@
 //! The bytes on a connection between two nodes: a greeting, its answer, and then frames.
 //!
 //! A frame is its length (4 bytes), the node and lane of its sender and of its receiver (2 bytes
-//! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a sign of
-//! life and goes to no lane.
+//! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a
+//! receipt, and one for [`ROUTER`] is a signal. Neither goes to a lane.
 
 use std::ops::Deref;
 
@@ -16,11 +16,13 @@ const HEADER_BYTES: usize = 13;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The protocol's name and version.
-const MAGIC: [u8; 8] = *b"MRDNPE13";
+const MAGIC: [u8; 8] = *b"MRDNPE20";
 pub const HELLO_BYTES: usize = 33;
 /// The one byte that accepts a [`Hello`]. A refusal closes the connection instead.
 pub const WELCOME: u8 = 1;
-pub const SIGN_OF_LIFE: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+pub const RECEIPT: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
+/// In place of a lane.
+pub const ROUTER: u16 = u16::MAX;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -69,7 +71,7 @@ impl Hello {
     }
 }
 
-const DIRECT: u8 = u8::MAX;
+const URGENT: u8 = 0x80;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Frame<Payload = Bytes> {
@@ -86,10 +88,7 @@ impl<Payload: Deref<Target = [u8]>> Frame<Payload> {
         for field in [self.from.node, self.from.lane, self.to.node, self.to.lane] {
             out.extend_from_slice(&field.to_le_bytes());
         }
-        out.push(match self.way {
-            Way::Direct => DIRECT,
-            Way::Any { relays_left } => relays_left,
-        });
+        out.push(self.way.relays_left | if self.way.is_urgent { URGENT } else { 0 });
         out.extend_from_slice(&self.payload);
     }
 }
@@ -98,6 +97,8 @@ impl<Payload: Deref<Target = [u8]>> Frame<Payload> {
 #[derive(Default)]
 pub struct Decoder {
     buffer: BytesMut,
+    /// It has passed one since this was last cleared.
+    pub has_receipt: bool,
 }
 
 impl Decoder {
@@ -114,10 +115,8 @@ impl Decoder {
             let length = header.get_u32_le() as usize;
             let mut endpoint = || Endpoint { node: header.get_u16_le(), lane: header.get_u16_le() };
             let (from, to) = (endpoint(), endpoint());
-            let way = match header.get_u8() {
-                DIRECT => Way::Direct,
-                relays_left => Way::Any { relays_left },
-            };
+            let way = header.get_u8();
+            let way = Way { is_urgent: way & URGENT != 0, relays_left: way & !URGENT };
             if length > FRAME_BYTES_MAX {
                 return Err(Malformed::TooLong(length));
             }
@@ -129,6 +128,7 @@ impl Decoder {
                 let payload = self.buffer.split_to(length).freeze();
                 return Ok(Some(Frame { from, to, way, payload }));
             }
+            self.has_receipt = true;
         }
         Ok(None)
     }
@@ -148,13 +148,12 @@ mod tests {
             let mut payload = vec![0; rng.random_range(1..longest)];
             rng.fill(&mut payload[..]);
             let [from, to] = [(); 2].map(|()| Endpoint { node: rng.random(), lane: rng.random() });
-            let relays_left = rng.random_range(0..DIRECT);
-            let way = if rng.random() { Way::Direct } else { Way::Any { relays_left } };
+            let way = Way { is_urgent: rng.random(), relays_left: rng.random_range(0..URGENT) };
             let frame = Frame { from, to, way, payload: payload.into() };
             frame.encode(&mut stream);
             frames.push(frame);
             if rng.random_ratio(1, 5) {
-                stream.extend_from_slice(&SIGN_OF_LIFE);
+                stream.extend_from_slice(&RECEIPT);
             }
         }
         (frames, stream)

@@ -221,12 +221,14 @@ function announce(text, colour) {
 function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
   const some = (number, noun, what) => (number ? [`${whole(number)} ${noun}${number > 1 ? "s" : ""} ${what}`] : []);
   const stopped = shardsThatAre(groups, "stopped");
+  const cuts = [...new Set(nodes.flatMap((node) => (node.cut_from ?? []).map((peer) => [node.name, peer].sort().join(" and "))))];
   const troubles = [
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
     ...some(nodes.filter((node) => node.disk).length, "node", "with a sick disk"),
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
+    ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),
   ];
   announce(troubles.join(" · ") || "All is well", stopped ? "bad" : troubles.length ? "warn" : "good");
   const shards = whole(sum(groups.map((group) => group.shards)));

@@ -117,6 +117,7 @@ fn node_view(node: &meridian_cluster::Node, status: &Option<pb::NodeStatus>) -> 
         "region": node.region,
         "trouble": (!status.serving).then_some(&status.not_serving_because),
         "disk": Some(&status.disk_trouble).filter(|it| !it.is_empty()),
+        "cut_from": status.detours.keys().collect::<Vec<_>>(),
         "pid": status.pid,
         "error_bound_us": status.error_bound_nanos.map(|nanos| nanos as f64 / 1e3),
         "shards_led": status.shards_led,

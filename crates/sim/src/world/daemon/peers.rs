@@ -1,14 +1,11 @@
 //! The transport: a link to each neighbour, whose waiting frames leave in one packet.
 //!
-//! The choice of link is the shipped one. Connecting and the watch for silence are stand-ins for
-//! the daemon's, with its timings.
+//! The router, which watches the links and chooses among them, is the shipped one. Connecting is a
+//! stand-in for the daemon's, with its timings.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_engine::relay::{
-    self, DIRECT_FOR, LINK_TICK, LinkState, RELAY_CHECK, Relays, SILENT_TICKS_MAX,
-    SILENT_TICKS_OF_RELAY, Way,
-};
+use meridian_engine::relay::{self, Errand, LINK_TICK, Router, Signal, Way};
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_node::policy::GAP_MIN;
 use meridian_time::{Span, Timestamp};
@@ -22,6 +19,9 @@ use crate::world::Event;
 
 /// For TCP and TLS, beyond the one of the greeting.
 pub const ROUND_TRIPS_TO_SECURE: i64 = 2;
+/// A call that was lost is made again after this, as TCP would.
+const CALL_AGAIN: Span = Span::from_secs(1);
+const BACKOFF: Span = Span::from_millis(250);
 
 #[derive(Clone)]
 pub struct Frame {
@@ -29,6 +29,8 @@ pub struct Frame {
     to: Endpoint,
     way: Way,
     payload: Vec<u8>,
+    /// In place of a payload.
+    signal: Option<Signal>,
 }
 
 #[derive(Clone)]
@@ -37,8 +39,10 @@ pub enum Packet {
     Welcome,
     /// From a host on which the node is not running.
     Reset,
-    /// With none, it is a sign of life.
-    Frames(Vec<Frame>),
+    Frames {
+        frames: Vec<Frame>,
+        has_receipt: bool,
+    },
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -47,7 +51,6 @@ enum Connection {
     Closed,
     Calling,
     Open,
-    /// It is not called again before the next tick.
     Broken,
 }
 
@@ -55,24 +58,21 @@ enum Connection {
 struct Link {
     connection: Connection,
     queued: Vec<Frame>,
-    is_failing: bool,
-    direct_until: Timestamp,
-    we_owe: bool,
+    /// When a call that is unanswered, or a connection that is broken, is tried again.
+    call_at: Timestamp,
+    /// An urgent frame is waiting.
+    is_hurried: bool,
     written_at: Timestamp,
     /// It waits out its gap.
     is_waiting: bool,
-    /// Zero unless we are waiting to hear something.
-    silent_ticks: u32,
 }
 
 #[derive(Default)]
 pub struct Peers {
-    /// By node.
-    relays: Vec<Relays>,
+    router: Router,
     links: BTreeMap<NodeId, Link>,
     to_write: BTreeSet<NodeId>,
     arrived: Vec<(NodeId, Packet)>,
-    check_relays_at: Timestamp,
 }
 
 impl Peers {
@@ -89,34 +89,43 @@ impl Peers {
     }
 
     /// Queues a frame, our own or one passing through, on the next link of its way.
-    fn dispatch(&mut self, mut frame: Frame, now: Timestamp) {
-        let to = frame.to.node;
-        if frame.way == Way::Direct {
-            self.link(to).direct_until = now + DIRECT_FOR;
-        }
-        let relays = self.relays.get(usize::from(to)).copied().unwrap_or_default();
-        let next = frame.way.step(to, relays, |node| {
-            self.links.get(&node).map_or(LinkState::default(), |link| LinkState {
-                is_connected: link.connection == Connection::Open,
-                is_failing: link.is_failing,
-                is_direct: link.direct_until > now,
-            })
-        });
-        self.link(next).queued.push(frame);
+    fn dispatch(&mut self, last: NodeId, mut frame: Frame) {
+        let next = self.router.route(last, frame.to.node, &mut frame.way);
+        self.queue(next, frame);
+    }
+
+    fn queue(&mut self, next: NodeId, frame: Frame) {
+        let link = self.link(next);
+        link.is_hurried |= frame.way.is_urgent;
+        link.queued.push(frame);
         self.to_write.insert(next);
     }
-}
 
-impl Link {
-    fn fail(&mut self) {
-        (self.connection, self.is_failing, self.silent_ticks) = (Connection::Broken, true, 0);
-        self.queued.clear();
+    fn perform(&mut self, (me, neighbour): (NodeId, NodeId), errand: Errand, now: Timestamp) {
+        match errand {
+            Errand::Write => _ = self.to_write.insert(neighbour),
+            Errand::HangUp => self.fail(neighbour, now),
+            Errand::Signal { to, way, signal } => {
+                let [from, to] = [me, to].map(|node| Endpoint { node, lane: 0 });
+                self.queue(
+                    neighbour,
+                    Frame { from, to, way, payload: vec![], signal: Some(signal) },
+                );
+            }
+        }
+    }
+
+    fn fail(&mut self, peer: NodeId, now: Timestamp) {
+        self.router.broke(peer);
+        let link = self.link(peer);
+        (link.connection, link.call_at) = (Connection::Broken, now + BACKOFF);
+        link.queued.clear();
     }
 }
 
 impl Packet {
     fn bytes(&self) -> usize {
-        let Self::Frames(frames) = self else { return 0 };
+        let Self::Frames { frames, .. } = self else { return 0 };
         frames.iter().map(|frame| frame.payload.len()).sum()
     }
 }
@@ -131,8 +140,8 @@ impl World {
     pub(in crate::world) fn lay_out_relays(&mut self, node: NodeId, topology: &Topology) {
         let regions =
             Vec::from_iter(topology.nodes.iter().map(|it| (!it.retired).then_some(it.region)));
-        self.daemon(node).peers.relays =
-            relay::relays(&regions, node, self.hardware().direct_peers);
+        let relays = relay::relays(&regions, node, self.hardware().direct_peers);
+        self.daemon(node).peers.router.lay_out(node, relays);
     }
 
     pub(in crate::world) fn hand_to_peers(
@@ -141,8 +150,8 @@ impl World {
         payload: Vec<u8>,
         direct: bool,
     ) {
-        let (now, frame) = (self.now, Frame { from, to, way: Way::new(direct), payload });
-        self.daemon(from.node).peers.dispatch(frame, now);
+        let frame = Frame { from, to, way: Way::new(direct), payload, signal: None };
+        self.daemon(from.node).peers.dispatch(from.node, frame);
         self.wake(Thread::Peers(from.node));
     }
 
@@ -167,9 +176,10 @@ impl World {
         }
         let (now, gap) = (self.now, self.period(node).link_gap());
         for peer in std::mem::take(&mut self.daemon(node).peers.to_write) {
-            let link = self.daemon(node).peers.link(peer);
+            let Peers { router, links, .. } = &mut self.daemon(node).peers;
+            let link = links.entry(peer).or_default();
             let due = link.written_at + gap;
-            if gap >= GAP_MIN.into() && link.direct_until <= now && due > now {
+            if gap >= GAP_MIN.into() && !router.is_direct(peer) && !link.is_hurried && due > now {
                 if !std::mem::replace(&mut link.is_waiting, true) {
                     self.happen_in(node, on_a_step(due), Inside::LinkDue(peer));
                 }
@@ -178,15 +188,15 @@ impl World {
             let packet = match link.connection {
                 Connection::Calling | Connection::Broken => continue,
                 Connection::Closed => {
-                    link.connection = Connection::Calling;
+                    (link.connection, link.call_at) = (Connection::Calling, now + CALL_AGAIN);
                     Packet::Call
                 }
-                Connection::Open => Packet::Frames(std::mem::take(&mut link.queued)),
+                Connection::Open => Packet::Frames {
+                    frames: std::mem::take(&mut link.queued),
+                    has_receipt: router.take_receipt(peer),
+                },
             };
-            (link.we_owe, link.written_at) = (false, now);
-            if !matches!(&packet, Packet::Frames(frames) if frames.is_empty()) {
-                link.silent_ticks = link.silent_ticks.max(1);
-            }
+            (link.is_hurried, link.written_at) = (false, now);
             took += cost_of(&packet);
             self.count("packets between nodes");
             self.send_packet((node, peer), packet, took);
@@ -206,14 +216,14 @@ impl World {
     /// `after` is how far into the job it has been read.
     fn read_packet(&mut self, node: NodeId, peer: NodeId, packet: Packet, after: Span) {
         let (now, peers) = (self.now, &mut self.daemon(node).peers);
-        let link = peers.link(peer);
         if matches!(packet, Packet::Reset) {
-            return link.fail();
+            return peers.fail(peer, now);
         }
-        (link.is_failing, link.silent_ticks) = (false, 0);
-        link.we_owe |= packet.bytes() > 0;
-        let was = std::mem::replace(&mut link.connection, Connection::Open);
-        if was != Connection::Open && !link.queued.is_empty() {
+        let was = std::mem::replace(&mut peers.link(peer).connection, Connection::Open);
+        if was != Connection::Open {
+            peers.router.connected(peer);
+        }
+        if was != Connection::Open && !peers.link(peer).queued.is_empty() {
             peers.to_write.insert(peer);
         }
         match packet {
@@ -222,25 +232,32 @@ impl World {
                 let securing = self.delay_between(node, peer) * 2 * ROUND_TRIPS_TO_SECURE;
                 self.send_packet((node, peer), Packet::Welcome, after + securing);
             }
-            Packet::Frames(frames) => {
-                for frame in frames {
-                    if frame.to.node != node {
-                        self.count("frames relayed");
-                        self.daemon(node).peers.dispatch(frame, now);
-                        continue;
-                    }
-                    if frame.way == Way::Direct {
-                        self.daemon(node).peers.link(peer).direct_until = now + DIRECT_FOR;
-                    }
-                    let Frame { from, to, payload: frame, .. } = frame;
-                    self.schedule_for(
-                        node,
-                        now + after,
-                        Event::Frame { from, lane: to.lane, frame },
-                    );
-                }
+            Packet::Frames { frames, has_receipt } => {
+                peers.router.read(peer, has_receipt, !frames.is_empty());
+                frames.into_iter().for_each(|frame| self.read_frame(node, peer, frame, after));
             }
             Packet::Welcome | Packet::Reset => {}
+        }
+    }
+
+    fn read_frame(&mut self, node: NodeId, peer: NodeId, frame: Frame, after: Span) {
+        let (now, peers) = (self.now, &mut self.daemon(node).peers);
+        let Frame { from, to, way, signal, .. } = frame;
+        if to.node != node {
+            peers.dispatch(peer, frame);
+            self.count(if signal.is_some() { "signals relayed" } else { "frames relayed" });
+        } else if let Some(signal) = signal {
+            let answer = peers.router.hear(peer, from.node, signal);
+            answer.inspect(|&errand| peers.perform((node, peer), errand, now));
+            if matches!(signal, Signal::Found { .. }) {
+                self.count("detours found");
+            }
+        } else {
+            if way.is_urgent && from.node == peer {
+                peers.router.heard_directly(peer);
+            }
+            let frame = Event::Frame { from, lane: to.lane, frame: frame.payload };
+            self.schedule_for(node, now + after, frame);
         }
     }
 
@@ -248,7 +265,7 @@ impl World {
         let leaves = self.nodes[usize::from(from)].core.pass(self.now, packet.bytes());
         let delay = (leaves - self.now) + after + self.delay_between(from, to);
         let [first, copy] = self.network.arrivals((from, to), self.now, delay, &mut self.dice);
-        if let Some(at) = copy.filter(|_| matches!(packet, Packet::Frames(_))) {
+        if let Some(at) = copy.filter(|_| matches!(packet, Packet::Frames { .. })) {
             self.happen(at, Outside::Packet { from, to, packet: packet.clone() });
         }
         if let Some(at) = first {
@@ -260,24 +277,13 @@ impl World {
         let (now, process) = (self.now, self.process(node));
         let next = (now + LINK_TICK).max(process.paused_until);
         let peers = &mut process.daemon.peers;
-        if now >= peers.check_relays_at {
-            peers.check_relays_at = now + RELAY_CHECK;
-            peers.to_write.extend(peers.relays.iter().flatten().flatten());
+        for (peer, errand) in peers.router.tick() {
+            peers.perform((node, peer), errand, now);
         }
         for (&peer, link) in &mut peers.links {
-            // A call that was lost is made again, as TCP would.
-            let is_stuck = link.connection == Connection::Calling && link.silent_ticks % 4 == 0;
-            if link.connection == Connection::Broken || is_stuck {
+            if link.connection != Connection::Open && now >= link.call_at {
                 link.connection = Connection::Closed;
-            }
-            if link.we_owe || link.connection == Connection::Closed && !link.queued.is_empty() {
-                peers.to_write.insert(peer);
-            }
-            link.is_failing |= link.silent_ticks >= SILENT_TICKS_OF_RELAY;
-            match link.silent_ticks {
-                0 => {}
-                SILENT_TICKS_MAX.. => link.fail(),
-                _ => link.silent_ticks += 1,
+                peers.to_write.extend((!link.queued.is_empty()).then_some(peer));
             }
         }
         if peers.has_work() {

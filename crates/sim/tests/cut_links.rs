@@ -1,0 +1,71 @@
+//! Links are cut under load, and payments go round them. All is judged while the cut lasts.
+
+use meridian_bench::{Config, Load, Mix, Report, Workload};
+use meridian_model::NodeId;
+use meridian_sim::{Cut, Fault, Hardware, LoadRun, Shape};
+use meridian_time::Span;
+
+const SECOND: Span = Span::from_secs(1);
+
+fn cluster(nodes: u16, regions: u16, direct_peers: usize) -> Shape {
+    let hardware = Some(Hardware { direct_peers, ..Hardware::default() });
+    let (groups, clock_width) = (2 * u32::from(nodes), Span::from_micros(250));
+    Shape { regions, nodes, groups, clock_width, real_store: false, hardware, ..Shape::default() }
+}
+
+/// The links are cut one way each, after 2 s and for 5 s. If they `stall`, what was sent comes when they heal.
+fn under_load(shape: Shape, links: &[(NodeId, NodeId)], stall: bool) -> Report {
+    let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 10_000, 3_000.0, 8.0)));
+    let mut run = LoadRun::new(shape, config, 1);
+    for &(from, to) in links {
+        let cut = Cut { from: vec![from], to: vec![to], delays: stall };
+        run.faults.push((SECOND * 2, Fault::Cut { cut, length: SECOND * 5 }));
+    }
+    let report = run.run().unwrap();
+    let abroad = if shape.regions > 1 { 3.0 * 60.0 } else { 0.0 };
+    assert_eq!((report.violations, report.missed), (0, 0), "{report}");
+    assert!(report.longest_gap_ms < 1_000.0 + abroad, "{links:?}: {report}");
+    let p99s: Vec<_> = report.timeline.iter().filter_map(|second| second.p99_ms).collect();
+    assert!(p99s[3..].iter().all(|&p99| p99 <= 1.5 * p99s[1] + abroad), "{links:?}: {p99s:?}");
+    assert!(count(&report, "detours_found") > 0.0, "{links:?} were not in use");
+    report
+}
+
+fn count(report: &Report, name: &str) -> f64 {
+    report.servers.counters_per_s.get(name).map_or(0.0, |each_second| each_second * report.seconds)
+}
+
+#[test]
+fn one_cut_link_costs_a_pause_and_no_election() {
+    for shape in [cluster(3, 1, 63), cluster(3, 3, 63), cluster(6, 3, 63)] {
+        for (links, stall) in [(&[(0, 1)][..], false), (&[(1, 0)], true), (&[(0, 1), (1, 0)], true)]
+        {
+            assert_eq!(count(&under_load(shape, links, stall), "tenures"), 0.0, "{links:?}");
+        }
+    }
+}
+
+#[test]
+fn nor_does_a_link_of_the_grid() {
+    under_load(cluster(9, 1, 2), &[(0, 1)], true);
+    under_load(cluster(12, 3, 2), &[(0, 3), (3, 0)], false);
+    under_load(cluster(12, 3, 2), &[(0, 1)], true);
+}
+
+fn in_a_ring(nodes: NodeId, regions: u16) {
+    let pairs = (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b)));
+    let apart = pairs.filter(|&(a, b)| ![0, 1, nodes - 1].contains(&a.abs_diff(b)));
+    under_load(cluster(nodes, regions, 63), &Vec::from_iter(apart), true);
+}
+
+#[test]
+fn nor_a_ring_in_which_each_node_reaches_only_two() {
+    in_a_ring(5, 1);
+    in_a_ring(6, 1);
+}
+
+#[test]
+#[ignore = "a known miss: see journal/open-faults.md"]
+fn nor_a_ring_in_which_every_link_crosses_between_regions() {
+    in_a_ring(6, 3);
+}
