@@ -6,9 +6,11 @@
 //! A new epoch comes from whoever made it, or from a peer: each node compares with one, now and then. Either
 //! way it goes into the file first, so a node never follows an epoch that a restart would forget.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_client::{Courier, Role};
 use meridian_cluster::ClusterFile;
@@ -27,6 +29,29 @@ const PERIOD: Duration = Duration::from_millis(100);
 const ASKING: Duration = Duration::from_secs(5);
 const ASKING_AGAIN: Duration = Duration::from_secs(1);
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
+
+/// Some file systems keep times to the second, or to two.
+const TIMES_COARSEST: Duration = Duration::from_secs(2);
+
+/// Saves reading a file that has not changed.
+#[derive(Default)]
+struct Watch {
+    /// The inode, its size, and the time of its last change, which no program can set back.
+    stamp: Option<(u64, u64, i64, i64)>,
+    /// A second change may get the time of the first, so the file is read until then regardless.
+    unsure_until: Option<Instant>,
+}
+
+impl Watch {
+    fn may_have_changed(&mut self, path: &Path, now: Instant) -> bool {
+        let stamp =
+            path.metadata().ok().map(|it| (it.ino(), it.len(), it.ctime(), it.ctime_nsec()));
+        if std::mem::replace(&mut self.stamp, stamp) != stamp || stamp.is_none() {
+            self.unsure_until = Some(now + TIMES_COARSEST);
+        }
+        self.unsure_until.take_if(|until| *until <= now).or(self.unsure_until).is_some()
+    }
+}
 
 pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<Peer> {
     let regions = cluster.nodes.iter().map(|node| node.retired.is_none().then_some(node.region));
@@ -82,11 +107,18 @@ impl Node {
 
     pub(crate) fn follow_cluster_file(&self) -> ! {
         let path = self.cluster.load().path.clone();
-        // The text is compared, because a file's times and size can survive a change.
-        let mut seen = None;
+        let (mut seen, mut watch) = (None, Watch::default());
         loop {
-            let turn = self.following.lock();
+            std::thread::sleep(PERIOD);
+            if !watch.may_have_changed(&path, Instant::now()) {
+                continue;
+            }
+            let _turn = self.following.lock();
             let text = std::fs::read_to_string(&path).map_err(|error| error.kind());
+            if text.is_err() {
+                // The cause may pass, and leave no trace on the file.
+                watch = Watch::default();
+            }
             if seen.as_ref() != Some(&text) {
                 let followed = match &text {
                     Ok(text) => ClusterFile::parse(text, &path).and_then(|next| self.follow(next)),
@@ -100,8 +132,6 @@ impl Node {
                 }
                 seen = Some(text);
             }
-            drop(turn);
-            std::thread::sleep(PERIOD);
         }
     }
 
@@ -143,4 +173,16 @@ impl Node {
         tracing::info!("asking the changed time masters");
         Ok(())
     }
+}
+
+#[test]
+fn a_file_is_read_only_for_a_while_after_it_has_changed() {
+    let (file, mut watch) = (tempfile::NamedTempFile::new().unwrap(), Watch::default());
+    let start = Instant::now();
+    let mut looks = |seconds: [u64; 4]| {
+        seconds.map(|it| watch.may_have_changed(file.path(), start + Duration::from_secs(it)))
+    };
+    assert_eq!(looks([0, 1, 3, 4]), [true, true, true, false]);
+    std::fs::write(file.path(), "changed").unwrap();
+    assert_eq!(looks([5, 6, 8, 9]), [true, true, true, false]);
 }
