@@ -19,8 +19,10 @@ use crate::ports::{Disk, PagingIn, Read};
 use crate::timing;
 use crate::wire::{Answer, LedgerMessage, Query};
 
-/// About a tenth of a millisecond, if each must be found in a run.
-const STEP_WALLETS: usize = 32;
+/// Few, because a wallet with a long history costs hundreds of times what one without does.
+const STEP_WALLETS: usize = 4;
+/// The disk is asked for those of several steps at once.
+const DISK_WALLETS: usize = 8 * STEP_WALLETS;
 /// What a wallet of the present costs, to be charged for the reads that a turn will do.
 const PRESENT_WALLET: Span = Span::from_nanos(100);
 
@@ -131,22 +133,23 @@ impl BulkReads {
         }
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
         let Some(ledger) = group.safe_at(job.at) else { return self.finish(job, None) };
-        let read = match job.query {
+        let read = |most: usize| match job.query {
             Query::Balances { ref wallets, .. } => {
                 let rest = &wallets[job.balances.len()..];
-                Read::Balances(&rest[..rest.len().min(STEP_WALLETS)], job.at)
+                Read::Balances(&rest[..rest.len().min(most)], job.at)
             }
             Query::Scan { scan, limit } => Read::Page(scan, job.at, scan.rows(limit)),
             _ => unreachable!("no other question is taken"),
         };
         if !std::mem::take(&mut job.is_paged_in)
-            && let Some(paging_in) = group.page_in(read)
+            && job.balances.len().is_multiple_of(DISK_WALLETS)
+            && let Some(paging_in) = group.page_in(read(DISK_WALLETS))
         {
             lane.counters.paged_in += 1;
             self.at_disk.push((paging_in, job));
             return Some(Span::ZERO);
         }
-        let answer = match read {
+        let answer = match read(STEP_WALLETS) {
             Read::Balances(wallets, at) => ledger.balances(wallets, at),
             Read::Page(scan, at, limit) => ledger.scan(scan, at, limit),
             Read::Decision(_) => unreachable!("it was made above"),

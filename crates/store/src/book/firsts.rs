@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use meridian_engine::Decision;
-use meridian_model::Position;
 use meridian_model::limits::journal_rows;
+use meridian_model::packing::Unpacker;
+use meridian_model::{LEGS_MAX, Position};
 use meridian_time::Timestamp;
 
 use crate::codec;
@@ -63,12 +63,16 @@ impl<T> Firsts<T> {
     }
 }
 
-impl Firsts<Decision> {
+/// A decision as it is stored. Most that are offered are pushed out again, so none is decoded yet.
+pub type Encoded = Box<[u8]>;
+
+impl Firsts<Encoded> {
     pub fn offer_decision(&mut self, position: Position, encoded: &[u8]) -> io::Result<()> {
         if self.wants(position) {
-            let decision = codec::decision(position, encoded)?;
-            let counts_as = journal_rows(decision.transfer.legs.len());
-            self.offer(position, decision, counts_as);
+            // If the count is malformed, decoding says so later.
+            let legs = Unpacker(codec::packed_decision(position, encoded)?.content).leg_count();
+            let counts_as = journal_rows(legs.map_or(0, |legs| LEGS_MAX.min(legs as usize)));
+            self.offer(position, encoded.into(), counts_as);
         }
         Ok(())
     }

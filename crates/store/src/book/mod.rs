@@ -24,10 +24,10 @@ use meridian_model::{Identity, OPEN_WALLETS_MAX, Position, StatementLine, Terms,
 use meridian_time::Timestamp;
 
 use crate::cache::Patience::Wait;
-use crate::codec::Opening;
+use crate::codec::{self, Opening};
 use crate::memory::{Guide, Memtable, Visitor, Wallets};
 use crate::runs::Bookmarks;
-pub(crate) use firsts::Firsts;
+pub(crate) use firsts::{Encoded, Firsts};
 pub(crate) use scrub::Scrub;
 use shelf::Edition;
 pub(crate) use shelf::{Services, Shelf};
@@ -285,7 +285,8 @@ impl meridian_engine::Book for Book {
         self.shelf.check(past.edition.archive.journal(&mut firsts))?;
         past.frozen.as_ref().inspect(|(frozen, _)| frozen.decisions.journal(&mut firsts));
         self.active.decisions.journal(&mut firsts);
-        Ok(JournalPage::of(firsts.into_rows().map(|(_, decision)| decision), limit))
+        let decoded = firsts.into_rows().map(|(position, it)| codec::decision(position, &it));
+        Ok(JournalPage::of(self.shelf.check(decoded.collect::<io::Result<Vec<_>>>())?, limit))
     }
 
     fn checkpoint(&mut self, state: Arc<[u8]>) {

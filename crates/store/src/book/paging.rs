@@ -8,11 +8,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use meridian_engine::{Decision, PagingIn, Read, Slot};
+use meridian_engine::{PagingIn, Read, Slot};
 use meridian_model::{Identity, PAGE_ROWS_MAX, Position, Scan};
 use meridian_time::Timestamp;
 
-use super::{Book, Firsts, Past};
+use super::{Book, Encoded, Firsts, Past};
 use crate::cache::Patience::{CacheOnly, ReadAhead, Wait};
 use crate::runs::{Bookmarks, RunArchive};
 
@@ -24,7 +24,7 @@ pub enum Missing {
     Decision(Identity),
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, Firsts<i64>),
-    Journal(Firsts<Decision>),
+    Journal(Firsts<Encoded>),
 }
 
 impl Missing {

@@ -12,7 +12,7 @@ use siphasher::sip::SipHasher13;
 use super::arena::Arena;
 use super::index::HashIndex;
 use super::sort;
-use crate::book::Firsts;
+use crate::book::{Encoded, Firsts};
 use crate::codec;
 use crate::host::Host;
 
@@ -106,7 +106,7 @@ impl Decisions {
         &self.pages[row.page as usize][row.start.into()..row.end.into()]
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Decision>) {
+    pub fn journal(&self, firsts: &mut Firsts<Encoded>) {
         for (zone, &(oldest, newest)) in (0..).zip(&self.zones) {
             if firsts.overlaps(oldest, newest) {
                 for row in zone * ZONE_ROWS..self.len().min((zone + 1) * ZONE_ROWS) {

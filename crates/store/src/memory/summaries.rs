@@ -23,6 +23,10 @@ const SORTED_LEVEL_MAX: usize = 2;
 const SORTING_COST: u32 = 24;
 /// A read that ends within this many postings does without summaries.
 const SHORT_STEPS: usize = BLOCK;
+/// Summaries are made when a read first needs them, and a whole memtable's take many milliseconds. So when
+/// more blocks than this wait, a read summarises only some, if it can walk its own chain in so many steps.
+const BACKLOG_BLOCKS: usize = 256;
+const WALK_STEPS: usize = 1_024;
 /// Each step along a chain is a cache miss, and so many chains can wait for memory together.
 const CHAINS_AT_ONCE: usize = 16;
 
@@ -118,9 +122,15 @@ pub struct Summaries {
 }
 
 #[inline]
-fn is_short(postings: &Postings, slot: Slot, mut link: Link, floor: Timestamp) -> bool {
+fn is_short(
+    postings: &Postings,
+    slot: Slot,
+    mut link: Link,
+    floor: Timestamp,
+    steps: usize,
+) -> bool {
     let mut below = postings.len();
-    for _ in 0..SHORT_STEPS {
+    for _ in 0..steps {
         match postings.follow(slot, link, below) {
             Some(posting) if posting.ceiling >= floor.as_nanos() => {
                 (below, link) = (link, posting.previous);
@@ -149,14 +159,14 @@ fn fetch_blocks(postings: &Postings, ends: &[Link]) {
 }
 
 impl Summaries {
-    fn catch_up(&mut self, postings: &Postings) {
-        for ends in postings.block_ends[self.blocks..].chunks(CHAINS_AT_ONCE) {
+    fn take_in(&mut self, postings: &Postings, blocks: usize) {
+        for ends in postings.block_ends[self.blocks..][..blocks].chunks(CHAINS_AT_ONCE) {
             if ends.len() > 1 {
                 fetch_blocks(postings, ends);
             }
             ends.iter().for_each(|&end| self.summarise(postings, end));
         }
-        self.blocks = postings.block_ends.len();
+        self.blocks += blocks;
     }
 
     fn summarise(&mut self, postings: &Postings, last: Link) {
@@ -203,8 +213,11 @@ impl Summaries {
         visitor: &mut impl Visitor,
     ) -> Option<Link> {
         let mut hot = None;
-        if !is_short(postings, slot, link, floor) {
-            self.catch_up(postings);
+        if !is_short(postings, slot, link, floor, SHORT_STEPS) {
+            let backlog = postings.block_ends.len() - self.blocks;
+            let can_walk =
+                backlog > BACKLOG_BLOCKS && is_short(postings, slot, link, floor, WALK_STEPS);
+            self.take_in(postings, if can_walk { BACKLOG_BLOCKS / 4 } else { backlog });
             hot = self.hot.get_mut(&slot);
         }
         let mut below = postings.rows.len();
@@ -284,4 +297,35 @@ impl Hot {
         }
         0
     }
+}
+
+#[test]
+fn the_first_read_of_a_large_memtable_summarises_only_part_of_it_and_is_right() {
+    struct Sum(i64);
+    impl Visitor for Sum {
+        fn opens(&mut self, _: Timestamp, _: Timestamp, sum: i64) -> bool {
+            self.0 += sum;
+            false
+        }
+        fn posting(&mut self, _: Position, change: i64) {
+            self.0 += change;
+        }
+    }
+    const EACH: i64 = 10 * BLOCK as i64;
+    let (mut postings, mut lasts) = (Postings::default(), [Link::MAX; 200]);
+    for change in 1..=EACH {
+        let at = Timestamp::from_nanos(change);
+        for (slot, last) in (0..).zip(&mut lasts) {
+            *last = postings.push(slot, Position::end_of(at), change, at, *last);
+            postings.block_ends.extend((change % BLOCK as i64 == 0).then_some(*last));
+        }
+    }
+    let mut summaries = Summaries::default();
+    for (slot, last) in (0..).zip(lasts) {
+        let (before, mut sum) = (summaries.blocks, Sum(0));
+        summaries.visit(&postings, slot, last, Timestamp::ZERO, &mut sum);
+        assert_eq!(sum.0, EACH * (EACH + 1) / 2);
+        assert!(summaries.blocks - before <= BACKLOG_BLOCKS);
+    }
+    assert_eq!(summaries.blocks, postings.block_ends.len());
 }

@@ -30,7 +30,7 @@ use meridian_engine::{Decision, Slot};
 use meridian_model::{GroupId, Identity, Position, TransferId};
 use meridian_time::Timestamp;
 
-use crate::book::Firsts;
+use crate::book::{Encoded, Firsts};
 use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
 use file::RunFile;
@@ -187,7 +187,7 @@ impl RunArchive {
         self.reaching(firsts.after).try_for_each(|(_, run)| run.statement(slot, firsts))
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Decision>) -> io::Result<()> {
+    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
         self.reaching(firsts.after).try_for_each(|(_, run)| run.journal(firsts))
     }
 

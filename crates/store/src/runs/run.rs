@@ -13,7 +13,7 @@ use super::file::{Prefix, RunFile, Source};
 use super::filter::Filter;
 use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Root};
-use crate::book::Firsts;
+use crate::book::{Encoded, Firsts};
 use crate::cache::Patience;
 use crate::codec::{self, Input, Opening};
 use crate::failure::{Outcome, damaged, ensure};
@@ -198,7 +198,7 @@ impl Run {
         Ok(None)
     }
 
-    pub fn journal(&self, firsts: &mut Firsts<Decision>) -> io::Result<()> {
+    pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
         let mut decisions = self.cursor(DECISIONS);
         decisions.seek(self.source(), &position_row(firsts.after))?;
         while let Some((position, encoded)) = decisions.row()
