@@ -1,6 +1,6 @@
 //! What one connection, and one token, may take of a node. No caller may stop payments.
 //!
-//! These are fixed bounds on bytes, cost and time. None follows the load, and none applies to
+//! These are plain bounds on bytes, cost and time. None follows a latency, and none applies to
 //! transfers of a few legs or to a payer's small strong reads, which come before all that is limited here.
 //! `docs/api.md` lists them for callers.
 
@@ -174,6 +174,17 @@ impl Request {
             Self::Now | Self::Lookup(_) => 0,
         }
     }
+
+    /// A page, or a wide read or transfer.
+    #[inline]
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Transfer(transfer) => transfer.legs.len() > SMALL_TRANSFER_LEGS,
+            Self::Balances { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
+            Self::Scan { .. } => true,
+            Self::Open { .. } | Self::Now | Self::Lookup(_) => false,
+        }
+    }
 }
 
 pub const PAGE_WEIGHT: usize = 16;
@@ -207,6 +218,8 @@ pub struct Meter {
     pub name: Limit,
     pub under_way: usize,
     pub per_second: usize,
+    /// The same while the node is sent ordinary transfers.
+    pub beside_payers: usize,
     /// More are refused after waiting this long for their turn.
     pub patience: Duration,
 }
@@ -250,10 +263,24 @@ impl Metered {
             // Sixteen of the widest at once, and a million legs a second.
             Self::WideTransfer => (Limit::WideTransfers, 4_096, 250_000, 1_000),
         };
-        Meter { name, under_way, per_second, patience: Duration::from_millis(millis) }
+        let beside_payers = match self {
+            Self::Wide => per_second / 4,
+            // One of the widest takes a quarter of a millisecond in every lane that has its wallets.
+            Self::WideTransfer => per_second / 8,
+            _ => per_second,
+        };
+        Meter {
+            name,
+            under_way,
+            per_second,
+            beside_payers,
+            patience: Duration::from_millis(millis),
+        }
     }
 }
 
+/// A node has payers for this long after it was sent an ordinary transfer.
+pub const PAYERS_LINGER: Duration = Duration::from_millis(250);
 /// Of each kind, for one token: what may wait for its turn. The largest batch of wide reads fits.
 pub const WAITING_WEIGHT: usize = 1 << 17;
 /// The longest that a stream goes unread for reads that were refused.
@@ -297,6 +324,12 @@ const _: () = assert!(LONG_READS_PER_CONNECTION < LONG_READS);
 #[inline]
 pub const fn journal_rows(legs: usize) -> usize {
     1 + legs / 8
+}
+
+/// The rows of journals and listings that a node with payers gives one token in a second, however many
+/// it reads at once. A journal must outrun the transfers that it lists, of which this node sees its part.
+pub const fn rows_beside_payers(transfers_per_second: usize, nodes: usize) -> usize {
+    100_000 + 2 * transfers_per_second * nodes
 }
 
 // Bulk reads, in the lane that has the wallets.

@@ -5,7 +5,7 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::future::join_all;
@@ -243,6 +243,52 @@ fn a_flood_of_wide_transfers_takes_no_room_from_ordinary_ones_and_what_is_refuse
         wide.iter().any(|it| it.1 == over)
     });
     assert_eq!(cluster.balances(&[2, 1_002]), [MONEY + paid, MONEY + 80 * rounds as i64]);
+}
+
+/// A busy machine only makes the journals slower, so it cannot fail this.
+#[test]
+fn beside_payers_a_tokens_journals_share_one_rate_and_are_whole() {
+    const PAYROLLS: u128 = 200;
+    const READERS: usize = 8;
+    let cluster = Cluster::start();
+    cluster.open(1_002, 1_000_000_000);
+    let until = (0..PAYROLLS).map(|id| cluster.pay(id, &payroll()).timestamp).max().unwrap();
+    let period = Period { until: ReadAt::Timestamp(until), ..Period::all() };
+    let (start, mut had_gap) = (Instant::now(), false);
+    let mut payments = 0;
+    block_on(async {
+        let channel = channel(&cluster).await;
+        let mut payer = ledger(&cluster, channel.clone(), Role::Payer);
+        let pay = async {
+            let mut sent = start;
+            loop {
+                let (before, id) = (std::mem::replace(&mut sent, Instant::now()), 1_000 + payments);
+                let payment = transfer(id, &[(1_001, -1), (1_002, 1)]);
+                payer.transfer(pb::Transfer::from(&payment)).await.unwrap();
+                // The node may have had no payer for a while, and then nothing is limited.
+                had_gap |= before.elapsed() > limits::PAYERS_LINGER;
+                payments += 1;
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let read = async |_| {
+            tokio::time::sleep(limits::PAYERS_LINGER * 2).await;
+            let mut auditor = ledger(&cluster, channel.clone(), Role::Auditor);
+            let request = pb::JournalRequest { period: Some(period.into()) };
+            let parts = auditor.journal(request).await.unwrap().into_inner();
+            let count = parts.try_fold(0, async |sum, part| Ok(sum + part.commits.len()));
+            assert_eq!(count.await.unwrap(), PAYROLLS as usize);
+        };
+        tokio::select! {
+            _ = join_all((0..READERS).map(read)) => {}
+            never = pay => never,
+        }
+    });
+    let rows = READERS * PAYROLLS as usize * limits::journal_rows(1_000);
+    // A page may run over by one transfer, which is a quarter more here.
+    let least = 0.75 * rows as f64 / limits::rows_beside_payers(100, 3) as f64;
+    let took = start.elapsed() - limits::PAYERS_LINGER * 2;
+    assert!(took.as_secs_f64() > least || had_gap, "{took:?}");
 }
 
 #[test]

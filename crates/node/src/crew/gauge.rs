@@ -4,7 +4,7 @@
 //! waiting for a core counts too, and so does their part of what a hypervisor gave to other guests.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use meridian_engine::{Load, Percent};
@@ -24,6 +24,7 @@ pub struct Gauge {
     requests_per_s: AtomicU32,
     /// Since the loads were last worked out.
     requests: AtomicUsize,
+    bulk_nanos: AtomicU64,
     /// How many lanes could run at once.
     width: f64,
     tally: Mutex<Tally>,
@@ -61,6 +62,7 @@ impl Gauge {
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
             requests: AtomicUsize::new(0),
+            bulk_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
             tally: Mutex::new(Tally { in_turns, machine, ..Tally::default() }),
         }
@@ -73,6 +75,11 @@ impl Gauge {
 
     pub fn count_requests(&self, weight: usize) {
         self.requests.fetch_add(weight, Relaxed);
+    }
+
+    /// Bulk reads get no cheaper with a longer period, so their time is not the node's load.
+    pub fn discount_bulk(&self, took: Duration) {
+        self.bulk_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
     }
 
     pub fn load(&self, lane: usize) -> Load {
@@ -103,7 +110,8 @@ impl Gauge {
         let withheld = (wanted - running) / wanted.max(f64::EPSILON);
         self.withheld.store((100.0 * withheld).round() as Percent, Relaxed);
         let seconds = std::mem::take(&mut tally.period).as_secs_f64();
-        let node = wanted.max(tally.in_turns.iter().sum());
+        let bulk = Duration::from_nanos(self.bulk_nanos.swap(0, Relaxed)).as_secs_f64();
+        let node = wanted.max(tally.in_turns.iter().sum()) - bulk;
         self.node.store((100.0 * node / seconds).round() as Percent, Relaxed);
         let requests = self.requests.swap(0, Relaxed) as f64 / self.loads.len() as f64;
         self.requests_per_s.store((requests / seconds) as u32, Relaxed);

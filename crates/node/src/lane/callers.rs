@@ -28,10 +28,10 @@ pub struct Outlet {
 /// Requests of one caller for one lane.
 pub struct Submission {
     caller: Caller,
-    requests: Vec<Request>,
+    pub(super) requests: Vec<Request>,
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,
-    arrived: Instant,
+    pub(super) arrived: Instant,
     /// How long it lay in sockets before that.
     transit: Span,
     /// What each request had left when it was sent. Zero or missing means no deadline.

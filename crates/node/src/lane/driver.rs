@@ -137,7 +137,9 @@ impl Driver {
             && self.bulk.ready_at <= began
             && let Some(to_come) = self.engine.read_in_bulk()
         {
-            self.bulk.spend(began, began.elapsed() + to_come.to_duration());
+            let took = began.elapsed();
+            self.bulk.spend(began, took + to_come.to_duration());
+            self.node.lanes.crew.gauge.discount_bulk(took);
         }
     }
 

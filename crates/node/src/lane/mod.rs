@@ -8,11 +8,12 @@ mod callers;
 mod driver;
 mod inbox;
 mod latency;
+mod payments;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicIsize, AtomicU64};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use meridian_engine::{Input, Proof, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
@@ -27,6 +28,7 @@ pub use callers::{Outlet, Submission, Tagged};
 pub use driver::{Driver, Surroundings};
 use inbox::Inbox;
 pub use latency::{BOUNDS_MICROS, Histogram, Latencies};
+use payments::Payments;
 
 /// For the bounds on memory in front of the engine, which admission should leave unreached.
 pub const FULL: Refusal = Overload::Full.refusal();
@@ -61,6 +63,7 @@ pub struct Lanes {
     /// Requests refused before they reached an engine.
     pub shed: AtomicU64,
     pub period: SharedPeriod,
+    pub payments: Payments,
     /// The highest time that any of them knows to be past.
     proved_past: Mutex<Proof>,
 }
@@ -75,6 +78,7 @@ impl Lanes {
             crew,
             shed: AtomicU64::new(0),
             period,
+            payments: Payments::new(Instant::now()),
             proved_past: Mutex::default(),
         }
     }
@@ -120,7 +124,13 @@ impl Lanes {
     /// Every request gets a reply, which is a refusal at once if the lane is full.
     pub fn submit(&self, lane: usize, submission: Submission) {
         let weight = submission.weight;
-        self.crew.gauge.count_requests(weight);
+        // Bulk work comes in submissions of its own. It gains nothing by a longer period.
+        if !submission.requests[0].is_bulk() {
+            self.crew.gauge.count_requests(weight);
+            if submission.requests.iter().any(|it| matches!(it, Request::Transfer(_))) {
+                self.payments.add(submission.requests.len(), submission.arrived);
+            }
+        }
         if let Err(submission) = self.lanes[lane].inbox.submit(submission) {
             let shed = submission.answer_all(Reply::Failed(FULL.into()));
             self.shed.fetch_add(shed as u64, Relaxed);

@@ -19,7 +19,7 @@ use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_model::limits::{
     ITEM_BYTES, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
-use meridian_model::{Invalid, Reply, Request};
+use meridian_model::{Invalid, LEGS_MAX, Reply, Request};
 use meridian_time::Monotonic;
 use slab::Slab;
 use tokio::sync::mpsc;
@@ -221,7 +221,9 @@ impl Exchange {
                 pile.tags.push(tag);
                 pile.requests.push(request);
                 pile.millis_left.push(millis_left);
-                if pile.weight >= SUBMISSION_WEIGHT {
+                // The widest transfers go one by one, so that ordinary ones can pass between them.
+                let is_wide = matches!(sort, Sort::Limited(Metered::WideTransfer));
+                if pile.weight >= if is_wide { LEGS_MAX / 8 } else { SUBMISSION_WEIGHT } {
                     submit(sort, lane, std::mem::take(pile), wide);
                 }
             }

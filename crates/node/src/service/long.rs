@@ -12,6 +12,7 @@ use meridian_api::{journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::{
     JOURNAL_ROW_BYTES, JOURNAL_ROWS_BUFFERED, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE,
+    journal_rows,
 };
 use meridian_model::*;
 use meridian_time::Timestamp;
@@ -128,6 +129,7 @@ pub async fn pick_timestamp(
 pub struct LongReads {
     lanes: Arc<Lanes>,
     sharding: Sharding,
+    nodes: usize,
     pub pages_at_once: usize,
     /// Indexed by role.
     readers: [Readers; Role::ALL.len()],
@@ -141,7 +143,14 @@ impl LongReads {
         let per_node = if cluster.regions > 1 { 16 } else { 3 };
         let pages_at_once = (per_node * cluster.nodes.len()).min(PAGES_AT_ONCE);
         let readers = Default::default();
-        Self { lanes, sharding: cluster.sharding(), pages_at_once, readers, thread }
+        Self {
+            lanes,
+            sharding: cluster.sharding(),
+            nodes: cluster.nodes.len(),
+            pages_at_once,
+            readers,
+            thread,
+        }
     }
 
     /// The scan that audits of the totals share has no caller, and needs no place.
@@ -153,6 +162,7 @@ impl LongReads {
             caller,
             lanes: self.lanes.clone(),
             sharding: self.sharding,
+            nodes: self.nodes,
             pages_at_once: self.pages_at_once,
             thread: self.thread.clone(),
         })
@@ -162,6 +172,7 @@ impl LongReads {
 pub struct LongRead {
     lanes: Arc<Lanes>,
     sharding: Sharding,
+    nodes: usize,
     pages_at_once: usize,
     pub at: Timestamp,
     caller: Option<Caller>,
@@ -182,10 +193,31 @@ impl LongRead {
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
         let request = Request::Scan { group, at: self.at, scan, limit };
-        match ask_patiently(&self.lanes, self.caller.as_ref(), request).await {
-            Reply::Page(page) => Ok(*page),
-            other => Err(failure(other)),
+        let most = match scan {
+            Scan::Journal { .. } => Some(limit as usize),
+            Scan::Balances { .. } => Some(journal_rows(limit as usize)),
+            // Totals are a few rows, and a statement has one page under way.
+            Scan::Totals { .. } | Scan::Statement { .. } => None,
+        };
+        let had = match self.caller.as_ref().zip(most) {
+            Some((caller, most)) => Some(caller.wait_for_rows(most, self.nodes).await),
+            None => None,
+        };
+        let page = match ask_patiently(&self.lanes, self.caller.as_ref(), request).await {
+            Reply::Page(page) => *page,
+            other => return Err(failure(other)),
+        };
+        // Only a scan's last page is not full, though declines may leave another without commits.
+        if let Some(had) = had.filter(|_| page.next.is_none()) {
+            had(match &page.rows {
+                Rows::Journal(all) => {
+                    all.iter().map(|it| journal_rows(it.transfer.legs.len())).sum()
+                }
+                Rows::Balances(all) => journal_rows(all.len()),
+                Rows::Totals(_) | Rows::Statement(_) => 0,
+            });
         }
+        Ok(page)
     }
 
     /// Every page of one group's scan.

@@ -26,7 +26,6 @@ fn time_for(weight: usize, per_second: usize) -> Duration {
 
 /// A token bucket, as the time at which all that was let in will have been paid for.
 struct Rate {
-    per_second: usize,
     paid_until: Instant,
 }
 
@@ -35,8 +34,8 @@ impl Rate {
         self.paid_until.saturating_duration_since(now).saturating_sub(limits::BURST)
     }
 
-    fn spend(&mut self, weight: usize, now: Instant) {
-        self.paid_until = self.paid_until.max(now) + time_for(weight, self.per_second);
+    fn spend(&mut self, time: Duration, now: Instant) {
+        self.paid_until = self.paid_until.max(now) + time;
     }
 }
 
@@ -50,7 +49,7 @@ struct Allowance {
 
 impl Allowance {
     fn new(limit: Meter) -> Self {
-        let rate = Mutex::new(Rate { per_second: limit.per_second, paid_until: Instant::now() });
+        let rate = Mutex::new(Rate { paid_until: Instant::now() });
         Self { limit, under_way: Semaphore::new(limit.under_way).into(), rate, waiting: 0.into() }
     }
 
@@ -58,28 +57,52 @@ impl Allowance {
         weight.min(self.limit.under_way) as u32
     }
 
-    fn take_now(&self, weight: usize) -> Option<OwnedSemaphorePermit> {
+    fn take_now(&self, weight: usize, time: Duration) -> Option<OwnedSemaphorePermit> {
         let (mut rate, now) = (self.rate.lock(), Instant::now());
         if !rate.wait(now).is_zero() {
             return None;
         }
         let permit = self.under_way.clone().try_acquire_many_owned(self.permits(weight)).ok()?;
-        rate.spend(weight, now);
+        rate.spend(time, now);
         Some(permit)
     }
 
-    async fn take(&self, weight: usize) -> OwnedSemaphorePermit {
+    async fn take(&self, weight: usize, time: Duration) -> OwnedSemaphorePermit {
         let permit = self.under_way.clone().acquire_many_owned(self.permits(weight)).await;
         let wait = {
             let (mut rate, now) = (self.rate.lock(), Instant::now());
             let wait = rate.wait(now);
-            rate.spend(weight, now);
+            rate.spend(time, now);
             wait
         };
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
         permit.expect("the semaphore is never closed")
+    }
+}
+
+/// One token's rows of journals and listings.
+struct RowRate {
+    /// Pages wait in order, and only the first looks at the rate, so it gains by what is given back.
+    line: tokio::sync::Mutex<()>,
+    rate: Mutex<Rate>,
+}
+
+impl RowRate {
+    fn new() -> Self {
+        Self { line: ().into(), rate: Mutex::new(Rate { paid_until: Instant::now() }) }
+    }
+
+    async fn take(&self, time: Duration) {
+        let _first = self.line.lock().await;
+        loop {
+            let wait = self.rate.lock().wait(Instant::now());
+            if wait.is_zero() {
+                return self.rate.lock().spend(time, Instant::now());
+            }
+            tokio::time::sleep(wait).await;
+        }
     }
 }
 
@@ -93,6 +116,7 @@ pub struct Meters {
     clock: Clock,
     /// Indexed by role and by kind.
     allowances: [[Allowance; KINDS]; Role::ALL.len()],
+    rows: [RowRate; Role::ALL.len()],
 }
 
 impl Meters {
@@ -101,7 +125,8 @@ impl Meters {
             let most = if kind == Metered::Page { pages_at_once * limits::PAGE_WEIGHT } else { !0 };
             Allowance::new(Meter { under_way: kind.limit().under_way.min(most), ..kind.limit() })
         };
-        Self { lanes, clock, allowances: Role::ALL.map(|_| Metered::ALL.map(allowance)) }
+        let allowances = Role::ALL.map(|_| Metered::ALL.map(allowance));
+        Self { lanes, clock, allowances, rows: Role::ALL.map(|_| RowRate::new()) }
     }
 }
 
@@ -151,8 +176,11 @@ impl Caller {
         let (allowance, weight) = (self.allowance(kind), submission.weight);
         let (own, patience) =
             (self.queues.0[kind as usize].1.load(Relaxed), allowance.limit.patience);
+        let has_payers = self.meters.lanes.payments.per_second(Instant::now()).is_some();
+        let Meter { per_second, beside_payers, .. } = allowance.limit;
+        let time = time_for(weight, if has_payers { beside_payers } else { per_second });
         if own == 0
-            && let Some(permit) = allowance.take_now(weight)
+            && let Some(permit) = allowance.take_now(weight, time)
         {
             self.meters.lanes.submit(lane, submission.limited_by(permit));
             return Duration::ZERO;
@@ -161,7 +189,7 @@ impl Caller {
         let is_full = own > 0 && allowance.waiting.load(Relaxed) + weight > limits::WAITING_WEIGHT;
         if is_full || patience.is_zero() {
             self.refuse(allowance.limit.name, submission);
-            return time_for(weight, allowance.limit.per_second);
+            return time;
         }
         self.count_waiting(kind, weight);
         // The memory is the connection's until the turn comes, whatever becomes of the call.
@@ -169,7 +197,7 @@ impl Caller {
         tokio::spawn(async move {
             let turn = async {
                 let _first = this.queues.0[kind as usize].0.lock().await;
-                this.allowance(kind).take(weight).await
+                this.allowance(kind).take(weight, time).await
             };
             let permit = tokio::time::timeout(patience, turn).await;
             this.count_waiting(kind, weight.wrapping_neg());
@@ -180,6 +208,22 @@ impl Caller {
             }
         });
         Duration::ZERO
+    }
+
+    /// Waits until the token may have a page of up to so many rows. The result is to be told how
+    /// many it had, which gives back the rest.
+    pub async fn wait_for_rows(&self, most: usize, nodes: usize) -> impl FnOnce(usize) {
+        let rows = &self.meters.rows[self.role as usize];
+        let payments = self.meters.lanes.payments.per_second(Instant::now());
+        let per_second = payments.map(|payments| limits::rows_beside_payers(payments, nodes));
+        if let Some(per_second) = per_second {
+            rows.take(time_for(most, per_second)).await;
+        }
+        move |had| {
+            if let Some(per_second) = per_second {
+                rows.rate.lock().paid_until -= time_for(most.saturating_sub(had), per_second);
+            }
+        }
     }
 
     fn allowance(&self, kind: Metered) -> &Allowance {
@@ -200,10 +244,10 @@ impl Caller {
 #[test]
 fn a_rate_lets_a_burst_through_and_then_keeps_its_pace() {
     let (start, mut waited) = (Instant::now(), Duration::ZERO);
-    let mut rate = Rate { per_second: 1_000, paid_until: start };
+    let mut rate = Rate { paid_until: start };
     for _ in 0..=2_000 {
         waited += rate.wait(start + waited);
-        rate.spend(1, start + waited);
+        rate.spend(time_for(1, 1_000), start + waited);
     }
     assert_eq!(waited, Duration::from_secs(2) - limits::BURST);
 }
