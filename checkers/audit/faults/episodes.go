@@ -111,6 +111,8 @@ var withinModel = []episode{
 	}},
 	{"stutter", (*scene).stutter},
 	{"cold-cache", (*scene).coldCache},
+	{"hung-disk", func(s *scene) { s.sickDisk("hang-disk") }},
+	{"slow-disk", func(s *scene) { s.sickDisk("slow-disk", "100ms") }},
 }
 
 // These need three regions, and are part of "all" where there are.

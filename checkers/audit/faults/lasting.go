@@ -45,6 +45,13 @@ func (s *scene) whileCutOff(seconds float64, victims ...*member) {
 	}
 }
 
+// sickDisk spares no node: promises.md has a, too, serve after a second.
+func (s *scene) sickDisk(kind ...string) {
+	s.fault(s.a, kind...)
+	s.othersServe(time.Second, 6)
+	s.fault(s.a, "heal")
+}
+
 // region is a's.
 func (s *scene) region() []*member {
 	return slices.DeleteFunc(slices.Clone(s.nodes), func(m *member) bool { return m.Region != s.a.Region })

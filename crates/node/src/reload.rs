@@ -18,6 +18,7 @@ use meridian_engine::Input;
 use meridian_model::NodeId;
 use meridian_timekeeper::cluster::node_clock_options;
 use rand::seq::IteratorRandom;
+use tokio::task::spawn_blocking;
 
 use crate::Node;
 use crate::peers::Peer;
@@ -76,7 +77,10 @@ pub async fn ask_peers(node: Arc<Node>) {
         let ours = node.cluster.load_full();
         let others = ours.active_nodes().filter(|&(id, _)| id != node.id);
         let Some((peer, entry)) = others.choose(&mut rand::rng()) else { return };
-        let answer = match Courier::new(&ours, Role::Operator, ANSWER_WAIT) {
+        // It reads the keys from their files, and this thread must answer while the disk hangs.
+        let file = ours.clone();
+        let courier = move || Courier::new(&file, Role::Operator, ANSWER_WAIT);
+        let answer = match spawn_blocking(courier).await.expect("a panic ends the process") {
             Ok(courier) => courier.reconcile(peer, &ours).await.ok(),
             Err(_) => None,
         };
@@ -102,7 +106,7 @@ impl Node {
             let offered = ClusterFile::parse(&text, &followed.path)?;
             node.follow(followed.adopt(&followed.extended_by(&offered)?)?)
         };
-        tokio::task::spawn_blocking(save).await.expect("a panic ends the process")
+        spawn_blocking(save).await.expect("a panic ends the process")
     }
 
     pub(crate) fn follow_cluster_file(&self) -> ! {

@@ -282,7 +282,9 @@ impl<D: Disk> Groups<D> {
         }
         self.checkpoint(lane);
         self.compact(lane);
-        self.follow_repairs(lane);
+        if !lane.is_disk_stalled() {
+            self.follow_repairs(lane);
+        }
     }
 
     /// Saves the fullest books first. That gives the largest runs, and staggers the work.
