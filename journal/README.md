@@ -44,6 +44,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [own-log](own-log.md): why raft-engine went, and what the page cache cost.
 - [bounded-history](bounded-history.md): telling that a transfer is new, in fixed memory.
 - [limits](limits.md): eight ways in which one caller could stop payments, and the fixed limits that end them.
+- [bulk-beside-payers](bulk-beside-payers.md): why sixteen journals slowed payments, why low priority did not help, and the rates that did.
 - [threads-and-pacing](threads-and-pacing.md): which threads there are, and how often they wake.
 - [batching](batching.md): one period in place of a dozen mechanisms, and four designs that lost.
 - [light-loads](light-loads.md): spending spare latency on CPU.

@@ -99,3 +99,5 @@ no new mechanism. One payer flooded three nodes of one lane for 10 s, beside oth
 
 That p99 is still more than twice the quiet one, since a lane's turn now has up to 16 wide transfers in it. The price is paid across regions,
 where 16 at a time in a commit of 130 ms is about 120 of the widest a second for each node (by arithmetic).
+
+Both misses led to [a second design](bulk-beside-payers.md).

@@ -27,7 +27,7 @@ last mends are in no model. The next step should be a design and not another pat
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - One wrong counter, together with a pause of 400 ms on another node, can stall three nodes for 2.1 s. The story is an ignored test in `sim/tests/clocks.rs`.
 - The simulator's check of order did not flag the transfers of the fifth clock review, and nobody found out why.
-- Sixteen journals over wide transfers raise payers' p99 from 1 ms to 5 or 6 ms on 32 cores, and from about 4 to 22 on 8. Nothing is missed, but the aim was twice at most.
-  The flood of wide transfers in [limits](limits.md) misses that aim too.
+- A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
+  but [the aim](bulk-beside-payers.md) was twice at most.
 - The highest rates are [slower and dearer](../docs/performance.md#the-present-version) than before. About 8% of CPU at 600,000/s came with the mends, before the new flow control.
 - One hot payer is slower than before the new [batching](batching.md), mostly when its group is lent between equal machines.
