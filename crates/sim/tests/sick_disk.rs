@@ -182,3 +182,20 @@ fn a_power_cut_loses_nothing_that_was_applied_ahead_of_the_disk() -> Result<(), 
     assert!(stage.count("checkpoints_ahead") > 0);
     stage.judge()
 }
+
+/// The leader's disk hangs between the promotion and the removal, which it applies all the same.
+#[test]
+fn a_removed_replica_is_kept_until_its_removal_is_on_every_voters_disk() -> Result<(), Violation> {
+    let mut stage = Stage::new(Shape { groups: 1, ..quick() }, 1)?;
+    let wanted = stage.0.topology().placement[0].wanted.clone();
+    stage.0.inject(Fault::Retire { node: wanted[2] });
+    while stage.count("promotions") == 0 {
+        stage.0.run_for(Span::from_millis(5))?;
+    }
+    stage.0.inject(hung(wanted[0], 10));
+    stage.load(wanted[1], SECOND * 8)?;
+    assert_eq!((stage.count("removals"), stage.count("replicas_destroyed")), (1, 0));
+    stage.judge()?;
+    assert_eq!(stage.count("replicas_destroyed"), 1);
+    Ok(())
+}
