@@ -10,14 +10,14 @@
 use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
 
-/// The trouble is over when no node has refused for this long.
+/// The trouble is over when no node has refused for this long, and nothing waits.
 const CALM: Span = Span::from_secs(1);
 /// A backlog may grow for one such part of the deadline. The rest is for working it off.
 const GROWTH_SHARE: i64 = 4;
 /// A window grows by one for so many answers, so about one try in as many is refused by its node.
 const ANSWERS_PER_PLACE: usize = 16;
 
-/// A run of refusals with no [`CALM`] in it.
+/// From a refusal until the next [`CALM`].
 struct Run {
     last: Monotonic,
     /// The backlog's height, and since when it has not been well below that.
@@ -49,8 +49,14 @@ impl Refusals {
         }
     }
 
-    pub fn begin_turn(&mut self, now: Monotonic) {
-        if self.run.take_if(|run| now - run.last >= CALM).is_some() {
+    /// `backlog` is all the items that have not completed, and `any_waits` whether one waits for room.
+    pub fn begin_turn(&mut self, now: Monotonic, backlog: usize, any_waits: bool) {
+        let Some(run) = &mut self.run else { return };
+        if backlog < run.height - run.height / 4 {
+            (run.height, run.growing_since) = (backlog, now);
+        }
+        if now - run.last >= CALM && (run.is_lasting || !any_waits) {
+            self.run = None;
             self.windows.iter_mut().for_each(|window| window.size = usize::MAX);
         }
     }
@@ -75,8 +81,7 @@ impl Refusals {
         *out -= 1;
     }
 
-    /// A node was too busy for an item. `backlog` is all the items that have not completed.
-    /// Returns whether such refusals have just become final.
+    /// A node was too busy for an item. Returns whether such refusals have just become final.
     pub fn note(&mut self, now: Monotonic, backlog: usize) -> bool {
         let new = Run { last: now, height: 0, growing_since: now, is_lasting: false };
         let run = self.run.get_or_insert(new);
@@ -85,8 +90,6 @@ impl Refusals {
         if backlog > run.height + run.height / 16 {
             run.height = backlog;
             run.is_lasting |= now - run.growing_since >= self.growth_max;
-        } else if backlog < run.height - run.height / 4 {
-            (run.height, run.growing_since) = (backlog, now);
         }
         run.last = now;
         run.is_lasting && !was_lasting

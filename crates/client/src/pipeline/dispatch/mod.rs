@@ -156,7 +156,7 @@ impl<T> Dispatcher<T> {
         if let Some(late) = self.wake_at.map(|due| now - due).filter(|&late| late > STALL) {
             self.links.iter_mut().for_each(|link| link.excuse(late, now));
         }
-        self.refusals.begin_turn(now);
+        self.refusals.begin_turn(now, self.table.len(), !self.refused.is_empty());
         events.into_iter().for_each(|(node, event)| self.handle(node, event, wires));
         for node in 0..self.links.len() as NodeId {
             self.watch(node, wires);

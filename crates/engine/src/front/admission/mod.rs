@@ -19,8 +19,9 @@ use crate::timing::Profile;
 use window::Window;
 
 /// A lane with fewer than this under way starts a request whatever its window says, because a
-/// leader that was asked little has not shown what it can do. In overload it is half. With much
-/// less, a cluster whose commits are slow could not carry its usual load, and would stay overloaded.
+/// leader that was asked little has not shown what it can do. Once a queue has stood for a while it
+/// is half, and that until the strain has ebbed: more room would hide an overload that goes on. With
+/// much less, a cluster whose commits are slow could not carry its usual load, and would never recover.
 const UNDER_WAY_FREE: usize = 8_192;
 /// Clients ask another node after this long, and a stale copy would only be work done twice. So it
 /// is also the longest burst that a queue here can help.
@@ -180,7 +181,8 @@ impl<T> Admission<T> {
 
     #[inline]
     fn has_room(&mut self, now: Monotonic, group: GroupId) -> bool {
-        let free = if self.is_overloaded() { UNDER_WAY_FREE / 2 } else { UNDER_WAY_FREE };
+        let free =
+            if self.strain > self.profile.silence { UNDER_WAY_FREE / 2 } else { UNDER_WAY_FREE };
         // Under a small limit some of it is left for the queues, which the simulator then reaches.
         self.under_way < free.min(self.requests_max.div_ceil(2))
             || self.windows[group as usize].has_room(now, self.profile.admitted_latency)
