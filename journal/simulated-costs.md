@@ -55,3 +55,13 @@ The real p99 was up to seven times the simulated one.
 Both agree that a host which is offered far more than it can do, with the client on the same cores, confirms less than its capacity. At 500,000/s the first set-up confirmed 191,000 simulated and 166,000 real.
 
 Nothing was checked on separate hosts, or above nine nodes. There the price of a packet is an input, and the [65 µs](packets.md) of our virtual machines is the only figure that we have.
+
+## A third round
+
+These three set-ups were written down before any was run, simulated or real. Nodes of one lane and the client share the cores named.
+
+1. 3 nodes, 9 cores, `uniform`. It is the first with cores to spare.
+2. 5 nodes, 3 cores, `peak`.
+3. 3 nodes in 3 regions 30 ms apart, 3 cores, `merchant`.
+
+Capacity is what is confirmed each second, after the first two, when 800,000, 300,000 and 300,000 are offered. The median is taken at a quarter, a half and three quarters of the *predicted* capacity.
