@@ -100,6 +100,16 @@ fn a_lull_in_an_overload_does_not_buy_a_new_second_of_queueing() {
     }
 }
 
+/// With room for twice as many it would have no queue for seconds, and take the overload to be over.
+#[test]
+fn a_load_that_is_barely_too_high_is_soon_refused_again_after_a_lull() {
+    let mut scene = Scene::new();
+    scene.run(3_000, [100; 2]);
+    scene.run(700, [40; 2]);
+    scene.run(2_500, [52; 2]);
+    assert!(!scene.refused.is_empty() && scene.slowest(0) <= Span::from_millis(80));
+}
+
 #[test]
 fn overload_ends_with_its_cause_though_commits_take_longer_than_the_target() {
     let mut scene = Scene::new();
