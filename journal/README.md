@@ -31,6 +31,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-accounting](drift-accounting.md): how a reading ages.
 - [fresh-readings](fresh-readings.md): a stale read with one wrong clock at a time, and dating a reading without a clock.
 - [proved-past](proved-past.md): what keeps answers in order when all clocks step back together.
+- [two-bounds](two-bounds.md): the rule that replaced five rounds of margins above that time, and what slow masters cost.
 - [finding-a-witness](finding-a-witness.md): healthy nodes that refused, and a search that opened too many connections.
 - [sync-storm](sync-storm.md): thousands of clocks that poll five masters.
 - [vendored-raft](vendored-raft.md): why the Raft library is copied into the repository, and how the copy was checked.

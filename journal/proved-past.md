@@ -1,5 +1,7 @@
 # Time that is proved past
 
+The proof is still made as described here. The margin above it has been replaced: see [two-bounds](two-bounds.md).
+
 ## The problem
 Two clocks vouch for every timestamp, which helps only while they fail apart. If all time sources step back, every clock follows
 and any two agree. A strong read is then stamped below transfers that were confirmed a moment ago, and misses them.

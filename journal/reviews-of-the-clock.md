@@ -204,7 +204,7 @@ between the peer's proof and the last answers of the old line. That follows from
 
 References, masters, leases and lookups were not read again. The reproductions of the paused and the forgetful reference, and of two jumps in turn, showed no fault.
 
-## Round 5, at `0e0d4e2`: two wrong answers, and a stall that is still open
+## Round 5, at `0e0d4e2`: two wrong answers, and a stall
 
 A reviewer who did not write the code read the fourth round's fix. All proofs are scenarios in the simulator, and none was tried on real processes.
 Both wrong answers come from round 3's second suspicion: a sleep of over 900 ms did not count towards the margin at all.
@@ -224,10 +224,10 @@ After a long leap, a lane is nobody's second clock until its own is a second bey
 Counting the leap into the lane's own bar was rejected by reasoning: every large jump of a counter would then hold up that node's callers and groups.
 Seeds 0 to 2,000 pass. The cost is that a node whose counter has jumped is no witness for a second, where it was 400 ms. That was not measured under load. `models/step.pml` is unchanged, and has neither this rule nor round 4's.
 
-### Open: one wrong counter prolongs another node's pause
+### Found: one wrong counter prolongs another node's pause
 One of three nodes has no good time and a counter that runs fast, so its frames carry the greatest margin. A second node pauses for 400 ms, hears it first, and takes that margin.
 The third, which has no fault at all, then has no witness. Its `Now` was answered 2.1 s after the pause had ended, where round 4 had written 1.4 s on one node. With a right counter
-on the first node, none of 40 such pauses cost a second. No source stepped. The scenario is `one_wrong_counter_does_not_prolong_a_short_pause_of_another_node`, which is ignored until this is mended.
+on the first node, none of 40 such pauses cost a second. No source stepped. The scenario is `one_wrong_counter_does_not_prolong_a_short_pause_of_another_node`. It was mended by a [new design](two-bounds.md), which replaces the margins of rounds 3 to 5.
 The fix above lets a node whose counter has just jumped far do the same, for a second.
 
 ### The two limits of round 4

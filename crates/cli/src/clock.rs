@@ -94,7 +94,8 @@ Faults of a master:
   lie-slide 100ppm     it slides away from true time at this rate
   lie-split 5ms        it tells each client another time, off by up to this much
   widen 18ms           it stays honest, but its intervals are this much wider
-  queue 5ms            every request waits this long to be answered";
+  queue 5ms            every request waits this long to be answered
+  slow 50ms            every answer is this long on its way";
 
 #[derive(clap::Args)]
 #[command(after_help = FAULTS)]

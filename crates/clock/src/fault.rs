@@ -3,7 +3,7 @@
 use meridian_time::Span;
 use serde::{Deserialize, Serialize};
 
-/// The first four act on any process's [`Oscillator`](crate::Oscillator), the next four on a
+/// The first four act on any process's [`Oscillator`](crate::Oscillator), the rest on a
 /// [`Master`](crate::Master).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -23,6 +23,8 @@ pub enum Fault {
     Widen(Span),
     /// Every request waits this long before the master looks at it.
     Queue(Span),
+    /// Every answer is this long on its way.
+    Slow(Span),
     Heal,
 }
 
@@ -50,7 +52,7 @@ pub enum FaultSyntax {
 
 impl Fault {
     pub const KINDS: &str = "drift, jump, stall, freeze, lose-reference, lie, lie-narrow, \
-                             lie-slide, lie-split, widen, queue and heal";
+                             lie-slide, lie-split, widen, queue, slow and heal";
 
     /// Reads the command line's `KIND [AMOUNT]`, such as `jump -3s` or `drift 150ppm`.
     pub fn parse(kind: &str, amount: Option<&str>) -> Result<Self, FaultSyntax> {
@@ -76,6 +78,7 @@ impl Fault {
             "lie-split" => Self::Lie(Lie::Split(length()?)),
             "widen" => Self::Widen(length()?),
             "queue" => Self::Queue(length()?),
+            "slow" => Self::Slow(length()?),
             "heal" if amount.is_none() => Self::Heal,
             "heal" => return Err(FaultSyntax::Amount("no amount")),
             _ => return Err(FaultSyntax::UnknownKind(kind.to_owned())),

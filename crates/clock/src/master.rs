@@ -41,6 +41,7 @@ struct Faults {
     lie: Option<(Lie, Monotonic)>,
     widen: Span,
     queue: Span,
+    slow: Span,
 }
 
 impl Master {
@@ -55,14 +56,15 @@ impl Master {
             Fault::Lie(lie) => self.faults.lie = Some((lie, now)),
             Fault::Widen(width) => self.faults.widen = width,
             Fault::Queue(delay) => self.faults.queue = delay,
+            Fault::Slow(delay) => self.faults.slow = delay,
             Fault::Heal => self.faults = Faults::default(),
             Fault::Drift { .. } | Fault::Jump(_) | Fault::Stall(_) | Fault::Freeze(_) => {}
         }
     }
 
-    /// How long the driver should hold each request back, under [`Fault::Queue`].
+    /// How long the driver should hold each request back, under [`Fault::Queue`] and [`Fault::Slow`].
     pub fn queue_delay(&self) -> Span {
-        self.faults.queue
+        self.faults.queue + self.faults.slow
     }
 
     /// The answer to one datagram, unless it is dropped. `client` is any number that tells clients
@@ -108,7 +110,8 @@ impl Master {
             return None;
         }
         let holdover = self.faults.lost_reference.is_some() || now - estimate.at > HOLDOVER_AFTER;
-        let (arrival, departure) = (estimate.project(received), estimate.project(now));
+        let left = (now - self.faults.slow).max(received.min(now));
+        let (arrival, departure) = (estimate.project(received), estimate.project(left));
         let mut bound = arrival.error_bound().max(departure.error_bound())
             + admitted
             + scale(self.faults.widen, 1, 2);

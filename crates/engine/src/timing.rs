@@ -120,21 +120,22 @@ pub const PROOF: Span = ms(150);
 /// How often a node saves that time.
 pub const PROVED_SAVING: Span = ms(200);
 /// A node that loses touch at most this long before all clocks step back still keeps their order.
-pub const OUT_OF_TOUCH_MAX: Span = ms(500);
+const OUT_OF_TOUCH_MAX: Span = ms(500);
 /// Other nodes may serve the old line for this long after a step.
-pub const STEP_NOTICED: Span = ms(400);
+const STEP_NOTICED: Span = ms(400);
 /// A proof is already up to this old when it arrives.
-pub const PROOF_TRAVEL: Span = ms(100);
-/// Answers may have gone this far beyond a proof that was new at a step back...
-pub const UNPROVED_MIN: Span = ms(500);
-const _: () = assert!(STEP_NOTICED.as_nanos() + PROOF_TRAVEL.as_nanos() <= UNPROVED_MIN.as_nanos());
-/// ...and this far beyond the one that a node had saved when it lost touch.
+const PROOF_TRAVEL: Span = ms(100);
+/// Answers may have gone this far beyond the proof that a node had saved when it lost touch.
 pub const UNPROVED_MAX: Span = ms(1_400);
 const _: () = {
-    let saved = PROOF.as_nanos() + TICK.as_nanos() + PROVED_SAVING.as_nanos();
-    let since = OUT_OF_TOUCH_MAX.as_nanos() + UNPROVED_MIN.as_nanos();
+    let saved =
+        PROOF_TRAVEL.as_nanos() + PROOF.as_nanos() + TICK.as_nanos() + PROVED_SAVING.as_nanos();
+    let since = OUT_OF_TOUCH_MAX.as_nanos() + STEP_NOTICED.as_nanos();
     assert!(saved + since <= UNPROVED_MAX.as_nanos());
 };
+/// A lane waits out a leap of its counter up to this, whatever others say, since it may have slept
+/// through a step back. That costs at most about as much as the step would.
+pub const SLEEP_MAX: Span = ms(900);
 
 /// Timeouts stretch with a peer's lag and its backlog, each up to this.
 pub const LAG_MAX: Span = ms(2_000);

@@ -17,15 +17,23 @@ use crate::observe::DiskWatch;
 pub struct PastFile {
     path: PathBuf,
     cluster: String,
+    /// Tells the kernel's boots apart. A counter means nothing in another.
+    boot: i64,
 }
 
 impl PastFile {
     pub fn new(folder: &Path, cluster: &str) -> Self {
-        Self { path: folder.join("proved-past"), cluster: cluster.into() }
+        let boot = fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+        Self {
+            path: folder.join("proved-past"),
+            cluster: cluster.into(),
+            boot: crc32fast::hash(&boot).into(),
+        }
     }
 
-    fn record(&self, proof: Proof) -> Vec<u8> {
-        let body = [proof.time.as_nanos(), proof.counter.as_nanos()].map(i64::to_le_bytes).concat();
+    fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
+        let body =
+            [proof.time.as_nanos(), proof.counter.as_nanos(), boot].map(i64::to_le_bytes).concat();
         let checksum = crc32fast::hash(&[self.cluster.as_bytes(), &body].concat());
         [&body[..], &checksum.to_le_bytes()].concat()
     }
@@ -36,8 +44,9 @@ impl PastFile {
         let word = |at: usize| bytes.as_chunks().0.get(at).map_or(0, |&it| i64::from_le_bytes(it));
         let proof =
             Proof { time: Timestamp::from_nanos(word(0)), counter: Monotonic::from_nanos(word(1)) };
-        if self.record(proof) == bytes {
-            return proof;
+        if self.record(proof, word(2)) == bytes {
+            let counter = if word(2) == self.boot { proof.counter } else { Monotonic::MAX };
+            return Proof { counter, ..proof };
         }
         if !bytes.is_empty() {
             tracing::warn!(path = %self.path.display(), "ignoring a damaged file");
@@ -47,7 +56,7 @@ impl PastFile {
 
     fn open(&self) -> io::Result<File> {
         let file = File::options().write(true).create(true).truncate(false).open(&self.path)?;
-        file.set_len(self.record(Proof::default()).len() as u64)?;
+        file.set_len(self.record(Proof::default(), self.boot).len() as u64)?;
         File::open(self.path.with_file_name("."))?.sync_all()?;
         Ok(file)
     }
@@ -55,7 +64,7 @@ impl PastFile {
     fn write(&self, file: &mut Option<File>, proof: Proof) -> io::Result<()> {
         meridian_store::sickness::before_sync();
         let open = file.take().map_or_else(|| self.open(), Ok)?;
-        open.write_all_at(&self.record(proof), 0)?;
+        open.write_all_at(&self.record(proof, self.boot), 0)?;
         file.insert(open).sync_data()
     }
 
@@ -92,7 +101,9 @@ fn only_an_intact_record_of_this_cluster_is_believed() {
     past.write(&mut None, proof).unwrap();
     assert_eq!(past.read(), proof);
     assert_eq!(PastFile::new(folder.path(), "theirs").read(), Proof::default());
-    let mut bytes = past.record(proof);
+    fs::write(&past.path, past.record(proof, past.boot + 1)).unwrap();
+    assert_eq!(past.read(), Proof { counter: Monotonic::MAX, ..proof });
+    let mut bytes = past.record(proof, past.boot);
     bytes[7] ^= 0x20;
     fs::write(&past.path, bytes).unwrap();
     assert_eq!(past.read(), Proof::default());

@@ -28,6 +28,30 @@ impl Bank {
         Ok(bank)
     }
 
+    /// Nodes 3 and 4 hold no replica, and are each other's first witness.
+    fn with_two_spare_nodes(
+        without: Option<meridian_engine::Safeguard>,
+    ) -> Result<Self, Violation> {
+        Self::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, without)
+    }
+
+    fn part(&mut self, these: &[NodeId], those: &[NodeId], length: Span) {
+        for (from, to) in [(these, those), (those, these)] {
+            let cut = Cut { from: from.to_vec(), to: to.to_vec(), delays: false };
+            self.world.inject(Fault::Cut { cut, length });
+        }
+    }
+
+    /// Node 0 tells the time and all sources step. How far above that is node 3's, asked after `wait`?
+    fn rise_across_step(&mut self, offset: Span, wait: Span) -> Result<Span, Violation> {
+        let said = self.insist(0, &Request::Now)?;
+        self.world.inject(Fault::StepSources { offset, within: Span::ZERO });
+        self.world.run_for(wait)?;
+        let told = self.insist(3, &Request::Now)?;
+        self.world.judge_timing()?;
+        Ok(told - said)
+    }
+
     /// A wallet whose group `node` leads.
     fn wallet_at(&self, node: NodeId) -> WalletId {
         let sharding = self.world.topology().sharding;
@@ -227,7 +251,7 @@ fn slow_commits_put_no_stamp_further_ahead_than_the_limit() -> Result<(), Violat
 #[test]
 fn after_all_clocks_step_back_nothing_is_answered_from_below_what_was_said() {
     let is_in_order = |step: Span, restarts: bool, kind: usize, without| {
-        let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, without)?;
+        let mut bank = Bank::with_two_spare_nodes(without)?;
         bank.world.run_for(ms(3_000))?;
         let said = bank.insist(0, &Request::Now)?;
         let stepped = bank.world.now();
@@ -257,17 +281,14 @@ fn after_all_clocks_step_back_nothing_is_answered_from_below_what_was_said() {
 /// time has caught up.
 #[test]
 fn a_leader_moves_up_a_read_that_was_stamped_in_ignorance_of_a_step() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(5_000) });
     }
     bank.world.run_for(ms(4_900))?;
     let paid = bank.insist(0, &bank.payment(1, 2))?;
     bank.step_all_back(ms(1_000));
-    for (from, to) in [(0..3, 3..5), (3..5, 0..3)] {
-        let cut = Cut { from: from.collect(), to: to.collect(), delays: false };
-        bank.world.inject(Fault::Cut { cut, length: ms(2_000) });
-    }
+    bank.part(&[0, 1, 2], &[3, 4], ms(2_000));
     bank.world.run_for(ms(300))?;
     assert!(bank.insist(3, &read(1))? > paid);
     assert_eq!(bank.world.coverage()["reads_moved_up"], 1);
@@ -290,7 +311,7 @@ fn one_clock_that_is_far_ahead_holds_nobody_up_afterwards() -> Result<(), Violat
 #[test]
 fn two_nodes_that_sleep_through_a_step_back_do_not_vouch_for_each_other() -> Result<(), Violation> {
     for phase in (0..100).step_by(10) {
-        let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+        let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.world.run_for(ms(3_000 + phase))?;
         for node in [3, 4] {
             bank.world.inject(Fault::Pause { node, length: ms(2_000) });
@@ -327,7 +348,7 @@ fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_l
 /// Nodes 3 and 4 read old history. Their answers come ever later, but each has a newer time.
 #[test]
 fn nodes_behind_a_growing_queue_do_not_take_its_time_for_the_newest() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     let at = ReadAt::Timestamp(bank.insist(0, &read(1))?);
     bank.world.run_for(ms(1_000))?;
     for lag in 1..=1_500 {
@@ -362,19 +383,13 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
         |node| Fault::Crash { node, loss: Loss::Unsynced, length: ms(1_500) },
     ];
     for (trouble, phase) in troubles.into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 140)]) {
-        let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+        let mut bank = Bank::with_two_spare_nodes(None)?;
         bank.world.run_for(ms(3_000 + phase))?;
-        for (from, to) in [(0..3, 3..5), (3..5, 0..3)] {
-            let cut = Cut { from: from.collect(), to: to.collect(), delays: false };
-            bank.world.inject(Fault::Cut { cut, length: ms(10_000) });
-        }
+        bank.part(&[0, 1, 2], &[3, 4], ms(10_000));
         [3, 4].into_iter().for_each(|node| bank.world.inject(trouble(node)));
         bank.world.run_for(ms(490))?;
-        let said = bank.insist(0, &Request::Now)?;
-        bank.world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-        bank.world.run_for(ms(1_100))?;
-        let told = bank.insist(3, &Request::Now)?;
-        assert!(told > said + ms(400), "{:?}, {phase}: {}", trouble(3), told - said);
+        let above = bank.rise_across_step(ms(-3_000), ms(1_100))?;
+        assert!(above > ms(400), "{:?}, {phase}: {above}", trouble(3));
     }
     Ok(())
 }
@@ -382,44 +397,28 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
 /// Nodes 3 and 4 have long been down. They hear only from node 2, which lost touch before the step.
 #[test]
 fn an_old_proof_from_a_peer_is_not_taken_for_a_new_one() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
     bank.world.run_for(ms(4_500))?;
-    for (from, to) in [(0..2, 2..5), (2..5, 0..2)] {
-        let cut = Cut { from: from.collect(), to: to.collect(), delays: false };
-        bank.world.inject(Fault::Cut { cut, length: ms(10_000) });
-    }
+    bank.part(&[0, 1], &[2, 3, 4], ms(10_000));
     bank.world.run_for(ms(490))?;
-    let said = bank.insist(0, &Request::Now)?;
-    bank.world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-    bank.world.run_for(ms(1_100))?;
-    let told = bank.insist(3, &Request::Now)?;
-    assert!(told > said + ms(400), "{}", told - said);
+    let above = bank.rise_across_step(ms(-3_000), ms(1_100))?;
+    assert!(above > ms(400), "{above}");
     Ok(())
-}
-
-fn part(bank: &mut Bank, these: &[NodeId], those: &[NodeId], length: Span) {
-    for (from, to) in [(these, those), (those, these)] {
-        let cut = Cut { from: from.to_vec(), to: to.to_vec(), delays: false };
-        bank.world.inject(Fault::Cut { cut, length });
-    }
 }
 
 /// As above, but the counters of nodes 3 and 4 cannot say how old node 2's proof is.
 fn hear_only_a_peer_that_lost_touch(away: fn(NodeId) -> Fault, step: Span, alone_for: Span) {
     let tell = || {
-        let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
-        part(&mut bank, &[3, 4], &[0, 1, 2], alone_for);
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        bank.part(&[3, 4], &[0, 1, 2], alone_for);
         [3, 4].into_iter().for_each(|node| bank.world.inject(away(node)));
         bank.world.run_for(ms(4_500))?;
-        part(&mut bank, &[0, 1], &[2, 3, 4], ms(60_000));
+        bank.part(&[0, 1], &[2, 3, 4], ms(60_000));
         bank.world.run_for(ms(490))?;
-        let said = bank.insist(0, &Request::Now)?;
-        bank.world.inject(Fault::StepSources { offset: step, within: Span::ZERO });
-        bank.world.run_for(alone_for - ms(4_000))?;
-        Ok::<_, Violation>(bank.insist(3, &Request::Now)? - said)
+        bank.rise_across_step(step, alone_for - ms(4_000))
     };
     let above = tell().unwrap();
     assert!(above > ms(400), "{above}");
@@ -446,17 +445,14 @@ fn nodes_that_already_wait_for_an_older_proof_learn_how_old_a_newer_one_is() {
 /// Nodes 3 and 4 hear the others just before the step, but only while their own clocks are starting.
 #[test]
 fn a_node_whose_clock_refuses_still_learns_how_far_time_has_come() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
     bank.world.run_for(ms(6_350))?;
-    part(&mut bank, &[0, 1, 2], &[3, 4], ms(60_000));
-    let said = bank.insist(0, &Request::Now)?;
-    bank.world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-    bank.world.run_for(ms(1_100))?;
-    let told = bank.insist(3, &Request::Now)?;
-    assert!(told > said + ms(400), "{}", told - said);
+    bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
+    let above = bank.rise_across_step(ms(-3_000), ms(1_100))?;
+    assert!(above > ms(400), "{above}");
     Ok(())
 }
 
@@ -472,7 +468,7 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
             let mut wallets = (1..=30).filter(|&it| sharding.group_of(it) == group);
             bank.payment(wallets.next().unwrap(), wallets.next().unwrap())
         };
-        part(&mut bank, &[0, 1, 2], &[3, 4, 5], ms(60_000));
+        bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));
         for node in [4, 5] {
             bank.world.inject(Fault::Pause { node, length: ms(2_000) });
         }
@@ -491,13 +487,13 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
         bank.world.run_for(ms(2_000))?;
         let told = bank.insist(4, &payment_in(&bank, 4))?;
         assert!(told > said, "{phase}, {within}: {} below", said - told);
+        bank.world.judge_timing()?;
     }
     Ok(())
 }
 
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
 #[test]
-#[ignore = "open: node 1 takes the margin of node 0, and node 2 then has no witness"]
 fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 3, groups: 1, ..Shape::default() }, None)?;
     bank.world.inject(Fault::SlowTime { node: 0, lag: ms(500), length: ms(600_000) });
@@ -517,18 +513,115 @@ fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<
 /// Nodes 3 and 4 have lost their disks. They hear only from node 2, which slept through the step.
 #[test]
 fn a_peer_that_slept_for_long_says_how_old_its_proof_may_be() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::with_two_spare_nodes(None)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(5_500) });
     }
     bank.world.run_for(ms(4_500))?;
-    part(&mut bank, &[0, 1], &[2, 3, 4], ms(60_000));
+    bank.part(&[0, 1], &[2, 3, 4], ms(60_000));
     bank.world.inject(Fault::Pause { node: 2, length: ms(2_000) });
     bank.world.run_for(ms(490))?;
-    let said = bank.insist(0, &Request::Now)?;
-    bank.world.inject(Fault::StepSources { offset: ms(-3_000), within: Span::ZERO });
-    bank.world.run_for(ms(2_300))?;
-    let told = bank.insist(3, &Request::Now)?;
-    assert!(told > said + ms(400), "{}", told - said);
+    let above = bank.rise_across_step(ms(-3_000), ms(2_300))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+#[test]
+fn the_oracle_sees_a_wrong_order_although_every_clock_is_wrong() {
+    let rise =
+        Bank::with_two_spare_nodes(Some(Floor)).unwrap().rise_across_step(ms(-3_000), ms(600));
+    assert_eq!(rise.unwrap_err().check, Check::Ordered);
+}
+
+/// To node 3 it looks as if its own counter had jumped, and node 4 sees nothing at all.
+#[test]
+fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_the_step()
+-> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.world.run_for(ms(3_000))?;
+    bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
+    bank.world.inject(Fault::Pause { node: 3, length: ms(2_000) });
+    bank.world.inject(Fault::Freeze { node: 4, length: ms(2_000) });
+    bank.world.run_for(ms(490))?;
+    let above = bank.rise_across_step(ms(-2_000), ms(1_520))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+/// The same, but the sleeper leads the payer's group, and the frozen machine the payee's.
+#[test]
+fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> Result<(), Violation>
+{
+    for asked_after in (0..200).step_by(20) {
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
+        bank.world.run_for(ms(3_000))?;
+        let (payer, payee) = (bank.wallet_at(3), bank.wallet_at(4));
+        bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));
+        bank.world.inject(Fault::Freeze { node: 4, length: ms(2_000) });
+        for node in [3, 5] {
+            bank.world.inject(Fault::Pause { node, length: ms(2_000) });
+        }
+        bank.world.run_for(ms(490))?;
+        let said = bank.insist(0, &Request::Now)?;
+        bank.world.inject(Fault::StepSources { offset: ms(-2_000), within: Span::ZERO });
+        bank.world.run_for(ms(1_512 + asked_after))?;
+        let told = bank.insist(3, &bank.payment(payer, payee))?;
+        assert!(told > said + ms(400), "{asked_after}: {}", told - said);
+    }
+    Ok(())
+}
+
+/// Nodes 3 and 4 have long been down. The newest proof that they hear is a second on its way.
+#[test]
+fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    for node in [3, 4] {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(3_000) });
+    }
+    bank.world.run_for(ms(2_900))?;
+    let cut = Cut { from: vec![0, 1, 2], to: vec![3, 4], delays: true };
+    bank.world.inject(Fault::Cut { cut, length: ms(1_300) });
+    bank.world.run_for(ms(390))?;
+    bank.part(&[3], &[4], ms(1_500));
+    let cut = Cut { from: vec![3, 4], to: vec![0, 1, 2], delays: false };
+    bank.world.inject(Fault::Cut { cut, length: ms(60_000) });
+    bank.world.run_for(ms(300))?;
+    let above = bank.rise_across_step(ms(-3_000), ms(1_500))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+/// Its masters take up to 125 ms to correct it. It needs no more, since two others outvote its counter.
+#[test]
+fn a_far_jump_of_one_counter_costs_less_than_the_pause_after_a_step() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    for by in [1_000, 5_000, 40_000, 3_600_000, -1_000, -3_600_000] {
+        bank.world.run_for(ms(3_000))?;
+        let jumped = bank.world.now();
+        bank.world.inject(Fault::Jump { node: 1, by: ms(by) });
+        bank.world.run_for(ms(1))?;
+        for node in [0, 2, 1] {
+            bank.insist(node, &bank.payment(1, 2))?;
+        }
+        let waited = bank.world.now() - jumped;
+        assert!(waited < ms(300), "{by}: {waited}");
+    }
+    bank.world.judge_timing()
+}
+
+#[test]
+fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serves()
+-> Result<(), Violation> {
+    for lag in [19, 30, -30, 300, 1_000] {
+        let mut bank = Bank::open(Shape::default(), None)?;
+        let refusing = bank.world.coverage()["turns with a refusing clock"];
+        for node in 0..3 {
+            bank.world.inject(Fault::SlowTime { node, lag: ms(lag), length: ms(20_000) });
+        }
+        bank.world.run_for(ms(19_900))?;
+        assert!(bank.tells_the_time(0)?, "{lag}");
+        bank.world.run_for(ms(2_000))?;
+        assert_eq!(bank.world.coverage()["turns with a refusing clock"], refusing, "{lag}");
+    }
     Ok(())
 }

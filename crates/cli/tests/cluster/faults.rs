@@ -213,6 +213,24 @@ fn a_node_without_time_refuses_and_hands_over_its_shards() {
     cluster.fleet.wait_for(Goal::Settled).unwrap();
 }
 
+/// Under the references the last agreement serves for 11 s, and these answers would give ±25 ms.
+#[test]
+fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serves() {
+    let cluster = whole_cluster();
+    let began = std::time::Instant::now();
+    for master in cluster.fleet.cluster().masters_in(0) {
+        cluster.run(&format!("fault {} slow 50ms", master.name)).succeeds();
+    }
+    let (slowed, surveyor) = (began.elapsed(), cluster.surveyor());
+    while began.elapsed() < slowed + Duration::from_secs(3) {
+        let survey = surveyor.survey();
+        let refuses = survey.nodes.iter().flatten().any(|it| !it.serving);
+        assert!(!refuses || began.elapsed() > Duration::from_secs(7), "a node refuses");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    cluster.run("clock --json").fails(1, "");
+}
+
 /// No log knows of the last `Now`, and no node is left to tell the others.
 #[test]
 fn nodes_that_restart_after_time_has_stepped_back_wait_for_it() {

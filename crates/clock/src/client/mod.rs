@@ -39,6 +39,9 @@ const STEP_PAUSE_POLLS: i64 = 4;
 /// Asking more often does not bring the steps of two regions' sources closer together.
 const STEP_PAUSE_MIN: Span = Span::from_millis(400);
 
+/// A quicker one leaves most of the error bound to age on.
+const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
+
 #[derive(Clone, Debug)]
 pub struct SourceOptions {
     /// For diagnostics only.
@@ -309,13 +312,33 @@ impl Client {
             Agreement::Within(interval) if expected.and_then(|e| gap(e, interval)).is_none() => {
                 let agreed = Estimate { at: now, interval, drift: self.options.drift };
                 let is_worse = agreed.read(now).is_err() && self.read(now).is_ok();
-                if !(is_worse && self.options.role == Role::Master) {
+                let keeps_last = match self.options.role {
+                    Role::Observer => false,
+                    Role::Node => self.is_only_slower(agreed),
+                    Role::Master => is_worse,
+                };
+                if !keeps_last {
                     self.adopt(agreed);
                 }
             }
             // Two sound intervals would both hold true time, so an assumption has failed.
             Agreement::Within(_) | Agreement::Impossible => self.drop_samples(now),
         }
+    }
+
+    /// Whether slow paths have made this agreement wider than the last, which still serves. Such
+    /// answers should cost no more than none. Masters that state a wider bound are believed at once.
+    fn is_only_slower(&self, agreed: Estimate) -> bool {
+        let (Some(last), Some(line)) = (self.estimate, self.line) else { return false };
+        let Ok(last) = last.read(agreed.at) else { return false };
+        let width = |it: Interval| it.latest - it.earliest;
+        let is_quick = |it: &&Source| {
+            it.interval(agreed.at).is_some()
+                && it.round_trip <= Some(width(last).max(SLOW_ROUND_TRIP))
+        };
+        width(agreed.interval) > width(last)
+            && gap(line.project(agreed.at), agreed.interval).is_none()
+            && self.sources.iter().filter(is_quick).count() <= self.options.liars
     }
 
     fn adopt(&mut self, agreed: Estimate) {

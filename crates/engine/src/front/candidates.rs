@@ -63,13 +63,15 @@ impl Candidates {
         self.usual.first().copied()
     }
 
-    /// The next to try in place of `slow`.
+    /// The next to try in place of `slow`. That is tried again at the end of each pass, since it may
+    /// only have had no reading for a moment, and be the only one in reach.
     pub fn next(&mut self, slow: Endpoint, widely: bool, last_heard: Option<Endpoint>) -> Endpoint {
-        for _ in 0..self.usual.len() + 2 {
+        for _ in 0..self.usual.len() + 3 {
             let step = self.step;
-            self.step = (step + 1) % (self.usual.len() + 2);
+            self.step = (step + 1) % (self.usual.len() + 3);
             let next = match step.checked_sub(self.usual.len()) {
                 None => Some(self.usual[step]),
+                Some(2) => return slow,
                 Some(_) if !widely => None,
                 Some(0) => last_heard.filter(|heard| !self.usual.contains(heard)),
                 Some(_) => {

@@ -147,7 +147,9 @@ impl Front {
         lane.counters.hasty += u64::from(is_hasty);
         if let Some(at) = past {
             self.start(lane, id, at);
-        } else if lane.needs_second_clock() && !is_hasty {
+        } else if is_hasty {
+            self.stamp(lane, id, lane.first_stamp(own));
+        } else if lane.needs_second_clock() {
             self.witnesses.enqueue(id);
         } else {
             self.stamp(lane, id, own.latest);

@@ -76,9 +76,7 @@ impl Witnesses {
     /// A lane with no replica hears nothing while it is idle, and would not know how far time had
     /// come if all clocks then stepped back.
     pub fn keep_in_touch(&mut self, lane: &mut Lane) {
-        // Frames from a growing queue each bring a newer proof, and yet ever older ones.
-        let behind = lane.clock.map_or(Span::ZERO, |own| own.earliest - lane.past.proved());
-        let age = lane.past.age().max(behind);
+        let age = lane.past.silence();
         // A question does as well as a ping, and a lane that is short of CPU has enough of those out.
         let is_due = lane.now >= self.ping_after.max(self.asked_at + timing::PROOF);
         if age < timing::PROOF || !is_due || !lane.needs_second_clock() {
@@ -87,8 +85,10 @@ impl Witnesses {
         self.ping_after = lane.now + timing::PROOF;
         lane.send(self.favourite, Message::Ping);
         if age > timing::PROOF * 2 {
-            let other = self.candidates.next(self.favourite, false, None);
-            lane.send(other, Message::Ping);
+            let mut others = (0..2).map(|_| self.candidates.next(self.favourite, false, None));
+            if let Some(other) = others.find(|&it| it != self.favourite) {
+                lane.send(other, Message::Ping);
+            }
         }
     }
 
@@ -171,9 +171,8 @@ impl Witnesses {
         if theirs.earliest - asked.latest > timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 {
             return None;
         }
-        // The bar moves on while an answer travels, so it is enough if our clock is above it now.
         let stamp = asked.latest.max(theirs.latest);
-        if lane.is_used_time(stamp.max(own.latest)) {
+        if lane.is_used_time(stamp, own) {
             return None;
         }
         if self.waiting.front().is_some_and(|&(first, _)| first <= round) || round == self.round {

@@ -25,7 +25,13 @@ impl Lane {
     #[inline]
     pub fn may_hasten(&self) -> bool {
         self.now >= self.haste_after
-            && self.clock.is_ok_and(|own| own.latest <= self.proved_past() + AHEAD_MAX)
+            && self.clock.is_ok_and(|own| self.first_stamp(own) <= self.proved_past() + AHEAD_MAX)
+    }
+
+    /// As the front. The participant may be blind to a step back, so our own bar counts too.
+    #[inline]
+    pub fn first_stamp(&self, own: Interval) -> Timestamp {
+        if self.keeps_floor() { own.latest.max(self.past.bar()) } else { own.latest }
     }
 
     pub fn pause_haste(&mut self, pause: Span) {

@@ -162,6 +162,9 @@ impl Lane {
         if self.keeps_floor() {
             self.clock = self.past.judge(reading.interval, self.now);
         }
+        if !self.has_other_machines && self.second_reading().is_some() {
+            self.past.end_wait();
+        }
         let is_behind = reading.interval.is_ok_and(|own| own.latest < self.past.proved());
         self.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
@@ -189,7 +192,6 @@ impl Lane {
         let time = Time {
             earliest: self.second_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
-            margin_ms: (self.past.margin().as_micros() / 1_000) as u16,
         };
         let (frames, bytes) =
             self.links.flush(self.now, time, self.fitness(), self.lending.burden(), effects);
@@ -249,31 +251,23 @@ impl Lane {
     /// Takes what a frame says of the time. Its reading counts if it is another machine's.
     #[inline]
     pub fn hear_time(&mut self, from: Endpoint, header: &Header) {
-        let Time { earliest, proved, margin_ms } = header.time;
+        let Time { earliest, proved } = header.time;
+        self.past.raise(proved);
         let has_reading = earliest != Timestamp::ZERO;
-        if has_reading {
-            self.hear_reading(from, header, earliest);
-        }
-        // Otherwise we make our own proofs, and know their age.
-        if !has_reading || self.clock.is_err() || self.past.has_missed(proved) {
-            self.past.learn(proved, Span::from_millis(margin_ms.into()));
-        }
-    }
-
-    #[inline]
-    fn hear_reading(&mut self, from: Endpoint, header: &Header, earliest: Timestamp) {
-        let Some(own) = self.clock.ok().filter(|_| self.is_other_machine(from.node)) else {
-            return;
-        };
+        let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.time_hop(from.node, earliest, own);
+        if let Ok(own) = self.clock {
+            self.time_hop(from.node, earliest, own);
+        }
         let heard = match self.keeps(Safeguard::FreshReading) {
             true if self.links.has_sent(header.heard) => header.heard,
-            false if earliest <= own.latest => Sequence::MAX,
+            false if self.clock.is_ok_and(|own| earliest <= own.latest) => Sequence::MAX,
             _ => return,
         };
-        self.gate.hear(heard, earliest);
-        self.past.hear(heard, earliest, own);
+        if self.clock.is_ok() {
+            self.gate.hear(heard, earliest);
+        }
+        self.past.hear(machine, heard, earliest);
     }
 
     /// Rule 2 for a request that arrived before frame `since` left: all below this has truly passed.
@@ -295,19 +289,18 @@ impl Lane {
         needed.into_iter().all(|it| self.keeps(it))
     }
 
-    /// Whether an answer may already have been given from above this.
+    /// Whether an answer may already have been given from above this stamp. Proofs move on while a
+    /// witness's reading travels, so it is enough if our clock is above those now.
     #[inline]
-    pub fn is_used_time(&self, stamp: Timestamp) -> bool {
-        stamp < self.past.bar() && self.keeps_floor()
+    pub fn is_used_time(&self, stamp: Timestamp, own: Interval) -> bool {
+        let is_low = stamp < self.past.high_water() || stamp.max(own.latest) < self.past.proved();
+        is_low && self.keeps_floor()
     }
 
     /// Our reading, if it may be the second clock of another machine's stamp.
     #[inline]
     pub fn second_reading(&self) -> Option<Interval> {
-        let is_too_low = |latest| {
-            self.is_used_time(latest) || (latest < self.past.slept_through() && self.keeps_floor())
-        };
-        self.clock.ok().filter(|own| self.may_witness && !is_too_low(own.latest))
+        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))
     }
 
     /// A time that may go into a log without a witness. See [`Past`].
@@ -324,9 +317,14 @@ impl Lane {
     }
 
     pub fn is_other_machine(&self, node: NodeId) -> bool {
+        self.other_machine(node).is_some()
+    }
+
+    #[inline]
+    fn other_machine(&self, node: NodeId) -> Option<u32> {
         let nodes = &self.config.topology.nodes;
         let mine = nodes[usize::from(self.config.me.node)].machine;
-        nodes.get(usize::from(node)).is_some_and(|info| info.machine != mine)
+        nodes.get(usize::from(node)).map(|info| info.machine).filter(|&machine| machine != mine)
     }
 
     #[inline]

@@ -1,45 +1,84 @@
-//! The time that two machines have proved past. It is the one thing that a lane keeps of the clocks
-//! from one request to the next, so it can hold a reply back but never lets one out.
+//! How far time has come. It is the one thing that a lane keeps of the clocks from one request to
+//! the next, so it can hold a reply back but never lets one out.
 //!
 //! If all time sources step back together, every clock follows and they still agree. So a lane takes
-//! no stamp below this time, and is no second clock while its own is below it. It is a fact, so
-//! lanes pass it on and nodes save it.
+//! no stamp, and is no second clock, below its *bar*, which is the lower of two upper bounds on all
+//! that has been answered:
 //!
-//! A time that has not come would then stop everyone. So another machine's reading counts only if
-//! our own clock has run steadily from before it was taken until it arrived. Two clocks must be
-//! wrong at the same moment to prove too much, and not just in turn.
+//! - The *reach* is where the line that our clock left stood when our pause ended. By then every
+//!   clock had left it. This is sound if our counter is right.
+//! - The time that two machines have *proved* past, plus [`timing::UNPROVED_MAX`]. This is sound if
+//!   that proof is from shortly before the step, and it limits what a wrong counter can cost.
+//!
+//! A lane for which either is not sound is *blind*, and a wrong answer takes two blind machines.
+//! Only the proof is passed on, so no counter can hold up another machine. `models/step.pml` has these rules.
 
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
 use crate::ports::{Proof, Reading};
 use crate::timing;
 use crate::wire::Sequence;
 
-/// The least time that has passed, although the counter may run fast.
-fn surely(counted: Span) -> Span {
-    Span::from_nanos(counted.as_nanos() - counted.as_nanos() / 500 - 1).max(Span::ZERO)
+/// How far a right counter can be off over this span.
+fn drift(counted: Span) -> Span {
+    Span::from_nanos(counted.as_nanos() / 1_000 + 1)
 }
 
-#[derive(Default)]
+/// How many other machines it takes to show that our reach is too high, by being above their own bars.
+#[derive(Clone, Copy, PartialEq)]
+enum Outvoted {
+    /// Our counter has run steadily, and they may all be blind.
+    Never,
+    /// It may have jumped, or has told nothing of an absence. One of two others is not blind.
+    ByTwo { first: Option<u32> },
+    /// We remember nothing, as in a new cluster, whose first two nodes have only each other.
+    ByOne,
+}
+
 pub struct Past {
     proved: Timestamp,
-    /// How long ago that time was by our counter, or a little less.
-    age: Span,
-    /// Where the bar may stop, since our clock has been seen below it after its pause.
-    horizon: Option<Timestamp>,
-    /// The bar when our clock was last not above it. A slightly newer proof must not lower it.
-    resume_at: Timestamp,
-    bar_at_refusal: Timestamp,
-    /// How far others may have gone, if our counter's last long leap was a sleep across a step back.
-    slept_through: Timestamp,
-    patience_ends: Monotonic,
-    counter: Option<Monotonic>,
-    last: Option<Interval>,
-    /// The first frame that left since our clock last leapt or refused.
+    /// The upper end of our clock. While that is adrift, the counter carries the old one on.
+    line: Timestamp,
+    /// From when our clock falls back or refuses until its pause has ended.
+    is_adrift: bool,
+    reach: Timestamp,
+    /// The second bound as it was when we first met a machine that serves. Its proofs go on rising.
+    wait_ends: Timestamp,
+    outvoted: Outvoted,
+    /// The second bound for the proof that we had saved, which no vote lowers.
+    saved_bound: Timestamp,
+    /// The high water of our last refusal, without end until that is over.
+    refused_below: Timestamp,
+    /// The first frame whose answers count. Our clock has run steadily since it left.
     steady_since: Sequence,
-    steady_for: Span,
+    /// An answer above this may be a late one from the line that we have left.
+    left_line_at: Timestamp,
+    counter: Option<Monotonic>,
+    own: Option<Interval>,
+    patience_ends: Monotonic,
     /// How often our clock has fallen back against its counter, or refused.
     corrections: u64,
+}
+
+impl Default for Past {
+    fn default() -> Self {
+        Self {
+            proved: Timestamp::ZERO,
+            line: Timestamp::MAX,
+            is_adrift: true,
+            reach: Timestamp::MAX,
+            wait_ends: Timestamp::MAX,
+            outvoted: Outvoted::ByOne,
+            saved_bound: Timestamp::ZERO,
+            refused_below: Timestamp::ZERO,
+            steady_since: 0,
+            left_line_at: Timestamp::MAX,
+            counter: None,
+            own: None,
+            patience_ends: Monotonic::ZERO,
+            corrections: 0,
+        }
+    }
 }
 
 impl Past {
@@ -47,82 +86,116 @@ impl Past {
         self.proved
     }
 
-    pub fn age(&self) -> Span {
-        self.age
-    }
-
     #[inline]
-    pub fn slept_through(&self) -> Timestamp {
-        self.slept_through
+    pub fn raise(&mut self, proved: Timestamp) {
+        self.proved = self.proved.max(proved);
     }
 
     pub fn corrections(&self) -> u64 {
         self.corrections
     }
 
+    /// How far answers may have gone before our clock was last adrift. It stands still while all is well.
+    #[inline]
+    pub fn high_water(&self) -> Timestamp {
+        self.reach.min(self.wait_ends).min(self.proved + timing::UNPROVED_MAX)
+    }
+
+    #[inline]
+    pub fn bar(&self) -> Timestamp {
+        self.proved.max(self.high_water())
+    }
+
     /// Nodes that had not heard of a step back may have stamped a request below this.
     #[inline]
     pub fn least_stamp(&self) -> Timestamp {
-        self.bar_at_refusal.min(self.proved)
+        self.refused_below.min(self.reach).min(self.proved)
     }
 
     /// Whether it is too soon to say how far this stamp must rise. The bar rests on our counter, so
     /// it goes into no log until it has been proved past.
     #[inline]
     pub fn must_wait(&self, stamp: Timestamp) -> bool {
-        stamp.max(self.proved) < self.bar_at_refusal
+        stamp.max(self.proved) < self.refused_below.min(self.high_water())
+    }
+
+    /// How long we have had no news by our own clock, or for ever if others could end a wait.
+    pub fn silence(&self) -> Span {
+        if self.reach > self.line { Span::MAX } else { self.line - self.proved }
     }
 
     pub fn proof(&self) -> Proof {
-        Proof { time: self.proved, counter: self.counter.unwrap_or_default() - self.age }
+        let age = self.line.max(self.reach) - self.proved;
+        Proof { time: self.proved, counter: self.counter.unwrap_or_default() - age }
     }
 
-    /// A counter that has gone back is from another boot of the machine, which takes long.
     pub fn recall(&mut self, saved: Proof, counter: Monotonic) {
-        let away =
-            if counter < saved.counter { timing::UNPROVED_MAX } else { counter - saved.counter };
-        (self.proved, self.counter) = (saved.time, Some(counter));
-        self.age = surely(away);
+        if saved.time == Timestamp::ZERO {
+            return;
+        }
+        (self.proved, self.saved_bound) = (saved.time, saved.time + timing::UNPROVED_MAX);
+        (self.counter, self.outvoted) = (Some(counter), Outvoted::ByTwo { first: None });
+        // A counter that has gone back is from another boot, and tells nothing.
+        if counter >= saved.counter {
+            let away = counter - saved.counter;
+            self.line = saved.time + away + drift(away);
+            self.reach = self.line;
+        }
     }
 
     /// Takes each turn's reading, and the number of the next frame.
     pub fn watch(&mut self, reading: Reading, next_frame: Sequence) {
+        if self.own.is_some_and(|own| own.latest < self.proved) {
+            self.admit_missed_time();
+        }
         let moved =
             reading.counter - self.counter.replace(reading.counter).unwrap_or(reading.counter);
-        // A leap may have been a pause of the process. A long one does not move the bar, or every
-        // jump of our counter would hold up our callers. It only keeps us from being a second clock.
-        if moved <= timing::OUT_OF_TOUCH_MAX + timing::STEP_NOTICED {
-            self.age += surely(moved);
-        } else {
-            let unseen = self.age + timing::OUT_OF_TOUCH_MAX + timing::UNPROVED_MIN;
-            self.slept_through = self.proved + unseen.min(timing::UNPROVED_MAX);
-        }
-        self.steady_for += surely(moved.min(timing::LEAP_MAX));
-        let own = reading.interval.ok();
-        let ran_on =
-            own.zip(self.last).filter(|(own, last)| last.earliest + surely(moved) <= own.latest);
+        let (last, own) = (self.own, reading.interval.ok());
+        let least = moved.max(Span::ZERO) - drift(moved);
+        let ran_on = last.zip(own).filter(|(last, own)| last.earliest + least <= own.latest);
+        self.own = own;
+        self.line += moved + drift(moved);
         self.corrections += u64::from(ran_on.is_none());
-        if ran_on.is_none_or(|(own, last)| own.earliest - last.latest > timing::LEAP_MAX) {
-            (self.steady_since, self.steady_for) = (next_frame, Span::ZERO);
+        if moved > timing::SLEEP_MAX && self.outvoted == Outvoted::Never
+            || ran_on.is_none() && matches!(self.outvoted, Outvoted::ByTwo { .. })
+        {
+            self.outvoted = Outvoted::ByTwo { first: None };
         }
-        self.last = own;
-        if reading.may_witness && own.is_some_and(|own| own.latest < self.bar()) {
-            let margin = (self.age + timing::PROOF_TRAVEL).min(timing::UNPROVED_MAX);
-            self.horizon.get_or_insert(self.proved + margin);
+        let was_adrift = self.is_adrift || ran_on.is_none();
+        if was_adrift {
+            (self.reach, self.wait_ends) = (self.reach.max(self.line), Timestamp::MAX);
+        }
+        self.is_adrift = was_adrift && !(own.is_some() && reading.may_witness);
+        let Some(own) = own else { return };
+        if !self.is_adrift {
+            // A clock that leaps ahead of its counter is followed only once a proof bears it out.
+            let is_borne_out = own.latest <= self.proved + timing::SLEEP_MAX;
+            self.line = if is_borne_out { own.latest } else { own.latest.min(self.line) };
+        }
+        let is_steady = ran_on.is_some_and(|(last, _)| {
+            // Whoever gives us our first proof after a wait has then seen that we serve.
+            let resumes =
+                (last.latest..=own.latest).contains(&(self.high_water() - Span::NANOSECOND));
+            own.earliest - last.latest <= timing::LEAP_MAX && !resumes
+        });
+        if !is_steady || was_adrift != self.is_adrift {
+            let has_left = self.is_adrift && self.line > own.latest;
+            self.left_line_at =
+                if has_left { self.line - ERROR_BOUND_MAX * 2 } else { Timestamp::MAX };
+            self.steady_since = next_frame;
         }
     }
 
-    /// Others may have gone on beyond what we know to be proved, so the bar runs on with our counter
-    /// until they must all have noticed a step. With a right counter, a right clock is never below it.
-    #[inline]
-    pub fn bar(&self) -> Timestamp {
-        let enough = |horizon: Timestamp| (horizon - self.proved).max(timing::UNPROVED_MIN);
-        let margin = self.horizon.map_or(Span::MAX, enough).min(timing::UNPROVED_MAX);
-        self.resume_at.max(self.proved + self.age.min(margin))
+    /// Two machines have proved a time that our clock has yet to reach.
+    fn admit_missed_time(&mut self) {
+        self.wait_ends = Timestamp::MAX;
+        if self.reach < self.proved {
+            (self.reach, self.outvoted) = (Timestamp::MAX, Outvoted::ByTwo { first: None });
+        }
     }
 
     /// Turns a reading into a refusal if the clock has stayed below the bar. Until then it may just
-    /// be the one wrong clock, which a witness makes up for and the masters will soon correct.
+    /// be the one wrong clock, which the masters will soon correct.
     pub fn judge(
         &mut self,
         own: Result<Interval, ClockRefusal>,
@@ -131,72 +204,52 @@ impl Past {
         let by = own.map_or(Span::MAX, |own| self.bar() - own.latest);
         if by <= Span::ZERO {
             self.patience_ends = now + timing::CLOCK_GRACE;
-            return own;
         }
-        self.resume_at = self.bar();
         if own.is_ok() && now < self.patience_ends {
             return own;
         }
-        self.bar_at_refusal = self.bar();
+        self.refused_below = Timestamp::MAX;
         own.and(Err(ClockRefusal::Behind { by }))
     }
 
-    /// `earliest` was read on another machine after our frame `heard` had left.
+    /// Another machine read `earliest` after our frame `heard` had left. It had then taken the proof
+    /// in that frame, and was above its bar.
+    ///
+    /// A proof of a time that has not come would stop everyone. So it counts only if our own clock
+    /// has run steadily meanwhile: two clocks must be wrong at the same moment, and not just in turn.
     #[inline]
-    pub fn hear(&mut self, heard: Sequence, earliest: Timestamp, own: Interval) {
-        let proved = earliest.min(own.earliest);
-        if proved > self.proved && heard >= self.steady_since && own.latest >= self.bar() {
-            self.raise(proved);
-            // The frame may have been long on its way, but what a wrong counter added must go.
-            self.age = self.age.min(own.earliest - proved).min(self.steady_for);
-            self.horizon = None;
+    pub fn hear(&mut self, machine: u32, heard: Sequence, earliest: Timestamp) {
+        let Some(own) = self.own.filter(|_| heard >= self.steady_since) else { return };
+        if own.latest < self.reach && earliest <= own.latest.min(self.left_line_at) {
+            self.take_vote(machine, own);
+        }
+        if own.latest >= self.bar() {
+            self.end_wait();
+            self.raise(earliest.min(own.earliest));
+            if own.earliest - earliest <= timing::LEAP_MAX {
+                self.outvoted = Outvoted::Never;
+            }
         }
     }
 
-    /// How far answers may have gone beyond the proof.
+    /// Our clock is above the bar, so later proofs need not raise that.
     #[inline]
-    pub fn margin(&self) -> Span {
-        (self.bar().max(self.slept_through) - self.proved).min(timing::UNPROVED_MAX)
+    pub fn end_wait(&mut self) {
+        (self.reach, self.wait_ends) = (self.high_water(), Timestamp::MAX);
+        self.refused_below = self.refused_below.min(self.reach);
     }
 
-    /// Whether this proof is so far beyond ours that we must have been out of touch.
-    #[inline]
-    pub fn has_missed(&self, proved: Timestamp) -> bool {
-        proved > self.proved + timing::PROOF * 2
-    }
-
-    /// Takes a peer's proof. After an absence our own counter may not tell how old that is, so we take
-    /// the peer's margin too. Lanes that are in touch do not, or one wrong counter would hold them all up.
-    pub fn learn(&mut self, proved: Timestamp, margin: Span) {
-        let was_away = self.has_missed(proved);
-        self.raise(proved);
-        if was_away {
-            self.age = self.age.max(margin);
-            self.horizon = self.horizon.map(|horizon| horizon.max(proved + margin));
+    #[cold]
+    fn take_vote(&mut self, machine: u32, own: Interval) {
+        self.wait_ends = self.high_water();
+        let is_outvoted = match &mut self.outvoted {
+            Outvoted::Never => false,
+            Outvoted::ByTwo { first } => *first.get_or_insert(machine) != machine,
+            Outvoted::ByOne => true,
+        };
+        if is_outvoted {
+            self.reach = self.reach.min(own.latest.max(self.saved_bound));
+            (self.line, self.is_adrift) = (own.latest, false);
         }
-    }
-
-    #[inline]
-    pub fn raise(&mut self, proved: Timestamp) {
-        if proved > self.proved {
-            // What a wrong counter has added must not outlast the horizon.
-            let reached = (self.proved + self.age).min(self.horizon.unwrap_or(Timestamp::MAX));
-            self.age = (reached - proved).max(Span::ZERO);
-            self.proved = proved;
-        }
-    }
-}
-
-/// Its counter jumps, and its masters correct it before any peer is heard. Its logs go on.
-#[test]
-fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
-    let (mut past, ms) = (Past::default(), Span::from_millis);
-    let at = |millis| Timestamp::ZERO + ms(10_000 + millis);
-    for now in (0..3_000).step_by(50) {
-        let counter = Monotonic::ZERO + ms(now + if now > 100 { 800 } else { 0 });
-        let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
-        past.watch(Reading { counter, interval, may_witness: true, load: Default::default() }, 1);
-        past.raise(at(now - 70));
-        assert!(now < 1_200 || past.bar() <= at(now), "after {now} ms");
     }
 }

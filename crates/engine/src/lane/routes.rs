@@ -15,6 +15,8 @@ use crate::wire::{LedgerMessage, Message};
 
 /// An answer may itself wait for a round of replication, and that for another transfer's.
 const DELAYS: i64 = 4;
+/// Word of a handover can reach us this much sooner than the handover reaches the heir.
+const OVERTAKING: Span = Span::from_millis(1);
 
 #[derive(Clone, Copy)]
 struct Route {
@@ -27,6 +29,8 @@ struct Route {
     probe_after: Monotonic,
     /// Since the leader was lost.
     probes: u32,
+    /// Until then the leader is an heir that may not have heard of that yet.
+    early_until: Monotonic,
 }
 
 pub struct Routes {
@@ -59,6 +63,7 @@ impl Routes {
             version: 0,
             probe_after: Monotonic::ZERO,
             probes: 0,
+            early_until: Monotonic::ZERO,
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
         let announced = vec![None; topology.sharding.groups as usize];
@@ -75,7 +80,8 @@ impl Routes {
         if route.leader != Some(leader) {
             let version = route.version.wrapping_add(u32::from(route.silent != Some(leader)));
             let (leader, probe_after) = (Some(leader), Monotonic::ZERO);
-            *route = Route { leader, silent: None, version, probe_after, probes: 0 };
+            let early_until = Monotonic::ZERO;
+            *route = Route { leader, silent: None, version, probe_after, probes: 0, early_until };
             self.found = true;
         }
     }
@@ -135,6 +141,11 @@ impl Lane {
         route.silent.take_if(|silent| *silent == peer);
         if route.leader == Some(peer) {
             route.leader = None;
+            if self.now < route.early_until {
+                // It will announce itself.
+                route.probe_after = self.now + timing::PROBE;
+                return;
+            }
             self.counters.leader_searches += 1;
             self.probe(group);
         }
@@ -147,6 +158,7 @@ impl Lane {
                 // Its announcement would do this, but we send it requests before that comes.
                 self.links.forget_round_trips(heir);
                 self.routes.learn(group, heir);
+                self.routes.routes[group as usize].early_until = self.now + OVERTAKING;
             }
             _ => self.doubt(group, peer),
         }

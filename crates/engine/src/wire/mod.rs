@@ -44,10 +44,8 @@ pub struct Header {
 pub struct Time {
     /// The sender's own, for the receiver's gate. Zero if its clock refuses or is too low.
     pub earliest: Timestamp,
-    /// The sender knows that two machines have proved this past...
+    /// The sender knows that two machines have proved this past.
     pub proved: Timestamp,
-    /// ...and its counter says that answers may have gone this much further.
-    pub margin_ms: u16,
 }
 
 /// For timing the round trip: see `RoundTrips`. Each is in wrapping milliseconds of one lane's time.
@@ -89,7 +87,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 66;
+    pub const BYTES: usize = 64;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -18,7 +18,6 @@ use crate::World;
 pub(crate) use ledger::disagreement;
 pub(crate) use log::GroupLog;
 pub(crate) use outside::second_opinion;
-pub(crate) use replies::FirstSent;
 
 /// What was broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -86,7 +85,7 @@ impl World {
         replies::check(self, &ledger::Ledger::rebuild(self)?)
     }
 
-    /// The checks that need no settled cluster: each reply against true time.
+    /// The checks that need no settled cluster: each reply against true time and against earlier ones.
     pub fn judge_timing(&self) -> Judgement {
         replies::check_timing(self)
     }

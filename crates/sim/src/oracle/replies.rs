@@ -46,10 +46,39 @@ impl<'a> FirstSent<'a> {
     }
 }
 
+/// Once all sources have stepped every clock is wrong, which excuses all checks against true time.
+/// But still no fresh timestamp may be below one whose reply came before its request.
+fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
+    let Some((stepped, unseen)) = world.stepped else { return Ok(()) };
+    let fresh = world.calls().iter().filter_map(|call| {
+        let (start, &(end, ref reply)) = (first_sent.get(call), call.end.as_ref()?);
+        let timestamp = match (&call.request, reply) {
+            (Request::Now, Reply::Now(now)) => now.earliest,
+            (_, Reply::Transfer(outcome)) => outcome.timestamp,
+            (Request::Balances { at: ReadAt::Strong, .. }, Reply::Balances { timestamp, .. }) => {
+                *timestamp
+            }
+            _ => return None,
+        };
+        let is_owed = world.one_clock_at_most_was_wrong(start, end.min(stepped - Span::NANOSECOND));
+        is_owed.then_some((start, end, timestamp, call))
+    });
+    let fresh: Vec<_> = fresh.collect();
+    for &(start, _, timestamp, call) in fresh.iter().filter(|it| it.1 >= stepped) {
+        let earlier = fresh.iter().find(|it| it.1 < start && it.2 > timestamp + unseen);
+        if let Some(&(.., said, earlier)) = earlier {
+            let what = format!("{call:?} is {} below the earlier {earlier:?}", said - timestamp);
+            return Err(Violation { check: Check::Ordered, what });
+        }
+    }
+    Ok(())
+}
+
 /// Rules 1 and 2: a fresh timestamp is no earlier than the first request for it, and no reply
 /// leaves before the timestamp that it names. Only two wrong machines meanwhile excuse either.
 pub fn check_timing(world: &World) -> Judgement {
     let first_sent = FirstSent::of(world);
+    check_order(world, &first_sent)?;
     let wait = match world.shape.commit_wait {
         CommitWait::TwoClocks => Span::ZERO,
         CommitWait::EveryNode => ERROR_BOUND_MAX * 2,

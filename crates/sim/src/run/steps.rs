@@ -1,15 +1,14 @@
 //! All time sources step together, and later back again, amid the faults that the promise allows.
 //!
 //! Every clock is then wrong, which excuses the checks against true time. What is still promised is
-//! the order of timestamps and a short pause, so those are checked here. One machine may suffer anything.
+//! the order of timestamps, which the oracle checks, and a short pause. One machine may suffer anything.
 //! The others hear their masters during the step, and each other until shortly before it.
 
-use meridian_model::{Endpoint, Failure, NodeId, ReadAt, Refusal, Reply, Request};
-use meridian_time::{Span, Timestamp};
+use meridian_model::{Endpoint, Failure, NodeId, Refusal, Reply, Request};
+use meridian_time::Span;
 
 use super::Run;
 use crate::dice::{Dice, micros, millis, secs};
-use crate::oracle::FirstSent;
 use crate::{Check, Cut, Fault, Loss, Violation, Weather};
 
 /// A step may cost this much beyond its own size, if it is a step back.
@@ -23,28 +22,36 @@ const OUT_OF_TOUCH_MAX: Span = millis(500);
 /// Faults begin up to this long before a step.
 const PRELUDE: Span = secs(2);
 
+/// Plans faults for these nodes around a step of this size. Returns whether there are any.
+type Trouble = fn(&mut Run, &mut Dice, &[NodeId], Span) -> bool;
+
 impl Run {
     pub(super) fn step_sources(&mut self, mut dice: Dice) -> Result<(), Violation> {
         self.world.count("fault: all sources step");
         // What the storm left in the clocks' windows runs out.
         self.clients.run_for(&mut self.world, secs(2))?;
-        let (began, least) = (self.world.now(), dice.pick(&[micros(100), millis(50)]));
+        let least = dice.pick(&[micros(100), millis(50)]);
         let size = dice.scaled(least, secs(8));
         let by = dice.either_way(size);
         for (by, offset) in [(by, by), (by * -1, Span::ZERO)] {
-            self.step(&mut dice, by, offset)?;
+            self.step(&mut dice, by, offset, Self::disturb_somewhat)?;
         }
         self.calm(self.world.now(), true)?;
-        self.check_order(began, if self.is_seen(by) { Span::ZERO } else { size })
+        self.world.judge_timing()?;
+        let back = dice.scaled(millis(200), secs(5));
+        self.step(&mut dice, back * -1, back * -1, Self::take_some_away)?;
+        self.step(&mut dice, back, Span::ZERO, |_, _, _, _| false)?;
+        self.calm(self.world.now(), true)?;
+        self.world.judge_timing()
     }
 
-    /// A clock cannot see a step while its new interval overlaps its old.
-    fn is_seen(&self, step: Span) -> bool {
-        let widest = self.world.shape.clock_width + self.world.shape.lan_delay * 4 + micros(200);
-        step.max(step * -1) > widest * 2
-    }
-
-    fn step(&mut self, dice: &mut Dice, by: Span, offset: Span) -> Result<(), Violation> {
+    fn step(
+        &mut self,
+        dice: &mut Dice,
+        by: Span,
+        offset: Span,
+        trouble: Trouble,
+    ) -> Result<(), Violation> {
         let (stepped, back) = (self.world.now() + PRELUDE, (by * -1).max(Span::ZERO));
         let pause = back + PAUSE_MAX;
         // Some nodes stay idle, and know the least of how far time has come.
@@ -58,20 +65,62 @@ impl Run {
             let (at, node) = (from + dice.up_to(NOTICED + millis(100)), dice.pick(&nodes));
             self.clients.submit(at, Request::Now, Some(node), false);
         }
-        let count = dice.pick(&[0, 1, 2, 4]);
-        let odd_one = dice.pick(&nodes);
-        for _ in 0..count {
-            self.disturb(dice, &nodes, odd_one, by);
-        }
+        let is_troubled = trouble(self, dice, &nodes, by);
         self.clients.run_for(&mut self.world, PRELUDE)?;
         let within = dice.up_to(APART_MAX * 2).min(APART_MAX);
         self.world.inject(Fault::StepSources { offset, within });
         self.clients.run_for(&mut self.world, pause)?;
         // A small step may be noticed only as old samples expire, so its pause may come later.
-        if count == 0 && self.is_seen(by) {
+        if !is_troubled && self.world.sees_step(by) {
             self.check_serving(&nodes, by)?;
         }
         self.clients.run_for(&mut self.world, secs(3))
+    }
+
+    fn disturb_somewhat(&mut self, dice: &mut Dice, nodes: &[NodeId], by: Span) -> bool {
+        let count = dice.pick(&[0, 1, 2, 4]);
+        let odd_one = dice.pick(nodes);
+        (0..count).for_each(|_| self.disturb(dice, nodes, odd_one, by));
+        count > 0
+    }
+
+    /// Some nodes are cut off shortly before a step back, and sleep or are down for long. They then
+    /// find only each other. One of them is blind: it has lost its disk, or its counter stood still.
+    fn take_some_away(&mut self, dice: &mut Dice, nodes: &[NodeId], by: Span) -> bool {
+        let (back, count) = (by * -1, dice.pick(&[2, 3, 3, nodes.len() - 2]).min(nodes.len()));
+        let away = dice.some(nodes, count);
+        let rest: Vec<_> = nodes.iter().copied().filter(|it| !away.contains(it)).collect();
+        // Times count from the step.
+        let from = dice.up_to(OUT_OF_TOUCH_MAX * 2).min(OUT_OF_TOUCH_MAX) * -1;
+        let until = back + PAUSE_MAX * 2;
+        let mut faults = vec![];
+        for (these, those) in [(away.clone(), rest.clone()), (rest, away.clone())] {
+            let cut = Cut { from: these, to: those, delays: dice.percent(25) };
+            faults.push((from, Fault::Cut { cut, length: until - from }));
+        }
+        // A sleeper has not heard of the step when it wakes, and two of those could agree.
+        let mut wakes = NOTICED + dice.up_to(back);
+        for (place, &node) in away.iter().enumerate() {
+            wakes += millis(150);
+            let length = wakes - from;
+            match dice.below(if place == 0 { 6 } else { 4 }) {
+                0 => {}
+                1 | 2 => faults.push((from, Fault::Pause { node, length })),
+                3 => faults.push((from, Fault::Crash { node, loss: Loss::Unsynced, length })),
+                4 => {
+                    faults.push((from, Fault::Freeze { node, length: back + dice.up_to(NOTICED) }))
+                }
+                _ => {
+                    let length = dice.up_to(PRELUDE + wakes);
+                    let loss = self.nemesis.damage(&self.world, node, Loss::Everything, length);
+                    loss.into_iter().for_each(|fault| self.world.inject(fault));
+                }
+            }
+        }
+        for (from, fault) in faults {
+            self.world.inject(Fault::Later { after: PRELUDE + from, fault: Box::new(fault) });
+        }
+        true
     }
 
     /// Plans one kind of trouble around a step that is [`PRELUDE`] away. All is over 2 s after its pause.
@@ -145,34 +194,5 @@ impl Run {
             let what = format!("the pause after a step of {by} is too long: {call:?}");
             Err(Violation { check: Check::Progress, what })
         })
-    }
-
-    /// No fresh timestamp may be below one whose reply came before its request, by over `unseen`.
-    fn check_order(&self, since: Timestamp, unseen: Span) -> Result<(), Violation> {
-        let first_sent = FirstSent::of(&self.world);
-        let fresh = self.world.calls().iter().filter_map(|call| {
-            let (end, reply) = call.end.as_ref()?;
-            let timestamp = match (&call.request, reply) {
-                (Request::Now, Reply::Now(now)) => now.earliest,
-                (_, Reply::Transfer(outcome)) => outcome.timestamp,
-                (
-                    Request::Balances { at: ReadAt::Strong, .. },
-                    Reply::Balances { timestamp, .. },
-                ) => *timestamp,
-                _ => return None,
-            };
-            Some((first_sent.get(call), *end, timestamp, call)).filter(|it| it.0 >= since)
-        });
-        let fresh: Vec<_> = fresh.collect();
-        for &(start, _, timestamp, call) in &fresh {
-            let is_above =
-                |it: &&(_, Timestamp, Timestamp, _)| it.1 < start && it.2 > timestamp + unseen;
-            if let Some(&(.., said, earlier)) = fresh.iter().find(is_above) {
-                let what =
-                    format!("{call:?} is {} below the earlier {earlier:?}", said - timestamp);
-                return Err(Violation { check: Check::Ordered, what });
-            }
-        }
-        Ok(())
     }
 }

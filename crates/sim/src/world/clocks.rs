@@ -149,7 +149,17 @@ impl World {
         &mut machine.oscillator
     }
 
+    /// A clock cannot see a step while its new interval overlaps its old.
+    pub(crate) fn sees_step(&self, step: Span) -> bool {
+        let widest = self.shape.clock_width + self.shape.lan_delay * 4 + micros(200);
+        step.max(step * -1) > widest * 2
+    }
+
     pub(super) fn step_sources(&mut self, offset: Span, within: Span) {
+        let by = offset - self.masters[0][0].step.2;
+        let size = if self.sees_step(by) { Span::ZERO } else { by.max(by * -1) };
+        let (first, unseen) = self.stepped.unwrap_or((self.now, Span::ZERO));
+        self.stepped = Some((first, unseen.max(size)));
         for master in self.masters.iter_mut().flatten() {
             master.step = (master.step.2, self.now + self.dice.up_to(within), offset);
         }

@@ -144,6 +144,8 @@ pub struct World {
     machines: Vec<Machine>,
     /// When a reading missed true time, and on which machine. In order.
     wrong_readings: Vec<(Timestamp, usize)>,
+    /// When all sources first stepped, and the greatest of their steps that clocks may not have seen.
+    pub(crate) stepped: Option<(Timestamp, Span)>,
     /// By region.
     masters: Vec<Vec<TimeMaster>>,
     network: Network,
@@ -196,6 +198,7 @@ impl World {
             nodes: Vec::new(),
             machines: Vec::new(),
             wrong_readings: Vec::new(),
+            stepped: None,
             network: Network::default(),
             direct_links: FxHashSet::default(),
             calls: Vec::new(),

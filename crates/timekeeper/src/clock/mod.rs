@@ -253,7 +253,11 @@ pub(crate) fn break_oscillator(it: &mut Oscillator, fault: Fault, publish: impl 
             }
             it.stall(raw_counter(), Span::ZERO);
         }
-        Fault::LoseReference(_) | Fault::Lie(_) | Fault::Widen(_) | Fault::Queue(_) => {}
+        Fault::LoseReference(_)
+        | Fault::Lie(_)
+        | Fault::Widen(_)
+        | Fault::Queue(_)
+        | Fault::Slow(_) => {}
     }
     publish(*it);
 }
