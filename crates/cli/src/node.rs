@@ -21,6 +21,9 @@ pub struct Args {
     /// With more other nodes than this, reach most of them through relays, for fewer and fuller packets.
     #[arg(long, env = "MERIDIAN_DIRECT_PEERS", default_value_t = meridian_node::DIRECT_PEERS_MAX)]
     direct_peers: usize,
+    /// Take every start for one from an old disk. For a virtual machine whose memory may be restored from a snapshot.
+    #[arg(long, env = "MERIDIAN_IGNORE_MARK")]
+    ignore_mark: bool,
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
     filter_mib: u32,
@@ -43,6 +46,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }));
     let options = Options {
         insecure: args.insecure,
+        ignores_mark: args.ignore_mark,
         direct_peers: args.direct_peers,
         filter_bytes: u64::from(args.filter_mib) << 20,
         lend_above: Some(args.lend_above).filter(|&percent| percent > 0),

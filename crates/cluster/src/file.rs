@@ -210,6 +210,11 @@ impl ClusterFile {
         self.folder().join(path)
     }
 
+    /// Where the node keeps its mark, which is in memory. To remove it is to the node like a reboot.
+    pub fn mark_path(&self, node: NodeId) -> PathBuf {
+        format!("/dev/shm/meridian-{}-{node}.mark", self.id).into()
+    }
+
     pub fn sharding(&self) -> Sharding {
         Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
     }

@@ -242,8 +242,21 @@ impl Fleet {
         Ok(())
     }
 
-    /// SIGKILL, as in a crash. It returns once the process has gone.
+    /// As in a crash of the machine, which also takes a node's mark.
     pub fn kill(&mut self, name: &str) -> Result<()> {
+        self.kill_process(name)?;
+        self.remove_marks(|it| it == name);
+        Ok(())
+    }
+
+    fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
+        for (id, _) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
+            let _ = std::fs::remove_file(self.cluster.mark_path(id));
+        }
+    }
+
+    /// SIGKILL. It returns once the process has gone.
+    pub fn kill_process(&mut self, name: &str) -> Result<()> {
         self.end(self.process(name).into_iter().collect(), Duration::ZERO)
     }
 
@@ -252,16 +265,20 @@ impl Fleet {
         self.end(self.process(name).into_iter().collect(), GRACE)
     }
 
-    /// Kills every process at once.
+    /// As in a crash of every machine at once.
     pub fn kill_all(&mut self) -> Result<()> {
-        self.end(running(&self.cluster.path).into_values().collect(), Duration::ZERO)
+        self.end(running(&self.cluster.path).into_values().collect(), Duration::ZERO)?;
+        self.remove_marks(|_| true);
+        Ok(())
     }
 
     /// Stops every process, and says how many there were.
     pub fn stop_all(&mut self) -> Result<usize> {
         let processes: Vec<_> = running(&self.cluster.path).into_values().collect();
         let count = processes.len();
-        self.end(processes, GRACE).map(|()| count)
+        self.end(processes, GRACE)?;
+        self.remove_marks(|_| true);
+        Ok(count)
     }
 
     /// SIGSTOP: the process stands still while its clock runs on. It returns once it does.

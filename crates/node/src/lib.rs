@@ -15,6 +15,7 @@ mod host;
 mod lane;
 mod leave;
 mod log_output;
+mod mark;
 mod observe;
 mod pace;
 mod past;
@@ -54,6 +55,8 @@ pub use start::{create, run};
 pub struct Options {
     /// Listen beyond loopback even though the cluster has no keys.
     pub insecure: bool,
+    /// Whether it recovers even after a start that its mark would prove.
+    pub ignores_mark: bool,
     /// A node with more peers than this reaches most of them through relays.
     pub direct_peers: usize,
     /// The most memory for the books' filters of transfer ids.

@@ -17,6 +17,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::crew::Crew;
 use crate::lane::{Driver, Lanes, Surroundings};
+use crate::mark::MarkFile;
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
@@ -67,12 +68,14 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         ..Default::default()
     };
     let (store, stored) = Store::open(&folder, &label(&cluster, id), store_options)?;
+    let (clock, _fault_port) =
+        meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
+    // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
+    let mark = MarkFile::take(&cluster.mark_path(id), options.ignores_mark, &store, &clock);
     let [api, peer, http] = addresses.map(|address| {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
     });
     let (api, peer, http) = (api?, peer?, http?);
-    let (clock, _fault_port) =
-        meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
 
     let topology = Arc::new(cluster.topology());
     let wanted = (0..).zip(&topology.placement).filter(|(_, place)| place.wanted.contains(&id));
@@ -119,7 +122,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_serving: observe::Latest::new(),
     });
     let past = PastFile::new(&folder, &node.cluster.load().id);
-    start_lanes(&node, &topology, stored, &crew, past.read())?;
+    start_lanes(&node, &topology, stored, &crew, &mark, past.read())?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
@@ -127,6 +130,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
     tokio::spawn(reload::ask_peers(node.clone()));
+    tokio::spawn(mark.keep_fresh());
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }
@@ -145,6 +149,7 @@ fn start_lanes(
     topology: &Arc<Topology>,
     mut stored: Vec<Stored<Book>>,
     crew: &Crew,
+    mark: &Arc<MarkFile>,
     saved_past: Proof,
 ) -> anyhow::Result<()> {
     let (settings, lanes) = (node.cluster.load().settings, node.lanes.count() as u16);
@@ -153,6 +158,7 @@ fn start_lanes(
         transport: node.transport.clone(),
         store: node.store.clone(),
         clock: node.clock.clone(),
+        mark: mark.clone(),
         saved_past,
     };
     for lane in 0..lanes {
@@ -169,6 +175,7 @@ fn start_lanes(
                 ..limits(lanes)
             },
             seed: u64::from_le_bytes(seed.expose()),
+            era: mark.era(),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
     }

@@ -17,6 +17,10 @@ use crate::{Costs, Hardware, StoreSafeguard};
 pub enum Safeguard {
     Engine(meridian_engine::Safeguard),
     Store(StoreSafeguard),
+    /// A mark proves nothing of a log that ends before it.
+    MarkLog,
+    /// Nor on a machine that has lost time.
+    MarkTime,
     LiarFilter,
     /// A clock refuses for a while after its sources step.
     StepPause,
@@ -28,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 14] = [
+    pub const ALL: [(&str, Self); 16] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -37,6 +41,8 @@ impl Safeguard {
         ("step-pause", Self::StepPause),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
+        ("mark-log", Self::MarkLog),
+        ("mark-time", Self::MarkTime),
         ("crash-vectors", Self::Engine(meridian_engine::Safeguard::CrashVectors)),
         ("voter-floor", Self::Engine(meridian_engine::Safeguard::VoterFloor)),
         ("ask-wanted", Self::Engine(meridian_engine::Safeguard::AskWanted)),
@@ -108,6 +114,8 @@ pub struct Shape {
     pub wan_delay: Span,
     /// Whether nodes run the shipped store, or only the disk in memory that is its model.
     pub real_store: bool,
+    /// Whether most crashes end only the process, and half of the old disks come with old memory.
+    pub keeps_marks: bool,
     pub sync_delay: Span,
     pub checkpoint_delay: Span,
     /// For each wallet and decision that a copy brings. They stand for its bytes.
@@ -136,6 +144,7 @@ impl Default for Shape {
             lan_delay: micros(100),
             wan_delay: millis(30),
             real_store: true,
+            keeps_marks: false,
             sync_delay: micros(500),
             checkpoint_delay: millis(20),
             copy_delay: Span::ZERO,
@@ -182,6 +191,7 @@ impl Shape {
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),
             real_store: true,
+            keeps_marks: false,
             sync_delay: dice.scaled(micros(50), millis(10)),
             checkpoint_delay: dice.scaled(millis(1), millis(500)),
             wake_delay: dice.scaled(micros(5), micros(500)),

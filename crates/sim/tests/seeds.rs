@@ -4,7 +4,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// A seed tells another story whenever the engine or the nemesis changes, so no list of seeds can
 /// guard a fix. What can be held on to is that seeds keep coming to the places where faults were.
-const RARE_PATHS: [&str; 31] = [
+const RARE_PATHS: [&str; 33] = [
     "aimed: at a candidate",
     "aimed: at a vote",
     "aimed: at a change of members",
@@ -26,6 +26,8 @@ const RARE_PATHS: [&str; 31] = [
     "releases",
     "write_offs",
     "late words",
+    "starts_proved",
+    "machines restored from a snapshot",
     "store: merges",
     "store: log files prepared or given up",
     "store: writes torn",
@@ -68,7 +70,8 @@ fn each_safeguard_is_missed_within_500_seeds() {
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
-    let rare = [&rare[..], &["step-pause", "floor", "fresh-reading"]].concat();
+    let rare =
+        [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {
         assert_is_missed(name, safeguard, 500);
     }

@@ -21,7 +21,7 @@ use crate::copy::{FrameWriter, Throttle, no_replica};
 use crate::failure::is_damage;
 use crate::folder::Folder;
 use crate::host::Host;
-use crate::log::{LogFiles, LogSize, Persisted, Recovered};
+use crate::log::{LogFiles, LogPosition, LogSize, Persisted, Recovered};
 use crate::quarantine::{self, Quarantine};
 use crate::runs::{Offer, RunArchive, RunFolder, Staging};
 use crate::stats::Counters;
@@ -215,6 +215,16 @@ impl Store {
     /// Tells which groups should have a replica here. A damaged log is kept until they all do.
     pub fn expect_replicas(&self, groups: &[GroupId]) {
         self.0.services.quarantine.expect(groups);
+    }
+
+    /// It is at or beyond every batch that has been reported as persisted.
+    pub fn log_position(&self) -> LogPosition {
+        self.0.log.synced()
+    }
+
+    /// Whether the log had come that far when this process opened it.
+    pub fn log_had_reached(&self, position: LogPosition) -> bool {
+        self.0.log.had_reached(position)
     }
 
     pub fn disk(&self) -> Disk {

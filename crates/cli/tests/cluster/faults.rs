@@ -1,5 +1,6 @@
 //! Faults cost time, but never a right answer.
 
+use std::path::Path;
 use std::time::Duration;
 
 use meridian_client::{Client, Options};
@@ -81,18 +82,36 @@ fn nodes_killed_under_load_one_by_one_and_together_leave_a_sound_history() {
 
 #[test]
 fn an_old_disk_does_not_outvote_the_only_other_copy_of_a_commit() {
+    put_back_an_old_disk(|mark, _| std::fs::remove_file(mark).unwrap());
+}
+
+#[test]
+fn nor_does_it_within_the_same_boot() {
+    put_back_an_old_disk(|_, _| {});
+}
+
+#[test]
+fn nor_does_it_with_the_mark_of_its_time() {
+    put_back_an_old_disk(|mark, old| std::fs::write(mark, old).unwrap());
+}
+
+/// `treat_mark` is given the file of the node's mark, and what that held beside the old disk.
+fn put_back_an_old_disk(treat_mark: impl FnOnce(&Path, Vec<u8>)) {
     let mut cluster = whole_cluster();
     let (folder, old) = (cluster.fleet.data_dir("node0").unwrap(), cluster.folder().join("old"));
+    let mark = cluster.fleet.cluster().mark_path(0);
     cluster.fleet.pause("node0").unwrap();
     disk::copy(&folder, &old).unwrap();
+    let old_mark = std::fs::read(&mark).unwrap();
     cluster.fleet.resume("node0").unwrap();
 
     // Only node0 and node1 learn of the payment. Then node0 forgets it, and node1 falls silent.
     cluster.fleet.cut(&[2], &[0, 1], true).unwrap();
     let outcome = pay_all(&cluster, 1);
     cluster.fleet.pause("node1").unwrap();
-    cluster.fleet.kill("node0").unwrap();
+    cluster.fleet.kill_process("node0").unwrap();
     disk::copy(&old, &folder).unwrap();
+    treat_mark(&mark, old_mark);
     cluster.fleet.start("node0").unwrap();
     cluster.fleet.cut(&[2], &[], true).unwrap();
     let hasty = Options { deadline: Duration::from_secs(4), ..Options::default() };
@@ -134,7 +153,19 @@ fn a_node_with_a_full_disk_stops_and_says_so() {
 }
 
 #[test]
-fn with_one_node_gone_and_another_restarted_only_the_operator_brings_shards_back() {
+fn with_one_node_gone_another_whose_process_is_killed_comes_back_unaided() {
+    let mut cluster = whole_cluster();
+    cluster.fleet.kill("node2").unwrap();
+    for (id, name) in (1..).zip(["node1", "node0", "node1"]) {
+        pay_all(&cluster, id);
+        cluster.fleet.kill_process(name).unwrap();
+        cluster.fleet.start(name).unwrap();
+        assert_paid(&cluster, id as i64);
+    }
+}
+
+#[test]
+fn with_one_node_gone_and_another_rebooted_only_the_operator_brings_shards_back() {
     let mut cluster = whole_cluster();
     cluster.run("release --accept-data-loss").fails(1, "no such group");
     cluster.fleet.kill("node2").unwrap();

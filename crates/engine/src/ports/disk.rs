@@ -239,6 +239,8 @@ pub struct ReplicaState {
     pub vote: u64,
     pub commit: u64,
     pub incarnations: Incarnations,
+    /// The [`Config::era`](super::Config::era) in which it had rejoined, or else 0.
+    pub rejoined_in: u32,
 }
 
 #[derive(Clone, Debug)]

@@ -69,6 +69,9 @@ pub struct Config {
     pub limits: Limits,
     /// Must differ at every start: the boot id that fences off earlier lives comes from it.
     pub seed: u64,
+    /// The same as at the last start only if the disk is proved to have all that was reported as
+    /// persisted since. Otherwise it is random. Never 0.
+    pub era: u32,
 }
 
 /// Sizes for one lane. The simulator shrinks them to reach the rare paths.

@@ -21,7 +21,8 @@ use crate::wire::{ReplicaId, ReplicaMessage};
 #[derive(Default)]
 pub struct Fence {
     pub incarnations: Incarnations,
-    /// Whether they have changed since they were last written, and the batch that is writing them.
+    /// Whether they, or our having rejoined, have changed since they were last written, and the batch
+    /// that is writing them.
     pub is_changed: bool,
     pub saving: Option<u64>,
 }

@@ -134,7 +134,7 @@ fn restore(
 }
 
 impl Replica {
-    /// It starts by recovering, whatever its disk holds.
+    /// It starts by recovering, unless it had rejoined and its disk is proved to have lost nothing since.
     pub fn new(
         lane: &mut Lane,
         group: GroupId,
@@ -144,6 +144,7 @@ impl Replica {
         entries: &[EntryInfo],
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
+        let is_proved = state.rejoined_in == lane.config.era;
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -175,7 +176,13 @@ impl Replica {
             heard: vec![],
         };
         replica.await_leader(lane);
-        replica.start_anew(lane, replica.fence.incarnations.of(id.0));
+        if is_proved {
+            // It keeps its incarnation, so to its peers this was a pause.
+            lane.counters.starts_proved += 1;
+            replica.expect_election(lane);
+        } else {
+            replica.start_anew(lane, replica.fence.incarnations.of(id.0));
+        }
         lane.counters.checkpoints_ahead += u64::from(!log_kept && !entries.is_empty());
         if replica.is_blank() || !log_kept && !entries.is_empty() {
             replica.rewrite(lane);
@@ -185,7 +192,7 @@ impl Replica {
 
     /// Carries on from a copied checkpoint, which [`Replica::lacks`] has approved.
     pub fn jump_to(&mut self, lane: &mut Lane, reader: EntryReader, base: Base) {
-        self.raft = restore(self.group, reader, self.state(), &base, &[]).0;
+        self.raft = restore(self.group, reader, self.state(lane), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.unpersisted.clear();
         self.salvage.written_off.clear();
@@ -197,18 +204,21 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Lane) {
         lane.write(self.group, LogWrite::Clear);
-        let batch = lane.write(self.group, LogWrite::State(self.state()));
+        let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
 
-    fn state(&self) -> ReplicaState {
+    fn state(&self, lane: &Lane) -> ReplicaState {
         let raft = &self.raft.raft;
+        // A write-off may leave a sole voter, which leads terms that it has not saved.
+        let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
             incarnations: self.fence.incarnations.clone(),
+            rejoined_in: if self.has_rejoined() && has_all_voters { lane.config.era } else { 0 },
         }
     }
 
@@ -339,7 +349,7 @@ impl Replica {
         let writes = ready.must_sync() || has_news;
         self.raft.advance_append_async(ready);
         if writes {
-            let batch = lane.write(self.group, LogWrite::State(self.state()));
+            let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
             self.fence.saving = has_news.then_some(batch).or(self.fence.saving);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
         } else if let Some(newest) = self.unpersisted.back_mut() {

@@ -1,7 +1,7 @@
 //! Rule 4: a restarted replica is silent until it knows what it may have forgotten.
 //!
-//! An old disk looks like a good one, so every start is treated as one from an old disk, and an empty
-//! disk is the oldest of all. The replica is *recovering* until it has a term and a *bar*. From then on it
+//! An old disk looks like a good one, so a start that cannot prove otherwise is treated as one from an
+//! old disk, and an empty disk is the oldest of all. The replica is *recovering* until it has a term and a *bar*. From then on it
 //! acts as if its vote in that term were spent, and its log as long as the bar. It gets them from:
 //!
 //! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too;
@@ -280,6 +280,8 @@ impl Replica {
         let bar = self.rejoin.as_ref().and_then(|rejoin| rejoin.bar);
         if bar.is_some_and(|bar| self.log_end() >= bar) {
             self.rejoin = None;
+            // Saved now, or an idle group's next start would not know of it.
+            self.fence.is_changed = true;
             lane.counters.rejoined += 1;
         }
     }

@@ -135,7 +135,7 @@ impl Chaos<'_> {
 
     fn begin(&mut self, trouble: &Trouble) -> Result<()> {
         match trouble {
-            Trouble::Kill(name) | Trouble::ForgetTime(name) => self.fleet.kill(name),
+            Trouble::Kill(name) | Trouble::ForgetTime(name) => self.fleet.kill_process(name),
             Trouble::Pause(name) => self.fleet.pause(name),
             Trouble::Partition { from, to, one_way } => {
                 self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
@@ -146,10 +146,10 @@ impl Chaos<'_> {
             Trouble::BadLink(name, fault) => fault.inject(self.fleet.cluster(), name),
             Trouble::SickDisk(name, fault) => fault.inject(self.fleet.cluster(), name),
             Trouble::DiskFull(name) => self.fleet.fill_disk(name),
-            Trouble::LoseDisk(name, Loss::Emptied) => self.fleet.kill(name),
+            Trouble::LoseDisk(name, Loss::Emptied) => self.fleet.kill_process(name),
             Trouble::LoseDisk(name, Loss::Rewound) => self.keep_copy(name),
             Trouble::LoseDisk(name, Loss::Corrupted(choice)) => {
-                self.fleet.kill(name)?;
+                self.fleet.kill_process(name)?;
                 let file = disk::corrupt(&self.fleet.data_dir(name)?, *choice)?;
                 self.say(&format!("  damaged {}", file.display()));
                 self.rotten = Some(file).filter(|file| file.extension() == Some("run".as_ref()));
@@ -199,7 +199,7 @@ impl Chaos<'_> {
                 match loss {
                     Loss::Emptied => disk::erase(&folder)?,
                     Loss::Rewound => {
-                        self.fleet.kill(name)?;
+                        self.fleet.kill_process(name)?;
                         disk::copy(&self.copy_of(name), &folder)?;
                     }
                     // The node is running, and repairs itself.

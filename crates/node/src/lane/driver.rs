@@ -13,6 +13,7 @@ use super::bulk::BulkShare;
 use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
+use crate::mark::MarkFile;
 use crate::peers::Transport;
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
@@ -27,6 +28,7 @@ pub struct Surroundings {
     pub transport: Arc<Transport>,
     pub store: Store,
     pub clock: Clock,
+    pub mark: Arc<MarkFile>,
     /// What the last boot had proved past.
     pub saved_past: Proof,
 }
@@ -109,14 +111,15 @@ impl Work for Driver {
 
 impl Driver {
     pub fn new(node: Surroundings, config: Config, stored: Vec<Stored<Book>>) -> Self {
-        let (me, lanes) = (config.me, node.lanes.clone());
+        let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(node.saved_past, node.clock.read().counter);
         Self {
             me,
-            log: node
-                .store
-                .log(move |batch| lanes.tell(me.lane.into(), Input::Persisted { batch })),
+            log: node.store.log(move |batch| {
+                mark.advance();
+                lanes.tell(me.lane.into(), Input::Persisted { batch });
+            }),
             engine,
             node,
             mail: Mail::default(),

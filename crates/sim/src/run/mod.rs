@@ -124,7 +124,9 @@ impl Run {
     }
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
-        let world = World::new(shape, dice.seed(), options);
+        let seed = dice.seed();
+        let world =
+            World::new(Shape { keeps_marks: seed.is_multiple_of(3), ..shape }, seed, options);
         Self {
             clients: Clients::new(Dice::new(dice.seed())),
             workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),

@@ -50,6 +50,16 @@ pub enum Fault {
         loss: Loss,
         length: Span,
     },
+    /// The same, but only the process ends, so its mark stays.
+    Kill {
+        node: NodeId,
+        loss: Loss,
+        length: Span,
+    },
+    /// A node that is down gets back the memory that its machine had at its last backup.
+    RestoreMemory {
+        node: NodeId,
+    },
     /// The node is told to stop, and does so after `notice`, whether or not it has handed over.
     Stop {
         node: NodeId,
@@ -279,6 +289,14 @@ impl World {
         let now = self.now;
         match fault {
             Fault::Crash { node, loss, length } => self.crash(node, loss, length),
+            Fault::Kill { node, loss, length } => {
+                self.leave_mark(node);
+                self.crash(node, loss, length);
+            }
+            Fault::RestoreMemory { node } => {
+                let backup = self.nodes[usize::from(node)].backups.last();
+                self.restore_memory(node, backup.expect("the node was backed up").2);
+            }
             Fault::Stop { node, notice, length } => {
                 for lane in 0..self.shape.lanes {
                     self.schedule_for(node, now, Event::Input { lane, input: Input::Leave });
@@ -286,8 +304,8 @@ impl World {
                 self.schedule_for(node, now + notice, Event::Exit { length });
             }
             Fault::BackUp { node } => {
-                let node = &mut self.nodes[usize::from(node)];
-                node.backups.push((node.disk.snapshot(0), self.topology.clone()));
+                let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
+                node.backups.push((node.disk.snapshot(0), self.topology.clone(), memory));
             }
             Fault::Start { node, loss } if !self.is_up(node) => {
                 self.lose(node, loss, 0);
@@ -421,6 +439,9 @@ impl World {
     }
 
     pub(super) fn crash(&mut self, id: NodeId, loss: Loss, length: Span) {
+        if self.shape.keeps_marks && self.disk_dice.percent(75) {
+            self.leave_mark(id);
+        }
         let Some(process) = self.nodes[usize::from(id)].process.take() else { return };
         for (name, count) in process.lanes.iter().flat_map(|lane| lane.engine.status().counters) {
             *self.coverage.entry(name).or_default() += count;
@@ -449,6 +470,18 @@ impl World {
         if is_lost {
             node.lost_disks.push((*lost).clone());
             node.saved_past = Default::default();
+            // The disk in memory has no positions by which to tell that it is old.
+            node.mark = node.mark.filter(|_| lost.real().is_some());
+        }
+        let backup = match loss {
+            Loss::SinceBackup => node.backups.last(),
+            Loss::SinceBackupNumber(number) => node.backups.get(number),
+            _ => None,
+        };
+        if let Some(&(.., memory)) = backup.filter(|_| self.shape.keeps_marks)
+            && self.disk_dice.percent(50)
+        {
+            self.restore_memory(id, memory);
         }
         self.count_store_paths(&lost);
         self.hear_complaint(id);

@@ -8,6 +8,7 @@ mod copies;
 mod cpu;
 mod daemon;
 mod fault;
+mod marks;
 mod moments;
 mod narrate;
 mod network;
@@ -346,6 +347,7 @@ impl World {
             Event::Time { master, answer } => self.take_time_answer(node, master, &answer),
             Event::Written { lane, number, serial } => {
                 state.disk.write_through(serial);
+                self.advance_mark(node);
                 self.deliver(at(lane), Input::Persisted { batch: number });
             }
             Event::Saved(book) => {

@@ -7,12 +7,13 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, Load, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::Job;
+use meridian_store::{Job, Mark};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
 use super::cpu::{Core, Meter};
 use super::daemon::{Daemon, Write};
+use super::marks::Memory;
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -25,8 +26,10 @@ use crate::disk::{Image, MemoryDisk, NodeBook, NodeDisk};
 pub struct Node {
     pub process: Option<Process>,
     pub disk: NodeDisk,
-    /// Oldest first, each with the cluster file of its time.
-    pub backups: Vec<(Image, Arc<Topology>)>,
+    /// What its last process left in the machine's memory.
+    pub mark: Option<Mark>,
+    /// Oldest first, each with the cluster file and the memory of its time.
+    pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
     pub lost_disks: Vec<MemoryDisk>,
     pub twin: Option<Twin>,
@@ -73,6 +76,7 @@ impl Node {
 
 pub struct Process {
     pub clock: NodeClock,
+    pub mark: Mark,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
     /// A fault that waits for the middle of a turn.
@@ -111,7 +115,7 @@ impl World {
         let topology = own_file.unwrap_or_else(|| self.topology.clone());
         let disk = self.nodes[usize::from(id)].disk.clone();
         let mut stored = disk.open(&self.wanted_on(id));
-        let counter = self.counter(id);
+        let (counter, mark) = (self.counter(id), self.take_mark(id));
         let lane = |lane| {
             let me = Endpoint { node: id, lane };
             let config = Config {
@@ -120,6 +124,7 @@ impl World {
                 commit_wait: self.shape.commit_wait,
                 limits: self.shape.limits,
                 seed: self.dice.seed(),
+                era: mark.era,
             };
             let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
             let own: Vec<_> = own.collect();
@@ -151,6 +156,7 @@ impl World {
         node.life = node.starts;
         node.process = Some(Process {
             clock,
+            mark,
             lanes,
             paused_until: now,
             ambush: None,

@@ -4,6 +4,7 @@
 //! step. The world judges every turn of it, and the books and replies at its end.
 
 mod leaders;
+mod marks;
 mod old_copies;
 mod operator;
 mod story;

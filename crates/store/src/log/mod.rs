@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
 use parking_lot::Mutex;
@@ -46,12 +47,23 @@ pub struct LogSize {
     pub file_bytes_min: u64,
 }
 
+/// The end of one frame. No other log reaches it, unless that is a copy made since.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LogPosition {
+    /// Drawn for one use of one file.
+    secret: u64,
+    bytes: u32,
+}
+
 pub struct LogFiles {
     host: Arc<dyn Host>,
     folder: PathBuf,
     files: Files,
     /// Never held across I/O, except at start.
     index: Mutex<Index>,
+    /// Where each file ended that this start found, and where the last synced frame does.
+    found: Mutex<Vec<LogPosition>>,
+    synced: Mutex<LogPosition>,
     fetching: Mutex<FxHashSet<GroupId>>,
     /// The files below this one are to go at once, because damage was met in the last of them.
     condemned_below: AtomicU32,
@@ -70,6 +82,8 @@ impl LogFiles {
             folder: folder.into(),
             files: Files::new(host, folder),
             index: Mutex::default(),
+            found: Mutex::default(),
+            synced: Mutex::default(),
             fetching: Mutex::default(),
             condemned_below: AtomicU32::new(0),
             forgotten: Mutex::default(),
@@ -79,6 +93,18 @@ impl LogFiles {
                 .clamp(PAGE_BYTES as u64, FILE_BYTES_MAX),
             counters,
         }
+    }
+
+    pub fn synced(&self) -> LogPosition {
+        *self.synced.lock()
+    }
+
+    /// Whether this start found that frame, and so all before it.
+    pub fn had_reached(&self, position: LogPosition) -> bool {
+        self.found
+            .lock()
+            .iter()
+            .any(|it| it.secret == position.secret && it.bytes >= position.bytes)
     }
 
     /// Damage that stayed would cost every replica at the next start, long after its repair.

@@ -118,8 +118,8 @@ impl Frame {
     }
 
     pub fn state(&mut self, group: GroupId, state: &ReplicaState) {
-        let ReplicaState { replica, term, vote, commit, ref incarnations } = *state;
-        self.put(STATE, [group.into(), replica, term, vote, commit]);
+        let ReplicaState { replica, term, vote, commit, ref incarnations, rejoined_in } = *state;
+        self.put(STATE, [group.into(), replica, term, vote, commit, rejoined_in.into()]);
         borsh::to_writer(&mut self.0, incarnations).expect("it encodes");
     }
 
@@ -163,7 +163,12 @@ fn checksum(file: FileNumber, frame: &[u8]) -> u32 {
 
 /// The frame at `offset` of a file, if one was written there whole in this use of the file.
 pub fn frame_at(file: FileNumber, contents: &[u8], offset: usize) -> Option<&[u8]> {
-    frame_with(u64::from_le_bytes(*contents.first_chunk()?), file, contents, offset)
+    frame_with(secret_of(contents)?, file, contents, offset)
+}
+
+/// It is the stamp of a file's first frame.
+pub fn secret_of(contents: &[u8]) -> Option<u64> {
+    contents.first_chunk().copied().map(u64::from_le_bytes)
 }
 
 /// Whether a file whose first frame is bad has a later one. The secret went with the first frame, so
@@ -258,9 +263,11 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
         STATE => {
             let (replica, term) = (input.unsigned()?, input.unsigned()?);
             let (vote, commit) = (input.unsigned()?, input.unsigned()?);
+            let rejoined_in = narrow(input.unsigned()?)?;
             let incarnations = borsh::BorshDeserialize::deserialize(&mut input.0)
                 .map_err(|_| damaged("a replica's state is cut short"))?;
-            Record::State(first, ReplicaState { replica, term, vote, commit, incarnations })
+            let state = ReplicaState { replica, term, vote, commit, incarnations, rejoined_in };
+            Record::State(first, state)
         }
         COMPACT => Record::Compact(first, input.unsigned()?),
         CLEAR => Record::Clear(first),
@@ -296,7 +303,14 @@ mod tests {
         incarnations.set(1 << 16, meridian_engine::Incarnation { count: 300, salt: 7 });
         frame.state(
             9,
-            &ReplicaState { replica: u64::MAX, term: 3, vote: 1, commit: 8, incarnations },
+            &ReplicaState {
+                replica: u64::MAX,
+                term: 3,
+                vote: 1,
+                commit: 8,
+                incarnations,
+                rejoined_in: 9,
+            },
         );
         frame.compact(9, 5);
         frame.manifest(9, b"runs");

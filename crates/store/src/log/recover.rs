@@ -16,9 +16,9 @@ use meridian_model::GroupId;
 
 use super::files::{FileNumber, LogFile};
 use super::index::Index;
-use super::record::{ALIGNMENT, Record, frame_at, has_later_frame, records};
+use super::record::{ALIGNMENT, Record, frame_at, has_later_frame, records, secret_of};
 use super::writer::{Tail, Writer};
-use super::{LogFiles, LogSize};
+use super::{LogFiles, LogPosition, LogSize};
 use crate::cache::{Bypass, PAGE_BYTES, Patience};
 use crate::failure::{Outcome, damaged, ensure, is_damage};
 use crate::host::Host;
@@ -117,6 +117,7 @@ impl LogFiles {
     /// Fills the index afresh. Returns the newest of the files that has frames, and their length.
     fn replay_files(&self, numbers: &[FileNumber]) -> io::Result<Option<(FileNumber, u32)>> {
         *self.index.lock() = Index::default();
+        self.found.lock().clear();
         let files = numbers.iter().map(|number| self.files.open(*number));
         let files = files.collect::<io::Result<Vec<_>>>()?;
         let longest = files.iter().try_fold(0, |most, file| file.bytes().map(|it| it.max(most)))?;
@@ -129,6 +130,8 @@ impl LogFiles {
             let bytes = self.replay_file(&file, &mut buffer, previous_bytes).in_file(&file.path)?;
             if bytes > 0 {
                 newest = Some((number, bytes));
+                let secret = secret_of(&buffer).expect("the file has a frame");
+                self.found.lock().push(LogPosition { secret, bytes });
                 self.index.lock().files.insert(number, Arc::new(file));
             } else {
                 ensure(is_last, "the file has no sound frame").in_file(&file.path)?;

@@ -14,10 +14,10 @@ use meridian_engine::{LogBatch, LogWrite};
 use meridian_model::GroupId;
 use parking_lot::Mutex;
 
-use super::LogFiles;
 use super::files::{FileNumber, LogFile};
 use super::record::Frame;
 use super::upkeep::Carry;
+use super::{LogFiles, LogPosition};
 use crate::cache::PAGE_BYTES;
 use crate::failure::Outcome;
 
@@ -100,6 +100,7 @@ impl Tail {
         counters.log_syncs.add(1);
         self.log.index.lock().apply(*number, self.offset, &padded[..bytes])?;
         self.offset = end.try_into().expect("a file is under 4 GiB");
+        *self.log.synced.lock() = LogPosition { secret: self.secret, bytes: self.offset };
         self.frame.reset();
         Ok(())
     }

@@ -54,6 +54,7 @@ impl Scene {
             commit_wait: CommitWait::TwoClocks,
             limits: Limits::default(),
             seed: 1,
+            era: 1,
         });
         let state = ReplicaState {
             replica: ME.0,
