@@ -68,9 +68,14 @@ impl Period {
         self.sixteenths(2)
     }
 
-    /// The mean time between the wake-ups of a busy thread that turns lanes or serves peers.
+    /// The mean time between the wake-ups of the busy thread that serves peers.
     pub fn pace(self) -> Span {
         self.sixteenths(1)
+    }
+
+    /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
+    pub fn hand_pace(self) -> Span {
+        self.sixteenths(2)
     }
 
     /// The same for a thread that serves clients, and the least time between a client's packets.

@@ -192,7 +192,7 @@ impl Crew {
         let mut pacer = Pacer::default();
         loop {
             let (due, _) = self.round(worker);
-            pacer.rest(period.get().pace().to_duration());
+            pacer.rest(period.get().hand_pace().to_duration());
             while !self.is_summoned(worker)
                 && let Some(wait) = due.checked_duration_since(Instant::now())
             {

@@ -17,7 +17,7 @@ struct Limits {
 }
 
 /// The first hands cost half as much again, so they are put off. Each further one costs little.
-const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.7 };
+const BESIDE_SOCKETS: Limits = Limits { full: 0.85, comfortable: 0.76 };
 const ON_HANDS: Limits = Limits { full: 0.7, comfortable: 0.55 };
 /// One weighing this high means that the load has leapt, by no one knows how much.
 const SATURATED: f64 = 0.95;
