@@ -216,17 +216,26 @@ pub struct AnswersBuilder {
     /// The failure of the last entry of `answers.failed`.
     last_failure: Option<Failure>,
     bytes: usize,
+    room: usize,
 }
 
 impl AnswersBuilder {
+    /// Its columns for the two usual answers start with room for so many.
+    pub fn with_room(room: usize) -> Self {
+        Self { room, ..Self::default() }
+    }
+
     /// # Panics
     /// If `reply` is not one that a transfer or a read of balances can get.
     pub fn push(&mut self, tag: u64, reply: Reply) {
-        let answers = &mut self.answers;
+        let (answers, room) = (&mut self.answers, self.room);
         self.bytes += ITEM_BYTES;
         match reply {
             Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }) => {
-                let columns = answers.confirmed.get_or_insert_default();
+                let columns = answers.confirmed.get_or_insert_with(|| pb::ConfirmedColumns {
+                    tags: column(room),
+                    timestamps: column(room),
+                });
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
             }
@@ -238,7 +247,12 @@ impl AnswersBuilder {
             }
             Reply::Conflict => answers.conflicts.push(tag),
             Reply::Balances { timestamp, balances } => {
-                let columns = answers.balances.get_or_insert_default();
+                let columns = answers.balances.get_or_insert_with(|| pb::BalanceColumns {
+                    tags: column(room),
+                    timestamps: column(room),
+                    counts: column(room),
+                    balances: column(2 * room),
+                });
                 columns.tags.push(tag);
                 columns.timestamps.push(timestamp.as_nanos());
                 columns.counts.push(balances.len() as u32);

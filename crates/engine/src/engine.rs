@@ -182,6 +182,7 @@ impl<D: Disk> Engine<D> {
         for input in inputs {
             match &input {
                 Input::Request { request, .. } if !starts && request.weight() < PAGE_WEIGHT => {
+                    meridian_model::prefetch_end(&self.next_batch);
                     self.next_batch.push(input)
                 }
                 _ => self.take(input),

@@ -96,12 +96,12 @@ impl<'a> Unpacker<'a> {
     }
 
     /// By value, so that the caller's place in the bytes can stay in registers.
-    #[cold]
+    #[inline(never)]
     fn unsigned_bytewise(mut self) -> Option<(u64, Self)> {
         let length = self.0.first()?.trailing_zeros() as usize + 1;
-        let bytes = self.bytes(length)?;
-        let whole = bytes.iter().rev().fold(0, |sum, &byte| sum << 8 | u128::from(byte));
-        Some(((whole >> length.min(8)) as u64, self))
+        let (&first, rest) = self.bytes(length)?.split_first()?;
+        let high = rest.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
+        Some((high << (8 - length.min(8)) | u64::from(first) >> length, self))
     }
 
     #[inline(always)]

@@ -14,7 +14,7 @@ use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
 use crate::mark::MarkFile;
-use crate::peers::Transport;
+use crate::peers::{Outgoing, Transport};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
 const WAIT_MAX: Duration = Duration::from_millis(100);
@@ -40,6 +40,7 @@ pub struct Driver {
     log: Log,
     mail: Mail<Book>,
     effects: Vec<Effect>,
+    outgoing: Vec<Outgoing>,
     callers: Callers,
     bulk: BulkShare,
     /// What waits for the end of the crew's round.
@@ -74,13 +75,15 @@ impl Work for Driver {
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lanes.period.set(self.engine.period());
 
-        if let Some(mut proof) = lanes.proved_past.try_lock() {
+        if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = self.engine.proved_past().max(*proof);
         }
 
         let turned = Instant::now();
         effects.drain(..).for_each(|effect| self.perform(effect, turned));
         self.effects = effects;
+        self.node.transport.send(self.me.lane, &mut self.outgoing);
+        self.outgoing.drain(..).for_each(|sent| self.engine.recycle(sent.frame));
         if self.mail.status_wanted || self.turns == 0 {
             let (status, latencies) = (self.engine.status(), self.callers.latencies);
             let report =
@@ -124,6 +127,7 @@ impl Driver {
             node,
             mail: Mail::default(),
             effects: Vec::new(),
+            outgoing: Vec::new(),
             callers: Callers::default(),
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
@@ -157,8 +161,7 @@ impl Driver {
                 self.engine.recycle(frame);
             }
             Effect::Send { to, frame, direct } => {
-                self.node.transport.send(self.me.lane, to, &frame, direct);
-                self.engine.recycle(frame);
+                self.outgoing.push(Outgoing { to, frame, direct })
             }
             Effect::Persist(batch) => self.batches.push(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),

@@ -44,7 +44,9 @@ pub struct Report {
     pub made_at: std::time::Instant,
 }
 
+/// Apart from its neighbours in memory, since other threads write to them.
 #[derive(Default)]
+#[repr(align(128))]
 struct Lane {
     inbox: Inbox<Book>,
     /// What may still come before the lane must be woken. See `Engine::room_in_batch`. It is zero from
@@ -52,8 +54,11 @@ struct Lane {
     room_in_batch: AtomicIsize,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
+    proved_past: Mutex<Proof>,
 }
 
+/// Every thread reads it for every request, so it keeps off the cache line of its count of owners.
+#[repr(align(128))]
 pub struct Lanes {
     me: NodeId,
     /// As it was at the start: nothing that picks one of our own lanes ever changes.
@@ -64,8 +69,6 @@ pub struct Lanes {
     pub shed: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
-    /// The highest time that any of them knows to be past.
-    proved_past: Mutex<Proof>,
 }
 
 impl Lanes {
@@ -79,7 +82,6 @@ impl Lanes {
             shed: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
-            proved_past: Mutex::default(),
         }
     }
 
@@ -87,8 +89,9 @@ impl Lanes {
         self.lanes.len()
     }
 
+    /// The highest time that any of them knows to be past.
     pub fn proved_past(&self) -> Proof {
-        *self.proved_past.lock()
+        self.lanes.iter().map(|lane| *lane.proved_past.lock()).max().unwrap_or_default()
     }
 
     pub fn have_started(&self) -> bool {

@@ -7,6 +7,8 @@ use std::time::Instant;
 use meridian_model::limits::PAYERS_LINGER;
 use parking_lot::Mutex;
 
+/// It is written often, so it shares no cache line with what every request reads.
+#[repr(align(128))]
 pub struct Payments {
     origin: Instant,
     count: AtomicU64,

@@ -65,20 +65,26 @@ impl Link {
         link
     }
 
-    /// Returns false, and drops the frame, if too much is waiting already.
-    pub fn queue(&self, frame: &Frame<impl Deref<Target = [u8]>>) -> bool {
+    /// Returns how many it took. The rest are dropped, since too much is waiting already.
+    pub fn queue(
+        &self,
+        frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
+    ) -> usize {
         let mut queued = self.queued.lock();
-        let waiting = queued.len();
-        if waiting > QUEUED_BYTES_MAX {
-            return false;
+        let (was_empty, mut taken, mut is_urgent) = (queued.is_empty(), 0, false);
+        for frame in frames {
+            if queued.len() > QUEUED_BYTES_MAX {
+                break;
+            }
+            frame.encode(&mut queued);
+            (taken, is_urgent) = (taken + 1, is_urgent || frame.way.is_urgent);
         }
-        frame.encode(&mut queued);
-        let hurries = frame.way.is_urgent && !self.hurried.swap(true, Relaxed);
+        let hurries = is_urgent && !self.hurried.swap(true, Relaxed);
         drop(queued);
-        if waiting == 0 || hurries {
+        if was_empty || hurries {
             self.has_queued.notify_one();
         }
-        true
+        taken
     }
 
     pub fn prompt(&self) {

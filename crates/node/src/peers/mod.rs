@@ -51,6 +51,13 @@ pub struct Peer {
     pub relays: Relays,
 }
 
+/// What an [`Effect::Send`](meridian_engine::Effect::Send) holds.
+pub struct Outgoing {
+    pub to: Endpoint,
+    pub frame: Vec<u8>,
+    pub direct: bool,
+}
+
 /// The node, as the transport sees it.
 pub trait Receiver: Send + Sync + 'static {
     /// Must not block. Returns false if the frame was dropped.
@@ -167,24 +174,43 @@ impl Transport {
         router.detours().map(|(peer, through)| (name(peer), name(through))).collect()
     }
 
-    pub fn send(self: &Arc<Self>, from_lane: u16, to: Endpoint, payload: &[u8], direct: bool) {
-        let from = Endpoint { node: self.credentials.me, lane: from_lane };
-        let way = Way::new(direct);
-        let frame = Frame { from, to, way, payload };
+    /// Takes a turn's frames together, since all lanes turn at the same moments and meet at the locks.
+    pub fn send(self: &Arc<Self>, from_lane: u16, frames: &mut [Outgoing]) {
+        let (from, peers) =
+            (Endpoint { node: self.credentials.me, lane: from_lane }, self.peers.load());
         let injected = Duration::from_micros(self.injected_delay_micros.load(Relaxed));
-        let delay = self.peers.load().get(usize::from(to.node)).map(|peer| peer.delay + injected);
-        let taken = match delay {
-            None => false,
-            Some(_) if payload.len() > FRAME_BYTES_MAX => {
-                tracing::error!(to = to.node, bytes = payload.len(), "a frame is too long to send");
-                false
+        let fits = |it: &&Outgoing| {
+            let (to, bytes) = (it.to.node, it.frame.len());
+            if bytes > FRAME_BYTES_MAX {
+                tracing::error!(to, bytes, "a frame is too long to send");
             }
-            Some(Duration::ZERO) => self.dispatch(from.node, frame),
-            Some(delay) => self
-                .wan()
-                .delay(Frame { from, to, way, payload: Bytes::copy_from_slice(payload) }, delay),
+            bytes <= FRAME_BYTES_MAX
         };
-        self.count_drop(taken);
+        frames.sort_by_key(|it| it.to.node);
+        for alike in frames.chunk_by(|a, b| (a.to.node, a.direct) == (b.to.node, b.direct)) {
+            let (node, mut way) = (alike[0].to.node, Way::new(alike[0].direct));
+            let frames = alike.iter().filter(fits);
+            let taken = match peers.get(usize::from(node)).map(|peer| peer.delay + injected) {
+                None => 0,
+                Some(Duration::ZERO) => {
+                    let next = self.router.lock().route(from.node, node, &mut way);
+                    self.queue(
+                        next,
+                        frames.map(|it| Frame { from, to: it.to, way, payload: &it.frame[..] }),
+                    )
+                }
+                Some(delay) => frames
+                    .map(|it| Frame {
+                        from,
+                        to: it.to,
+                        way,
+                        payload: Bytes::copy_from_slice(&it.frame),
+                    })
+                    .map(|frame| usize::from(self.wan().delay(frame, delay)))
+                    .sum(),
+            };
+            (taken..alike.len()).for_each(|_| self.count_drop(false));
+        }
     }
 
     /// Queues a frame, our own or one passing through, on the next link of its way.
@@ -194,11 +220,16 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.queue(next, &frame)
+        self.queue(next, [frame]) == 1
     }
 
-    fn queue(self: &Arc<Self>, next: NodeId, frame: &Frame<impl Deref<Target = [u8]>>) -> bool {
-        !self.slot(next).cut_to.load(Relaxed) && self.link(next).queue(frame)
+    /// Returns how many were not dropped.
+    fn queue(
+        self: &Arc<Self>,
+        next: NodeId,
+        frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
+    ) -> usize {
+        if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames) }
     }
 
     /// The least time between two writes to `node`. Replicas and witnesses never wait.
@@ -240,7 +271,7 @@ impl Transport {
             Errand::Signal { to, way, signal } => {
                 let [from, to] =
                     [self.credentials.me, to].map(|node| Endpoint { node, lane: ROUTER });
-                self.queue(neighbour, &Frame { from, to, way, payload: signal.encode() });
+                self.queue(neighbour, [Frame { from, to, way, payload: signal.encode() }]);
             }
         }
     }

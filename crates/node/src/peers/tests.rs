@@ -74,11 +74,13 @@ impl End {
     }
 
     fn send(&self, node: NodeId, payload: impl Into<Bytes>) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, &payload.into(), true);
+        let (to, frame) = (Endpoint { node, lane: 2 }, payload.into().to_vec());
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: true }]);
     }
 
     fn send_any_way(&self, node: NodeId, payload: &'static str) {
-        self.transport.send(1, Endpoint { node, lane: 2 }, payload.as_bytes(), false);
+        let (to, frame) = (Endpoint { node, lane: 2 }, payload.into());
+        self.transport.send(1, &mut [Outgoing { to, frame, direct: false }]);
     }
 
     fn next(&self) -> Bytes {

@@ -305,7 +305,7 @@ impl Stream for Exchange {
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<Option<Self::Item>> {
         // A batch can hold far more items than a message of answers, so a backlog goes first.
-        let mut answers = AnswersBuilder::default();
+        let mut answers = AnswersBuilder::with_room(self.unanswered.min(DEALT_ITEMS_MAX) / 8);
         self.pack(context, &mut answers);
         if !answers.is_full() || self.unanswered < UNANSWERED_ITEMS {
             let batches = self.receive(context)?;
