@@ -65,7 +65,7 @@ impl Period {
 
     /// How long the log waits for other nodes' entries before it syncs.
     pub fn sync_wait(self) -> Span {
-        self.sixteenths(crate::knob!("sync", 2))
+        self.sixteenths(2)
     }
 
     /// The mean time between the wake-ups of the busy thread that serves peers.
@@ -75,7 +75,7 @@ impl Period {
 
     /// The same for a hand. It costs most, since each of its turns sends frames to every other lane.
     pub fn hand_pace(self) -> Span {
-        self.sixteenths(crate::knob!("hand", 2))
+        self.sixteenths(2)
     }
 
     /// The same for a thread that serves clients, and the least time between a client's packets.
@@ -153,8 +153,6 @@ impl Batching {
     /// Records that miss their batch's entry, and those that it gives rise to, wait half a period more.
     pub fn records_wait(&mut self) -> Monotonic {
         let at = self.next(self.period.sixteenths(8), self.period.linger());
-        let third = self.next(self.period.0, self.period.sixteenths(10));
-        let at = if crate::knob!("third", 0) > 0 { at.min(third) } else { at };
         *self.propose_at.get_or_insert(at)
     }
 

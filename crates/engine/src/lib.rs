@@ -58,14 +58,3 @@ pub fn decode_all(bytes: &[u8]) {
 pub fn describe_frame(frame: &[u8]) -> String {
     format!("{:?}", wire::messages_of(frame))
 }
-
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::LazyLock<i64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("MERIDIAN_TRY").unwrap_or_default();
-            all.split(',').find_map(|it| it.strip_prefix(concat!($name, "="))?.parse().ok()).unwrap_or($default)
-        });
-        *V
-    }};
-}
