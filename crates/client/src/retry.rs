@@ -6,9 +6,9 @@ use rand::Rng;
 
 use crate::Cause;
 
-/// How long a node may leave a sign of life unanswered, beyond its round trip. With a shard's
-/// failover of up to 0.9 s running meanwhile, a shorter one would gain nothing.
-pub const SILENCE: Span = Span::from_millis(300);
+/// How long a node may leave a sign of life unanswered, beyond its round trip. A busy one can be
+/// 100 ms late, and a dead one's shards have new leaders by about the end of this.
+pub const SILENCE: Span = Span::from_millis(110);
 
 /// How long a node that refused for its own faults, or could not be reached, is passed over.
 pub const SHUN: Span = Span::from_millis(250);

@@ -29,7 +29,6 @@ pub struct Engine<D: Disk> {
     taken: Vec<(Endpoint, Message)>,
     /// Requests that wait for the next batch.
     next_batch: Vec<Input<D::Book>>,
-    tick_at: Monotonic,
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
@@ -65,7 +64,6 @@ impl<D: Disk> Engine<D> {
             bulk: BulkReads::default(),
             taken: vec![],
             next_batch: vec![],
-            tick_at: Monotonic::ZERO,
             sweep_at: Monotonic::ZERO,
             busy: false,
         }
@@ -114,12 +112,13 @@ impl<D: Disk> Engine<D> {
         if self.groups.any_stirred() || !self.lane.inbox.is_empty() || self.lane.routes.found {
             return Span::ZERO;
         }
-        let timer = if self.busy { self.sweep_at.min(self.tick_at) } else { self.tick_at };
+        let timer =
+            if self.busy { self.sweep_at.min(self.lane.tick_at) } else { self.lane.tick_at };
         front_wait
             .min(self.lane.batching.wait())
             .min(self.paging.wait())
             .min(self.bulk.wait())
-            .min(timer - self.lane.now)
+            .min(timer.min(self.lane.links.turn_by()) - self.lane.now)
             .max(Span::ZERO)
     }
 
@@ -370,9 +369,9 @@ impl<D: Disk> Engine<D> {
 
     fn run_timers(&mut self) {
         let lane = &mut self.lane;
-        let ticks = lane.now >= self.tick_at;
+        let ticks = lane.now >= lane.tick_at;
         if ticks {
-            self.tick_at = lane.now + timing::TICK;
+            lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
             self.front.keep_in_touch(lane);
         }

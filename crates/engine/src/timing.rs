@@ -23,14 +23,37 @@ pub struct Profile {
     /// The latency that admission aims for. It is well above a healthy commit, so that the window
     /// grows whenever there is room, and well below every timeout.
     pub admitted_latency: Span,
+    /// Once a leader's lane is silent, each replica in line stands this long after the one before.
+    pub stagger: Span,
+    /// A successor waits out the old lease, so a longer one than an election would slow failover.
+    pub lease: Span,
+    /// A lease is renewed when less than this is left of it.
+    pub lease_renewal: Span,
 }
 
 impl Profile {
-    pub const ONE_REGION: Self =
-        Self { silence: SILENCE, starving: ms(12), admitted_latency: ms(40) };
+    pub const ONE_REGION: Self = Self {
+        silence: SILENCE,
+        starving: ms(12),
+        admitted_latency: ms(40),
+        stagger: ms(25),
+        lease: ms(150),
+        lease_renewal: ms(90),
+    };
     /// A ping may pass three relays each way, and a debit may wait three round trips for a result.
-    pub const ACROSS_REGIONS: Self =
-        Self { silence: ms(400), starving: ms(300), admitted_latency: ms(250) };
+    pub const ACROSS_REGIONS: Self = Self {
+        silence: ms(400),
+        starving: ms(300),
+        admitted_latency: ms(250),
+        stagger: ELECTION_STAGGER,
+        lease: ms(350),
+        lease_renewal: ms(230),
+    };
+
+    const fn has_sound_lease(self) -> bool {
+        self.lease.as_nanos() > self.lease_renewal.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos()
+            && self.lease.as_nanos() <= LEASE_MAX.as_nanos()
+    }
 
     pub fn of(topology: &Topology) -> Self {
         if topology.sharding.regions > 1 { Self::ACROSS_REGIONS } else { Self::ONE_REGION }
@@ -45,9 +68,16 @@ pub const TICK: Span = ms(50);
 pub const LEAP_MAX: Span = ms(200);
 
 pub const HEARTBEAT: Span = ms(100);
-/// A follower that heard its leader this recently supports no challenger.
+/// A frame in a steady stream promises the next within this.
+pub const SEQUEL: Span = Span::from_nanos(2 * SWEEP.as_nanos());
+/// A leader is taken for gone when its lane's next frame, promised or a heartbeat, is this late.
+/// On a busy host a healthy thread can be 100 ms late.
+pub const OVERDUE: Span = ms(110);
+/// Followers do not miss their leader at the same instant, so they support a challenger this much sooner.
+pub const OVERDUE_SKEW: Span = ms(10);
+/// Otherwise a follower that heard its leader this recently supports no challenger.
 pub const LOYALTY: Span = ms(300);
-/// The first replica in line campaigns after this much silence...
+/// If the leader's lane speaks, but not of this group, the first in line campaigns after this long...
 pub const ELECTION: Span = ms(400);
 /// ...and each of the others this much later, so that votes rarely split.
 pub const ELECTION_STAGGER: Span = ms(120);
@@ -97,10 +127,9 @@ pub const COMPARING: Span = ms(2_000);
 /// A lane reads all its wallets in this long, to check them against their digests.
 pub const CHECKING: Span = ms(40_000);
 
-/// A successor waits out the old lease, so a longer one than an election would slow failover.
-pub const LEASE: Span = ms(450);
-pub const LEASE_RENEWAL: Span = ms(250);
-const _: () = assert!(LEASE.as_nanos() > LEASE_RENEWAL.as_nanos() + 4 * ERROR_BOUND_MAX.as_nanos());
+pub const LEASE_MAX: Span = ms(450);
+const _: () =
+    assert!(Profile::ONE_REGION.has_sound_lease() && Profile::ACROSS_REGIONS.has_sound_lease());
 const _: () = assert!(LOYALTY.as_nanos() + TICK.as_nanos() < ELECTION.as_nanos());
 
 /// How far one wrong clock can put a stamp ahead of true time: its interval must touch a right one.
@@ -113,7 +142,8 @@ const _: () =
     assert!(WITNESSED_AHEAD_MAX.as_nanos() + ADVANCE_MAX.as_nanos() <= STAMP_AHEAD_MAX.as_nanos());
 
 /// A leader that cannot tell the time stamps above the old lease without waiting for its end.
-pub const LOGGED_AHEAD_MAX: Span = Span::from_nanos(STAMP_AHEAD_MAX.as_nanos() + LEASE.as_nanos());
+pub const LOGGED_AHEAD_MAX: Span =
+    Span::from_nanos(STAMP_AHEAD_MAX.as_nanos() + LEASE_MAX.as_nanos());
 
 /// A lane whose proof of what is past is this old pings a witness.
 pub const PROOF: Span = ms(150);

@@ -158,14 +158,18 @@ fn a_deposed_leader_does_not_deny_an_outcome_while_its_lease_lasts() {
             let cut = Cut { from: from.to_vec(), to: to.to_vec(), delays: false };
             Fault::Cut { cut, length: PAUSE }
         };
-        // A lease taken now outlasts the election.
-        story.world.run_for(Span::from_millis(225))?;
+        // A leader that is busy is soon missed, so a lease taken then outlasts the election.
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+        for wallet in 100..175 {
+            story.ask(leader, Request::Open { terms, wallets: vec![wallet] });
+            story.world.run_for(Span::from_millis(3))?;
+        }
         let read = story.read_alice(leader);
         story.balance(read)?;
         // The followers log the payment, but the leader never hears that they have.
         story.world.inject(cut(&followers, &[leader]));
         let payment = story.alice_pays(leader, 70);
-        story.world.run_for(Span::from_millis(20))?;
+        story.world.run_for(Span::from_millis(10))?;
         story.world.inject(cut(&[leader], &followers));
 
         let request = story.world.calls()[payment].request.clone();

@@ -15,10 +15,12 @@ use tonic::{Response, Status};
 
 use super::Client;
 use crate::dial::Connection;
-use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, SILENCE, backoff};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, backoff};
 use crate::routes::Destination;
 use crate::{Cause, Error};
 
+/// For a connection or a probe. Unlike a pipeline, a call does not know how far away its node is.
+const PATIENCE: Duration = Duration::from_millis(300);
 const PROBE_GAP: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -132,7 +134,7 @@ impl<'a> Tries<'a> {
 
     /// It grows, so that a distant or busy cluster is slow to use and not impossible.
     fn patience(&self) -> Duration {
-        SILENCE.to_duration() * (1 << self.failures.min(4))
+        PATIENCE * (1 << self.failures.min(4))
     }
 
     /// Waits for `work` while `node` shows signs of life and the deadline has not passed.

@@ -19,12 +19,15 @@ const PATIENCE: Span = Span::from_secs(1);
 /// A node gives up on a request by itself after about this much more.
 const SLOW_MAX: Span = Span::from_secs(4);
 
+/// A node whose answers have been slow may be silent for up to this much longer.
+const SLOW_SILENCE_MAX: Span = Span::from_millis(210);
+
 /// In answers: how quickly a node is believed to have become slow, and to be quick again.
 const SLOWING: i64 = 4;
 const QUICKENING: i64 = 64;
 
-/// Longer than a healthy transfer in one region, so that there are few pings.
-const QUIET_BEFORE_PING: Span = Span::from_millis(40);
+/// Longer than a healthy transfer in one region, so that there are few pings. A farther node gets its round trip.
+const QUIET_BEFORE_PING: Span = Span::from_millis(20);
 
 /// TCP backs off while a path is dead, so after this long a new connection recovers sooner.
 const SILENCE_BEFORE_REDIAL: Span = Span::from_secs(4);
@@ -89,7 +92,11 @@ impl Link {
 
     /// Where answers are slow the cluster is short of something, and a second try would cost it more.
     pub fn patience(&self) -> Span {
-        PATIENCE + self.round_trip * 2 + (self.slow_answer * 2).min(SLOW_MAX)
+        PATIENCE + self.round_trip * 2 + self.slowness()
+    }
+
+    fn slowness(&self) -> Span {
+        (self.slow_answer * 2).min(SLOW_MAX)
     }
 
     #[inline]
@@ -146,7 +153,7 @@ impl Link {
     pub fn take_ping(&mut self, now: Monotonic) -> bool {
         let due = self.asked_at.is_none()
             && !self.flying.is_empty()
-            && now - self.quiet_since >= QUIET_BEFORE_PING;
+            && now - self.quiet_since >= QUIET_BEFORE_PING.max(self.round_trip);
         if due {
             self.asked_at = Some(now);
         }
@@ -156,7 +163,9 @@ impl Link {
     /// Marks a silent node as suspect. Returns whether its connection should be given up.
     pub fn check_silence(&mut self, now: Monotonic) -> bool {
         let silence = now - self.asked_at.unwrap_or(now);
-        self.suspect |= silence > SILENCE + self.round_trip;
+        let slowness =
+            (self.slowness() - QUIET_BEFORE_PING * 2).clamp(Span::ZERO, SLOW_SILENCE_MAX);
+        self.suspect |= silence > SILENCE + self.round_trip + slowness;
         silence > SILENCE_BEFORE_REDIAL
     }
 

@@ -70,7 +70,9 @@ impl Lane {
     #[inline]
     pub fn second_stamp(&self, first: Timestamp) -> Option<Timestamp> {
         let latest = self.second_reading()?.latest;
-        let are_near = latest <= first + AHEAD_MAX && first <= latest + timing::STAMP_AHEAD_MAX;
+        // A Prepare that has waited for a new leader is old, and then our proof shows that we are not ahead.
+        let other = first.max(self.proved_past());
+        let are_near = latest <= other + AHEAD_MAX && first <= latest + timing::STAMP_AHEAD_MAX;
         are_near.then(|| first.max(latest))
     }
 }

@@ -3,6 +3,9 @@
 //! Replicas may hear only from the boot of a peer that is alive now, and only in order. Otherwise an
 //! acknowledgement from before a restart could count for data that the peer has since lost. A late
 //! frame looks just like a new boot's, so a boot is believed only when it echoes a fresh challenge.
+//!
+//! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
+//! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
 
 use meridian_model::{Endpoint, prefetch_end};
 use meridian_time::{Monotonic, Span};
@@ -15,6 +18,8 @@ use crate::timing;
 use crate::wire::{self, BootId, Burden, Fitness, Header, Message, Sequence, Time};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
+/// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
+const STREAM_FRAMES: u8 = 16;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
@@ -33,6 +38,11 @@ struct Link {
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
+    /// When its next frame is due, by [`Links::listened`], if it leads a group of ours.
+    due: Span,
+    sent_at: Monotonic,
+    /// Counts up to [`STREAM_FRAMES`].
+    streak: u8,
     round_trips: RoundTrips,
     fitness: Fitness,
     burden: Burden,
@@ -43,10 +53,15 @@ struct Link {
 pub struct Links {
     boot: BootId,
     silence: Span,
+    /// The lane's time, less its own stalls, which are no evidence against a peer.
+    listened: Span,
     pub lags: Lags,
     sequence: Sequence,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
+    /// Those that were promised a sequel, and when we next see to it.
+    streams: Vec<Endpoint>,
+    streams_at: Monotonic,
     /// Buffers that the driver has given back. The last is the likeliest to be in the cache.
     spare: Vec<Vec<u8>>,
     closed: Vec<(Endpoint, Vec<u8>, bool)>,
@@ -57,10 +72,13 @@ impl Links {
         Self {
             boot,
             silence,
+            listened: Span::ZERO,
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
             links: FxHashMap::default(),
             filling: vec![],
+            streams: vec![],
+            streams_at: Monotonic::ZERO,
             spare: vec![],
             closed: vec![],
         }
@@ -107,6 +125,8 @@ impl Links {
             link.fit_since = Some(now);
         }
         link.heard_at = now;
+        link.due =
+            self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
         self.lags.hear(&mut link.round_trips, header, now);
@@ -116,6 +136,34 @@ impl Links {
             link.newest_sequence = header.sequence;
         }
         fresh
+    }
+
+    /// `passed` is the time since the last turn. A lane that runs has one in every tick.
+    pub fn begin_turn(&mut self, passed: Span) {
+        self.listened += passed.min(timing::TICK);
+    }
+
+    /// How late a leader's next frame is, of any group or none.
+    pub fn overdue(&self, peer: Endpoint) -> Span {
+        self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
+    }
+
+    /// When the next turn must come, for the sequels that were promised.
+    pub fn turn_by(&self) -> Monotonic {
+        if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at }
+    }
+
+    fn end_dry_streams(&mut self, now: Monotonic) {
+        self.streams_at = now + timing::SWEEP;
+        for to in std::mem::take(&mut self.streams) {
+            let link = self.links.get_mut(&to).expect("it was sent frames");
+            if link.frame.is_empty() && now - link.sent_at >= timing::SWEEP {
+                link.streak = 0;
+                self.send(to, &Message::Alive);
+            } else {
+                self.streams.push(to);
+            }
+        }
     }
 
     /// This frame and all later ones leave after the present turn's inputs arrived.
@@ -224,6 +272,9 @@ impl Links {
         burden: Burden,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
+        if now >= self.streams_at {
+            self.end_dry_streams(now);
+        }
         for to in self.filling.drain(..) {
             let link = self.links.get_mut(&to).expect("it has a frame");
             if !link.frame.is_empty() {
@@ -235,7 +286,13 @@ impl Links {
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
-            let (link, from_boot, sequence) = (&self.links[&to], self.boot, self.sequence);
+            let link = self.links.get_mut(&to).expect("it has a frame");
+            let gap = now - std::mem::replace(&mut link.sent_at, now);
+            if link.streak < STREAM_FRAMES {
+                link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
+                self.streams.extend((link.streak == STREAM_FRAMES).then_some(to));
+            }
+            let (from_boot, sequence) = (self.boot, self.sequence);
             let (to_boot, echo) = (link.boot, link.round_trips.echo(now));
             let header = Header {
                 from_boot,
@@ -247,6 +304,7 @@ impl Links {
                 burden,
                 echo,
                 backlog_ms,
+                has_sequel: link.streak == STREAM_FRAMES,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;

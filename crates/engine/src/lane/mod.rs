@@ -66,6 +66,8 @@ pub struct Lane {
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
+    /// When replicas next look at their timers. One that cannot wait brings it forward.
+    pub tick_at: Monotonic,
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
     pub clock: Result<Interval, ClockRefusal>,
     may_witness: bool,
@@ -121,6 +123,7 @@ impl Lane {
             profile,
             now: Monotonic::ZERO,
             last_counter: None,
+            tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
             may_witness: false,
             clock_well_at: Monotonic::ZERO,
@@ -156,7 +159,9 @@ impl Lane {
 
     pub fn begin_turn(&mut self, reading: Reading) {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
-        self.now += (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
+        let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
+        self.now += passed;
+        self.links.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
         if self.keeps_floor() {

@@ -155,7 +155,7 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.floor = self.tenure.floor.max(at);
         if matches!(query, Query::Scan { .. }) {
             self.close(at);
-        } else if at + timing::LEASE_RENEWAL > self.tenure.lease_asked {
+        } else if at + self.lane.profile.lease_renewal > self.tenure.lease_asked {
             self.renew_lease(at);
         }
         match self.try_read(at, query) {
@@ -203,7 +203,7 @@ impl<B: Book> Leader<'_, B> {
     }
 
     fn renew_lease(&mut self, at: Timestamp) {
-        let end = self.close(at) + timing::LEASE;
+        let end = self.close(at) + self.lane.profile.lease;
         self.tenure.lease_asked = end;
         self.tenure.log_then(&Record::Lease { end }, Rare::Leased(end));
         self.lane.counters.leases += 1;

@@ -1,5 +1,11 @@
 //! Raft's timers. The library is never ticked: it would count time by calls, wake every idle group,
 //! and draw its timeouts from a generator that a seed cannot replay.
+//!
+//! A leader that has died is missed by the silence of its whole lane, which any frame breaks. That
+//! can be judged soon. The group's own timer is slower, and is for a lane that has ceased to lead.
+//! A follower that is wrong costs nothing, since it needs a majority's pre-votes.
+
+use std::cmp::Reverse;
 
 use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
@@ -46,7 +52,8 @@ impl Replica {
         let fit = lane.fitness() > Fitness::Unfit && !lane.is_disk_stalled() || orphaned;
         let log = &self.raft.raft.raft_log;
         let current = self.has_rejoined() && self.applied.index == log.committed;
-        let is_due = lane.now >= self.election_at && !self.awaits_votes(lane);
+        let misses_leader = self.misses_leader(lane);
+        let is_due = misses_leader || lane.now >= self.election_at && !self.awaits_votes(lane);
         let campaigns = is_due && fit && current && self.may_stand(lane);
         if campaigns {
             lane.counters.elections += 1;
@@ -54,9 +61,52 @@ impl Replica {
                 self.failed_candidacies = (self.failed_candidacies + 1).min(DOUBLINGS_MAX);
             }
             self.election_at = lane.now + timing::LOYALTY + lane.jitter(timing::LOYALTY);
+            if misses_leader {
+                self.insists_until = lane.now + timing::HEARTBEAT + timing::TICK;
+            }
+        }
+        // A voter that was promised no sequel stays loyal for up to a heartbeat longer than we did.
+        let insists =
+            self.raft.raft.state == StateRole::PreCandidate && lane.now < self.insists_until;
+        if campaigns || insists {
             self.raft.campaign().expect("campaigning has no errors");
         }
-        polls || campaigns
+        polls || campaigns || insists
+    }
+
+    /// How much longer the leader's lane may stay silent.
+    fn patience_left(&self, lane: &Lane) -> Option<Span> {
+        let leader = lane.endpoint(self.leader()?.node(), self.group)?;
+        let patience = timing::OVERDUE + lane.links.lag(leader, lane.now) * 2;
+        Some(patience - lane.links.overdue(leader))
+    }
+
+    /// Whether it is our turn to stand for that silence. If it soon will be, the lane ticks then.
+    fn misses_leader(&self, lane: &mut Lane) -> bool {
+        let left = self.patience_left(lane).filter(|&left| left < timing::TICK);
+        let Some(left) = left.filter(|_| lane.now >= self.defers_until) else { return false };
+        let left = left + (lane.profile.stagger + self.lag(lane)) * self.place_in_line(lane);
+        if left > Span::ZERO {
+            lane.tick_at = lane.tick_at.min(lane.now + left);
+        }
+        left <= Span::ZERO
+    }
+
+    /// Two that both stand would split the vote. The better log goes first, and then the line decides.
+    fn meet_rival(&mut self, lane: &mut Lane, request: &Message) {
+        let place = |replica: ReplicaId| {
+            let line = &lane.config.topology.placement[self.group as usize].wanted;
+            Reverse(line.iter().take_while(|&&node| node != replica.node()).count())
+        };
+        let theirs = LogEnd { term: request.log_term, index: request.index };
+        let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
+        if theirs < self.log_end() {
+            (self.election_at, lane.tick_at) = (lane.now, lane.now);
+        } else if self.raft.raft.state == StateRole::Follower {
+            self.defers_until = lane.now + timing::LOYALTY;
+        } else if gives_way {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+        }
     }
 
     /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
@@ -209,8 +259,9 @@ impl Replica {
         self.election_at = lane.now + wait;
     }
 
-    pub(super) fn may_consider_vote(&self, lane: &mut Lane, request: &Message) -> bool {
-        let recently = |at| lane.now - at < timing::LOYALTY;
+    pub(super) fn may_consider_vote(&mut self, lane: &mut Lane, request: &Message) -> bool {
+        let is_gone = self.patience_left(lane).is_some_and(|left| left <= timing::OVERDUE_SKEW);
+        let recently = |at| lane.now - at < timing::LOYALTY && !is_gone;
         let loyal =
             self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
         if loyal && request.context != raft::CAMPAIGN_TRANSFER {
@@ -218,6 +269,13 @@ impl Replica {
         }
         let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
         lane.counters.votes_withheld += u64::from(!supported);
+        if supported
+            && request.msg_type == MessageType::MsgRequestPreVote
+            && request.term > self.term()
+            && (is_gone || self.raft.raft.state == StateRole::PreCandidate)
+        {
+            self.meet_rival(lane, request);
+        }
         supported
     }
 

@@ -87,6 +87,10 @@ pub struct Replica {
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
+    /// It has supported another, and does not hurry to stand before then.
+    defers_until: Monotonic,
+    /// Until then it asks for pre-votes again at every tick.
+    insists_until: Monotonic,
     /// How many of its candidacies ran out of time since the group last had a leader.
     failed_candidacies: u8,
     leader_heard_at: Option<Monotonic>,
@@ -168,6 +172,8 @@ impl Replica {
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
+            defers_until: lane.now,
+            insists_until: lane.now,
             failed_candidacies: 0,
             leader_heard_at: None,
             led_since: lane.now,

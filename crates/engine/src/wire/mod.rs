@@ -37,6 +37,8 @@ pub struct Header {
     pub echo: Echo,
     /// How much longer than usual the sender's entries take to commit.
     pub backlog_ms: u16,
+    /// Another frame will follow within `timing::SEQUEL`.
+    pub has_sequel: bool,
 }
 
 /// What a frame says of the time.
@@ -87,7 +89,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 64;
+    pub const BYTES: usize = 65;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -79,6 +79,7 @@ impl Scene {
             burden: Default::default(),
             echo: Default::default(),
             backlog_ms: 0,
+            has_sequel: false,
             from_boot: 1,
             to_boot: 0,
             sequence: 0,
