@@ -109,20 +109,6 @@ impl Replica {
         }
     }
 
-    /// What waits for the group then travels during our first commit, and is kept until we serve.
-    /// After a handover it is on its way already.
-    pub(super) fn announce_victory(&mut self, lane: &mut Lane) {
-        if lane.clock.is_ok() && !self.is_taking_over(lane) {
-            (self.announced, self.taking_over_until) = (self.term(), lane.now + timing::HANDOVER);
-            lane.announce(self.group, self.term());
-        }
-    }
-
-    /// Whether all lanes know that we lead, and none has been turned away since for being early.
-    pub fn is_announced(&self, lane: &Lane) -> bool {
-        self.announced == self.term() && self.is_taking_over(lane)
-    }
-
     /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
     /// the votes that are on their way, and a group that is slow enough would never get a leader.
     fn awaits_votes(&self, lane: &Lane) -> bool {

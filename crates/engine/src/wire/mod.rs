@@ -143,7 +143,7 @@ pub enum Message {
         asker: Interval,
         reading: Option<Interval>,
     },
-    /// The sender serves as the leader of this group, or is about to and keeps what it is sent.
+    /// The sender serves as the leader of this group.
     Leading {
         group: GroupId,
         term: u64,
