@@ -27,6 +27,15 @@ groups:
           summary: "The disk of {{ $labels.instance }} has hung for {{ $value | humanizeDuration }}. Its shards are one failure from stopping."
           action: "See 'A disk is slow or hangs' in the runbook."
 
+      - alert: MeridianNodeSick
+        # One that relapses is well for a few seconds in each minute.
+        expr: max_over_time(meridian_sick_by_seconds[2m]) > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} has been {{ $value | humanizeDuration }} late, which is far later than its peers, and they do without it."
+          action: "`meridian status` says why. See 'A node is sick' in the runbook."
+
       - alert: MeridianNodeDown
         expr: up{job="meridian"} == 0
         for: 1m

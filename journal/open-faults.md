@@ -21,4 +21,4 @@ last mends are in no model. The next step should be a design and not another pat
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
 - The highest rates are [slower and dearer](../docs/performance.md#the-present-version) than before. About 8% of CPU at 600,000/s came with the mends, before the new flow control.
-- One hot payer is slower than before the new [batching](batching.md), mostly when its group is lent between equal machines.
+- One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).

@@ -12,6 +12,8 @@
 #   kill           peak; a node is killed, and restarted at two thirds
 #   stop           the same with SIGTERM, as in a rolling restart
 #   pause          peak; a node is stopped for 3 s
+#   delay          peak; what a node sends its peers takes 20 ms longer, to the end
+#   starved        peak; a node has one core and shares it with $LOOPS busy loops (3), to the end
 #   overload       peak, at three times the rate for the middle third
 #   restart        peak; then all nodes are killed, and their restart is timed
 #   idle           peak; then each node's CPU is measured with no load
@@ -32,7 +34,7 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 name=$1; shift
 case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
-    audit | wide | kill | stop | pause | overload | restart | idle) workload=peak ;;
+    audit | wide | kill | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
@@ -107,6 +109,14 @@ during_load() {
         pause)
             sleep $((warmup + third)); kill -STOP "${node_pids[0]}"; note fault_at_s $((warmup + third))
             sleep 3; kill -CONT "${node_pids[0]}"; note return_at_s $((warmup + third + 3)) ;;
+        delay)
+            sleep $((warmup + third)); fault "$(listed nodes name | sed -n 1p)" delay 20ms
+            note fault_at_s $((warmup + third)) ;;
+        starved)
+            local core; core=$(python3 -c 'import os; print(min(os.sched_getaffinity(0)))')
+            sleep $((warmup + third)); taskset -apc "$core" "${node_pids[0]}" >/dev/null
+            for _ in $(seq "${LOOPS:-3}"); do taskset -c "$core" sh -c 'while :; do :; done' & done
+            note fault_at_s $((warmup + third)) ;;
         overload) note fault_at_s $((warmup + third)); note return_at_s $((warmup + 2 * third)) ;;
         clock-clients)
             note clock "$("$MERIDIAN" clock-bench --cluster "$MERIDIAN_CLUSTER" --clients 1000 \

@@ -14,7 +14,7 @@ import (
 var rarePaths = []string{"handovers", "handovers_abandoned", "messages_kept", "elections", "book_checkpoints", "book_merges", "log_written_bytes",
 	"paged_in", "installs", "credits_yielded", "contended_votes", "reads_blocked", "peer_frames_relayed",
 	"votes_from_followers", "results_ahead", "hasty", "hasty_returned", "hasty_refused", "rides", "rides_void", "past_declines", "hopes_met",
-	"careful_attempts", "attempts_inherited", "groups_lent", "reads_shared", "reads_moved_back", "shed_for_delay", "debits_parked",
+	"careful_attempts", "attempts_inherited", "fell_sick", "reads_shared", "reads_moved_back", "shed_for_delay", "debits_parked",
 	"legs_parked", "rests", "attempts_timed_out"}
 
 // TallyReach watches the nodes until the function that it returns is called, and then records what

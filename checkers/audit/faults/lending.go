@@ -12,8 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// These strike while a lends its groups. They need one region, several groups for each lane, and a
-// low MERIDIAN_LEND_ABOVE.
+// These strike while a is sick and lends its groups. They need one region, and several groups for each lane.
 var lending = []episode{
 	{"lend", func(s *scene) { s.whileLending(func() { s.pause(3, 3) }) }},
 	{"lend-lender-killed", func(s *scene) { s.whileLending(func() { s.kill(s.a); s.pause(0, 2); s.start(s.a) }) }},
@@ -28,14 +27,15 @@ var lending = []episode{
 	{"lend-one-way", func(s *scene) { s.whileLending(s.tangle) }},
 }
 
-// whileLending starves a, and strikes as soon as it lends a group, or after 8 s if it does not.
+// whileLending starves and delays a, and strikes as soon as it lends a group, or after 8 s if it does not.
 // Afterwards every group must be home or on loan.
 func (s *scene) whileLending(strike func()) {
 	s.meridian("status", "--wait", "settled", "--timeout-s", "90")
-	lent := func() uint64 { return s.node(s.a).Status(false).GetCounters()["groups_lent"] }
+	lent := func() uint64 { return s.node(s.a).Status(false).GetCounters()["fell_sick"] }
 	before := lent()
 	func() {
 		defer s.starve(5, s.a.Pid)()
+		s.fault(s.a, "delay", "30ms")
 		for began := time.Now(); lent() <= before && time.Since(began) < 8*time.Second; {
 			time.Sleep(5 * time.Millisecond)
 		}
@@ -44,6 +44,7 @@ func (s *scene) whileLending(strike func()) {
 		}
 		strike()
 	}()
+	s.fault(s.a, "heal")
 	s.toAll(s.masters, "heal")
 	s.meridian("status", "--wait", "settled", "--timeout-s", "90")
 }

@@ -27,6 +27,9 @@ pub mod pb {
 /// An encoded `FileDescriptorSet`, for gRPC reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
 
+/// Among the headers of every response from a node whose [`pb::Answers::sick`] is set.
+pub const SICK_HEADER: &str = "meridian-sick";
+
 /// gRPC's default, so that a client in any language works without tuning.
 pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
 

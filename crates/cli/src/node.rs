@@ -27,9 +27,6 @@ pub struct Args {
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.
     #[arg(long, env = "MERIDIAN_FILTER_MIB", default_value_t = 1_024)]
     filter_mib: u32,
-    /// A lane that is busier than this, in percent, lends groups to followers with less to do. 0 is never.
-    #[arg(long, env = "MERIDIAN_LEND_ABOVE", default_value_t = 0)]
-    lend_above: u16,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -49,7 +46,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         ignores_mark: args.ignore_mark,
         direct_peers: args.direct_peers,
         filter_bytes: u64::from(args.filter_mib) << 20,
-        lend_above: Some(args.lend_above).filter(|&percent| percent > 0),
     };
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
     LogOutput::start_queue()?;

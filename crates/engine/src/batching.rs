@@ -193,7 +193,8 @@ mod tests {
 
     use super::*;
 
-    const BUSY: Load = Load { wanted: 0, withheld: 0, node: 80, requests_per_s: 10_000 };
+    const BUSY: Load =
+        Load { wanted: 0, withheld: 0, node: 80, requests_per_s: 10_000, is_flat_out: false };
 
     /// A lane whose own count of time has nothing to do with true time.
     fn turn(batching: &mut Batching, true_micros: i64, load: Load) {
@@ -209,7 +210,7 @@ mod tests {
     #[test]
     fn the_period_grows_with_the_load_if_batches_would_fill_or_cores_are_short() {
         let micros = |node, requests_per_s, withheld| {
-            Period::of(Load { node, requests_per_s, withheld, wanted: 0 }).0.as_micros()
+            Period::of(Load { node, requests_per_s, withheld, ..BUSY }).0.as_micros()
         };
         let by_load = [10, 20, 40, 80, 900].map(|node| micros(node, 100_000, 0));
         assert_eq!(by_load, [0, 750, 1_500, 3_000, 6_000]);

@@ -148,6 +148,15 @@ impl<D: Disk> Engine<D> {
         self.lane.batching.period
     }
 
+    pub fn is_sick(&self) -> bool {
+        self.lane.health.sickness.is_some()
+    }
+
+    /// Whether callers had better ask another node: the lane is sick, and has given up its leads.
+    pub fn is_best_avoided(&self) -> bool {
+        self.is_sick() && !self.groups.leads_any()
+    }
+
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
     /// only join a batch whose start the last turn's wait allows for.
     pub fn room_in_batch(&self) -> usize {
@@ -166,7 +175,8 @@ impl<D: Disk> Engine<D> {
             could_hand_over: self.groups.iter().any(|it| it.replica.could_hand_over(&self.lane)),
             disk_wait: self.lane.disk_wait().to_duration(),
             requests_under_way: self.front.under_way() + self.next_batch.len(),
-            load: self.lane.lending.burden().load,
+            load: self.lane.load.wanted,
+            sickness: self.lane.health.sickness,
             leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
@@ -235,6 +245,7 @@ impl<D: Disk> Engine<D> {
             lane.counters.frames_malformed += 1;
             return;
         };
+        lane.health.hear(from.node, header.vitals, lane.now);
         lane.hear_time(from, &header);
         let fresh = lane.links.receive(from, &header, lane.now);
         let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);

@@ -89,16 +89,6 @@ pub const HANDOVER: Span = ms(500);
 pub const STEADY: Span = ms(2_000);
 /// Its groups then come back over this long, so that few are on their way if it fails again.
 pub const HANDBACK_SPREAD: Span = ms(2_500);
-/// Loads and work are smoothed over about this long.
-pub const LOAD_MEMORY: Span = ms(600);
-/// A lane lends groups once it has had cause for this long...
-pub const LOADED: Span = ms(800);
-/// ...at a pace that would give away all its work in about this long.
-pub const LENDING: Span = ms(2_500);
-/// It then takes none back for this long, unless its load has become light.
-pub const WARY: Span = ms(10_000);
-/// Under load, a group goes back once its owner has had room for this long.
-pub const ROOMY: Span = ms(2_000);
 /// A leader whose clock has refused this long hands over. Resynchronising usually takes less,
 /// even with the pause after a step.
 pub const CLOCK_GRACE: Span = ms(500);

@@ -31,6 +31,12 @@ pub fn memory_bytes(nodes_on_host: usize) -> u64 {
     shared.chain(own.into_iter().flatten()).min().unwrap_or(u64::MAX)
 }
 
+/// That all the threads of this process have used.
+pub fn cpu_seconds() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
 /// The running totals at the start of a file in `/proc`.
 struct Totals<const N: usize>(File, [u64; N]);
 

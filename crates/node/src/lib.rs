@@ -39,7 +39,7 @@ use meridian_timekeeper::Clock;
 pub mod policy {
     pub use crate::crew::{
         GAUGING, LONG_ROUND, PASS_MAX, PASSES, Planner, Relief, SOCKETS, WEIGHING, Worker,
-        choose_relief, share_out,
+        choose_relief, is_flat_out, share_out,
     };
     pub use crate::pace::Pacer;
     pub use crate::peers::GAP_MIN;
@@ -61,8 +61,6 @@ pub struct Options {
     pub direct_peers: usize,
     /// The most memory for the books' filters of transfer ids.
     pub filter_bytes: u64,
-    /// The load, in percent of a core, above which a lane lends groups. `None` is never.
-    pub lend_above: Option<u16>,
 }
 
 /// What the services see of a running node.

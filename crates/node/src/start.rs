@@ -169,11 +169,7 @@ fn start_lanes(
             me,
             topology: topology.clone(),
             commit_wait: settings.commit_wait,
-            limits: Limits {
-                lend_above: node.options.lend_above,
-                wallets: node.wallets_max,
-                ..limits(lanes)
-            },
+            limits: Limits { wallets: node.wallets_max, ..limits(lanes) },
             seed: u64::from_le_bytes(seed.expose()),
             era: mark.era(),
         };
@@ -204,5 +200,9 @@ impl Receiver for Inbound {
 
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()> {
         self.store.send_copy(group, stream)
+    }
+
+    fn is_sick(&self) -> bool {
+        self.lanes.is_any_sick()
     }
 }

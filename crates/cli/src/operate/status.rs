@@ -39,7 +39,7 @@ enum State {
     Serving,
     /// Every replica votes, so any one node may now be stopped.
     Whole,
-    /// Every leader is the preferred one, unless that one is too loaded and has lent the group.
+    /// Every leader is the preferred one, unless that one is sick.
     Settled,
 }
 
@@ -71,12 +71,14 @@ struct NodeReport {
     not_serving_because: Option<String>,
     /// If it is slow or hangs.
     disk_trouble: Option<String>,
+    /// Why it gives up its leads, although it serves.
+    sick_because: Option<String>,
     retired: bool,
     error_bound_us: Option<u64>,
     /// The shards that it leads.
     leaders: u32,
     groups_led: u32,
-    /// Of those, the ones that it leads for a node with too much to do.
+    /// Of those, the ones that it leads for a sick node.
     groups_borrowed: usize,
     load_percent: u32,
     replicas: usize,
@@ -160,6 +162,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 serving: it.serving,
                 not_serving_because: (!it.serving).then(|| it.not_serving_because.clone()),
                 disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
+                sick_because: Some(it.sick_because.clone()).filter(|it| !it.is_empty()),
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
                 leaders: it.shards_led,
                 groups_led: it.groups_led,
@@ -224,7 +227,8 @@ fn render(report: &Report) -> String {
         value.map_or("-".to_owned(), |value| value.to_string())
     }
     let nodes = report.nodes.iter().map(|it| {
-        let state = it.not_serving_because.as_deref().unwrap_or("serving");
+        let serving = if it.sick_because.is_some() { "serving, but sick" } else { "serving" };
+        let state = it.not_serving_because.as_deref().unwrap_or(serving);
         let state =
             it.disk_trouble.as_ref().map_or(state.into(), |it| format!("{state}, and {it}"));
         [
@@ -261,6 +265,9 @@ fn render(report: &Report) -> String {
             groups.collect::<Vec<_>>().join(", ")
         );
     }
+    for node in &report.nodes {
+        text.extend(node.sick_because.iter().map(|why| format!("{} is sick: {why}.\n", node.name)));
+    }
     if let Some(group) = &report.stopped_example {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);
@@ -272,7 +279,7 @@ fn render(report: &Report) -> String {
     }
     let settled = match report.nodes.iter().map(|node| node.groups_borrowed).sum() {
         0 => "Every group is whole and led by its preferred node.".to_owned(),
-        lent => format!("Every group is whole. Loaded nodes have lent {lent} to other leaders."),
+        lent => format!("Every group is whole. Sick nodes have left {lent} to other leaders."),
     };
     let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
     let settled =

@@ -22,6 +22,7 @@ mod rebuilding;
 mod references;
 mod resizing;
 mod sick_disk;
+mod sick_node;
 mod sources;
 mod spreading;
 mod write_off;

@@ -22,6 +22,8 @@ use crate::{Cause, Error};
 /// For a connection or a probe. Unlike a pipeline, a call does not know how far away its node is.
 const PATIENCE: Duration = Duration::from_millis(300);
 const PROBE_GAP: Duration = Duration::from_millis(100);
+/// A node that says it is sick is passed over for this long. The next call finds out if it still is.
+const SICK_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Effect {
@@ -33,9 +35,14 @@ pub enum Effect {
 pub struct Peer {
     connection: tokio::sync::Mutex<Option<Connection>>,
     shunned_until: Mutex<Option<Instant>>,
+    sick_at: Mutex<Option<Instant>>,
 }
 
 impl Peer {
+    fn is_sick(&self) -> bool {
+        self.sick_at.lock().expect("never poisoned").is_some_and(|at| at.elapsed() < SICK_FOR)
+    }
+
     fn is_usable(&self) -> bool {
         self.shunned_until
             .lock()
@@ -109,7 +116,14 @@ impl<'a> Tries<'a> {
             let cause = match connected.await {
                 Ok(Ok(Ok(connection))) => {
                     match self.watch(node, &connection, call(connection.clone())).await {
-                        Ok(response) => return Ok((node, connection, response.into_inner())),
+                        Ok(response) => {
+                            let is_sick =
+                                response.metadata().contains_key(meridian_api::SICK_HEADER);
+                            let peer = &self.client.0.peers[usize::from(node)];
+                            *peer.sick_at.lock().expect("never poisoned") =
+                                is_sick.then(Instant::now);
+                            return Ok((node, connection, response.into_inner()));
+                        }
                         Err(cause) => {
                             self.in_doubt |=
                                 self.effect == Effect::Writes && !cause.rules_out_effect();
@@ -128,7 +142,9 @@ impl<'a> Tries<'a> {
         let (inner, last) = (&self.client.0, self.last.as_ref().map(|(node, _)| *node));
         let usable = |node| Some(node) != last && inner.peers[usize::from(node)].is_usable();
         let nearby = self.destination.nearby && self.failures < NEARBY_TRIES;
-        let best = inner.routes.pick(Destination { nearby, ..self.destination }, usable);
+        let well = |node| usable(node) && !inner.peers[usize::from(node)].is_sick();
+        let to = Destination { nearby, ..self.destination };
+        let best = inner.routes.pick(to, well).or_else(|| inner.routes.pick(to, usable));
         best.unwrap_or_else(|| inner.routes.last_resort(self.destination, self.failures))
     }
 

@@ -66,6 +66,8 @@ pub struct Link {
     /// Its transfers and reads, as a guess at the next.
     pub last_batch: (usize, usize),
     pub routes_asked_at: Monotonic,
+    /// It has said that any other node would answer sooner.
+    pub is_sick: bool,
     /// Its last connection broke or fell silent, and nothing has been heard from it since.
     suspect: bool,
     shunned_until: Monotonic,
@@ -135,7 +137,7 @@ impl Link {
     }
 
     pub fn broke(&mut self, now: Monotonic) {
-        self.state = State::Closed;
+        (self.state, self.is_sick) = (State::Closed, false);
         self.suspect = true;
         self.asked_at = None;
         self.shun(now);

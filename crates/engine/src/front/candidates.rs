@@ -63,6 +63,10 @@ impl Candidates {
         self.usual.first().copied()
     }
 
+    pub fn usual(&self) -> &[Endpoint] {
+        &self.usual
+    }
+
     /// The next to try in place of `slow`. That is tried again at the end of each pass, since it may
     /// only have had no reading for a moment, and be the only one in reach.
     pub fn next(&mut self, slow: Endpoint, widely: bool, last_heard: Option<Endpoint>) -> Endpoint {

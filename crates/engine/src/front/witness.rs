@@ -14,7 +14,7 @@ use super::candidates::Candidates;
 use crate::lane::Lane;
 use crate::ports::Effect;
 use crate::timing;
-use crate::wire::{CallId, Message};
+use crate::wire::{CallId, Fitness, Message};
 
 const HEDGE_MIN: Span = Span::from_millis(3);
 const HEDGE_MAX: Span = Span::from_millis(25);
@@ -76,6 +76,7 @@ impl Witnesses {
     /// A lane with no replica hears nothing while it is idle, and would not know how far time had
     /// come if all clocks then stepped back.
     pub fn keep_in_touch(&mut self, lane: &mut Lane) {
+        self.leave_sick_favourite(lane);
         let age = lane.past.silence();
         // A question does as well as a ping, and a lane that is short of CPU has enough of those out.
         let is_due = lane.now >= self.ping_after.max(self.asked_at + timing::PROOF);
@@ -89,6 +90,22 @@ impl Witnesses {
             if let Some(other) = others.find(|&it| it != self.favourite) {
                 lane.send(other, Message::Ping);
             }
+        }
+    }
+
+    /// Only for a near one that is known to be there. The others are pinged, to find that out.
+    fn leave_sick_favourite(&mut self, lane: &mut Lane) {
+        if !lane.is_sick(self.favourite.node) {
+            return;
+        }
+        for &other in self.candidates.usual() {
+            if !lane.is_in_our_region(other.node) || lane.is_sick(other.node) {
+                continue;
+            } else if lane.links.fitness(other, lane.now).0 == Fitness::Fit {
+                self.favourite = other;
+                return;
+            }
+            lane.send(other, Message::Ping);
         }
     }
 
@@ -182,7 +199,10 @@ impl Witnesses {
             }
             // One that is catching up may win a race, and then stall for its next long turn.
             let fitness = |witness| lane.links.fitness(witness, lane.now).0;
-            if fitness(from) >= fitness(self.favourite) {
+            let is_worse = lane.is_sick(from.node)
+                && lane.is_in_our_region(self.favourite.node)
+                && fitness(self.favourite) == Fitness::Fit;
+            if fitness(from) >= fitness(self.favourite) && !is_worse {
                 self.favourite = from;
             }
             if lane.is_in_our_region(from.node) {

@@ -5,14 +5,13 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use meridian_model::{GroupId, NodeId};
-use meridian_time::Monotonic;
+use meridian_time::{Monotonic, Span};
 
 use super::{Comparison, Copying, Group};
-use crate::lane::{Effort, Lane};
+use crate::lane::Lane;
 use crate::ledger::{Ledger, State, check_saved_history};
 use crate::ports::{Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored};
 use crate::replica::{Base, EntryReader, FOUNDING, Replica};
-use crate::timing;
 use crate::wire::{Members, ReplicaId};
 
 #[derive(Default)]
@@ -62,7 +61,6 @@ impl<B: Book> Group<B> {
         replica.log().is_damaged.set(is_apart || damage == Some(Damage::Log));
         let mut group = Self {
             replica,
-            effort: Effort::default(),
             ledger,
             comparison: Comparison::default(),
             has_reported_breach: false,
@@ -87,8 +85,9 @@ impl<B: Book> Group<B> {
         saving.as_ref().map_or((*unsaved_bytes, 0), |saving| (0, saving.bytes + unsaved_bytes))
     }
 
-    pub fn is_slow_to_save(&self, now: Monotonic) -> bool {
-        self.checkpoints.saving.as_ref().is_some_and(|it| now - it.since > timing::SAVING_SLOW)
+    /// The age of the checkpoint that is under way.
+    pub fn saving_for(&self, now: Monotonic) -> Span {
+        self.checkpoints.saving.as_ref().map_or(Span::ZERO, |it| now - it.since)
     }
 
     pub fn checkpoint(&mut self, now: Monotonic) {

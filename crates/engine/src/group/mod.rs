@@ -8,7 +8,6 @@ mod checking;
 mod checkpoints;
 mod comparing;
 mod copying;
-mod lending;
 mod quarantine;
 mod set;
 
@@ -16,7 +15,7 @@ use meridian_model::limits::BULK_WALLETS;
 use meridian_model::{Endpoint, GroupId, NodeId, WalletId};
 use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 
-use crate::lane::{Books, Caller, Effort, Lane};
+use crate::lane::{Books, Caller, Lane};
 use crate::leader::{Leader, Tenure};
 use crate::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
 use crate::ports::{Book, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
@@ -44,7 +43,6 @@ pub struct Group<B> {
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
-    effort: Effort,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
     askers: Vec<Endpoint>,
     /// What came while we were taking over.
@@ -83,7 +81,6 @@ impl<B: Book> Group<B> {
         {
             return lane.answer(Caller { front: from, call: *call }, self.id(), *stamp, answer);
         }
-        self.effort.count(message);
         let group = self.id();
         // P4: without a clock we start nothing. Finishing what others decided needs none.
         let starts_work = matches!(message, LedgerMessage::Ask { .. } | LedgerMessage::Prepare(_));
@@ -383,21 +380,13 @@ impl<B: Book> Group<B> {
             self.replica.propose_change(lane, change, replica);
         } else if *handovers > 0
             && self.replica.may_hand_over(lane)
-            && let Some(successor) = self.replica.successor(lane, &self.effort)
+            && let Some(successor) = self.replica.successor(lane)
         {
             *handovers -= 1;
-            self.hand_over(lane, successor);
+            self.stop_serving(lane, Some(successor.node()));
+            self.replica.hand_over(lane, successor);
         }
         true
-    }
-
-    fn hand_over(&mut self, lane: &mut Lane, heir: ReplicaId) {
-        self.stop_serving(lane, Some(heir.node()));
-        self.replica.hand_over(lane, heir);
-        // The jitter parts leaders that would otherwise all pick the same peer at the same moments.
-        let rest = lane.lending.rest_after(&self.effort);
-        let until = lane.now + rest + lane.jitter(rest.min(timing::HEARTBEAT));
-        lane.lending.rest_until(until);
     }
 
     pub fn status(&self, lane: &Lane) -> GroupStatus {
@@ -428,7 +417,7 @@ impl<B: Book> Group<B> {
             wallets: self.ledger.book.wallets(),
             open_prepares: self.ledger.state.prepared.len(),
             records: self.ledger.records_applied,
-            on_loan: role == Role::Leader && replica.is_on_loan(lane, &self.effort),
+            on_loan: role == Role::Leader && replica.is_on_loan(lane),
             is_disputed: self.comparison.is_disputed,
             breach: self.ledger.state.breach,
             is_stalled: match &self.tenure {

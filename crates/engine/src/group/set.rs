@@ -10,9 +10,10 @@ use raft::eraftpb::MessageType;
 
 use super::checking::Checking;
 use super::{Copying, Group};
-use crate::lane::{Books, Lane};
+use crate::lane::{Books, Examination, Lane};
 use crate::ports::{Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use crate::replica::EntryReader;
+use crate::timing;
 use crate::wire::{ReplicaId, ReplicaMessage};
 
 /// In times the limit: what a slow store has yet to save. Leaders refuse work at three.
@@ -114,6 +115,10 @@ impl<D: Disk> Groups<D> {
             self.stirred.push(id);
         }
         Some(group)
+    }
+
+    pub fn leads_any(&self) -> bool {
+        self.iter().any(|group| group.replica.leads())
     }
 
     pub fn any_stirred(&self) -> bool {
@@ -268,23 +273,41 @@ impl<D: Disk> Groups<D> {
     }
 
     pub fn tick(&mut self, lane: &mut Lane) {
+        self.examine(lane);
         // A handover disturbs the group's transfers for a moment, so they are spread out.
-        let can_wait = lane.clock.is_ok() && !lane.is_disk_stalled();
+        let can_wait = lane.clock.is_ok() && lane.health.sickness.is_none();
         let mut handovers = if can_wait { 1 + self.hosted.len() / 32 } else { usize::MAX };
         let tenures = self.iter().filter_map(|group| group.tenure.as_ref());
         let backlog = tenures.map(|tenure| tenure.backlog(lane.now)).max();
         lane.links.lags.set_own_backlog(backlog.unwrap_or(Span::ZERO), lane.now);
-        self.weigh(lane);
         self.check_wallets(lane);
         self.each(|group| group.tick(lane, &mut handovers));
-        if handovers > 0 {
-            self.lend(lane);
-        }
         self.checkpoint(lane);
         self.compact(lane);
         if !lane.is_disk_stalled() {
             self.follow_repairs(lane);
         }
+    }
+
+    fn examine(&self, lane: &mut Lane) {
+        if lane.health.is_window_over(lane.now) {
+            let (mut fellows, mut others) = (vec![], vec![]);
+            for Group { replica, .. } in self.iter() {
+                for &voter in replica.members.voters.iter().filter(|&&it| it != replica.id) {
+                    let beats = replica.leads() || replica.leader() == Some(voter);
+                    let list = if beats { &mut fellows } else { &mut others };
+                    list.extend(lane.endpoint(voter.node(), replica.group));
+                }
+            }
+            lane.end_window(fellows, others);
+        }
+        let saving = self.iter().map(|group| group.saving_for(lane.now)).max();
+        let books = saving.filter(|_| lane.books > Books::Current).unwrap_or(Span::ZERO);
+        lane.examine(Examination {
+            writes: books.max(lane.disk_wait()),
+            is_store_stalled: lane.books >= Books::Overflowing,
+            is_returning: lane.is_catching_up() && !self.leads_any(),
+        });
     }
 
     /// Saves the fullest books first. That gives the largest runs, and staggers the work.
@@ -295,7 +318,7 @@ impl<D: Disk> Groups<D> {
         lane.unsaved_bytes = waiting + saving;
         // Quick checkpoints bound the backlog by themselves. Refusing entries then would only delay
         // commits, whose retries would feed the backlog.
-        let is_slow = self.iter().any(|group| group.is_slow_to_save(lane.now));
+        let is_slow = self.iter().any(|group| group.saving_for(lane.now) > timing::SAVING_SLOW);
         let passed = BACKLOGS.iter().find(|it| is_slow && lane.unsaved_bytes > it.0 * limit);
         lane.books = passed.map_or(Books::Current, |it| it.1).max(lane.log_backlog());
         let share = (waiting + saving) / self.hosted.len().max(1) as u64;

@@ -41,7 +41,7 @@ impl Lane {
     /// `sent` is the `earliest` in a frame. A refusal costs a round, and this warning nothing.
     #[inline]
     pub fn time_hop(&mut self, from: NodeId, sent: Timestamp, own: Interval) {
-        if own.earliest - sent > SLOW_HOP && self.is_in_our_region(from) {
+        if own.earliest - sent > SLOW_HOP && self.is_in_our_region(from) && !self.is_sick(from) {
             self.pause_haste(timing::HASTE_WARY);
         }
     }
@@ -58,7 +58,9 @@ impl Lane {
                 return None;
             }
             let group = sharding.group_of(leg.wallet);
-            let suits = |node| self.is_other_machine(node) && self.is_in_our_region(node);
+            let suits = |node| {
+                self.is_other_machine(node) && self.is_in_our_region(node) && !self.is_sick(node)
+            };
             if group != owner && self.routes.leader(group).is_some_and(|it| suits(it.node)) {
                 found = found.or(Some(group));
             }

@@ -93,8 +93,15 @@ impl Lags {
         Self { healthy, usual_round_trip, own_backlog, laggard_until: Monotonic::ZERO }
     }
 
-    pub fn hear(&mut self, round_trips: &mut RoundTrips, header: &Header, now: Monotonic) {
-        if let Some(sample) = round_trips.hear(header.echo, now) {
+    /// Returns the round trip that the frame shows, if any.
+    pub fn hear(
+        &mut self,
+        round_trips: &mut RoundTrips,
+        header: &Header,
+        now: Monotonic,
+    ) -> Option<Span> {
+        let sample = round_trips.hear(header.echo, now);
+        if let Some(sample) = sample {
             self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
         }
         if self.excess(round_trips.round_trip) > timing::YOUNG {
@@ -102,6 +109,7 @@ impl Lags {
         }
         round_trips.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);
         self.note(round_trips.round_trip + round_trips.backlog, now);
+        sample
     }
 
     /// `age` is that of the oldest entry which the lane has proposed and not yet committed.

@@ -7,15 +7,16 @@
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
 
-use meridian_model::{Endpoint, prefetch_end};
+use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 
+use super::health::Trips;
 use super::lag::{Lags, RoundTrips};
 use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
-use crate::wire::{self, BootId, Burden, Fitness, Header, Message, Sequence, Time};
+use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -45,7 +46,7 @@ struct Link {
     streak: u8,
     round_trips: RoundTrips,
     fitness: Fitness,
-    burden: Burden,
+    trips: Trips,
     /// Since when its frames have come without a gap, and said that it is fit.
     fit_since: Option<Monotonic>,
 }
@@ -118,7 +119,7 @@ impl Links {
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
             return false;
         }
-        (link.fitness, link.burden) = (header.fitness, header.burden);
+        link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
         } else if link.fit_since.is_none() || now - link.heard_at > timing::QUORUM {
@@ -129,7 +130,7 @@ impl Links {
             self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
-        self.lags.hear(&mut link.round_trips, header, now);
+        link.trips.hear(self.lags.hear(&mut link.round_trips, header, now), header.vitals);
         let current = header.from_boot == link.boot && header.to_boot == self.boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {
@@ -259,8 +260,14 @@ impl Links {
         }
     }
 
-    pub fn burden(&self, peer: Endpoint) -> Burden {
-        self.links.get(&peer).map_or_else(Burden::default, |link| link.burden)
+    /// Of a peer that has spoken lately.
+    pub fn trips(&self, peer: Endpoint, now: Monotonic) -> Option<&Trips> {
+        let link = self.links.get(&peer).filter(|link| now - link.heard_at < timing::LOYALTY)?;
+        Some(&link.trips)
+    }
+
+    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool) {
+        self.links.iter_mut().for_each(|(peer, link)| link.trips.end_window(is_far(peer.node)));
     }
 
     /// Returns how many frames, and bytes, it sent.
@@ -269,7 +276,7 @@ impl Links {
         now: Monotonic,
         time: Time,
         fitness: Fitness,
-        burden: Burden,
+        vitals: Vitals,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
         if now >= self.streams_at {
@@ -301,7 +308,7 @@ impl Links {
                 heard: link.heard.1,
                 time,
                 fitness,
-                burden,
+                vitals: Vitals { round_trip: link.trips.newest(), ..vitals },
                 echo,
                 backlog_ms,
                 has_sequel: link.streak == STREAM_FRAMES,

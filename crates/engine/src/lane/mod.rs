@@ -3,8 +3,8 @@
 mod counters;
 mod gate;
 mod haste;
+mod health;
 mod lag;
-mod lending;
 mod links;
 mod past;
 mod routes;
@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::batching::Batching;
 use crate::ports::{
-    Config, Damage, Effect, Incarnations, LogBatch, LogWrite, Note, Reading, Safeguard,
+    Config, Damage, Effect, Incarnations, Load, LogBatch, LogWrite, Note, Reading, Safeguard,
 };
 use crate::timing::{self, Profile};
 use crate::wire::{
@@ -27,8 +27,8 @@ use crate::wire::{
 };
 pub use counters::Counters;
 use gate::Gate;
-pub use lending::Effort;
-use lending::Lending;
+use health::Health;
+pub use health::{Examination, Trips};
 use links::Links;
 use past::Past;
 use routes::Routes;
@@ -97,7 +97,8 @@ pub struct Lane {
     /// The last lane on another machine whose frame had a reading.
     pub last_told_time: Option<Endpoint>,
     pub batching: Batching,
-    pub lending: Lending,
+    pub load: Load,
+    pub health: Health,
     /// Messages yet to be acted on, with their senders. Those from this lane skip the encoding.
     pub inbox: Vec<(Endpoint, Message)>,
     /// Pages that the safe time has just reached, on their way from their leaders to the bulk reads.
@@ -145,7 +146,8 @@ impl Lane {
             has_other_machines: true,
             last_told_time: None,
             batching: Batching::default(),
-            lending: Lending::new(config.limits.lend_above),
+            load: Load::default(),
+            health: Health::default(),
             inbox: Vec::new(),
             batch: LogBatch { number: 1, writes: vec![], sync: false },
             effects: vec![],
@@ -173,7 +175,7 @@ impl Lane {
         let is_behind = reading.interval.is_ok_and(|own| own.latest < self.past.proved());
         self.counters.clock_behind += u64::from(is_behind && !self.is_behind);
         self.is_behind = is_behind;
-        self.lending.measured = reading.load;
+        self.load = reading.load;
         self.batching.begin_turn(self.now, self.clock, reading.load);
         if let Ok(interval) = self.clock {
             assert!(interval.error_bound() <= meridian_time::ERROR_BOUND_MAX, "P4: {interval:?}");
@@ -199,7 +201,7 @@ impl Lane {
             proved: self.past.proved(),
         };
         let (frames, bytes) =
-            self.links.flush(self.now, time, self.fitness(), self.lending.burden(), effects);
+            self.links.flush(self.now, time, self.fitness(), self.health.vitals, effects);
         self.counters.frames_sent += frames;
         self.counters.frame_bytes_sent += bytes;
         effects.append(&mut self.effects);
@@ -236,6 +238,10 @@ impl Lane {
             Books::Current if self.now >= self.catching_up_until => Fitness::Fit,
             _ => Fitness::Strained,
         }
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.now < self.catching_up_until
     }
 
     /// Catching up fills the lane and the disk, for all its groups and not only the one.
@@ -330,6 +336,10 @@ impl Lane {
         let nodes = &self.config.topology.nodes;
         let mine = nodes[usize::from(self.config.me.node)].machine;
         nodes.get(usize::from(node)).map(|info| info.machine).filter(|&machine| machine != mine)
+    }
+
+    pub fn region_of(&self, node: NodeId) -> Option<u16> {
+        self.config.topology.nodes.get(usize::from(node)).map(|info| info.region)
     }
 
     #[inline]

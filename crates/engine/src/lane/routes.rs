@@ -215,8 +215,9 @@ impl Lane {
         let (topology, me) = (&self.config.topology, self.config.me.node);
         let nodes = topology.placement[group as usize].wanted.iter().copied();
         // Reversed, so that among equals a follower is chosen and the leader is spared.
-        let node =
-            nodes.rev().filter(|&node| self.is_in_our_region(node)).min_by_key(|&n| n != me)?;
+        let suits =
+            |&node: &NodeId| self.is_in_our_region(node) && (node == me || !self.is_sick(node));
+        let node = nodes.rev().filter(suits).min_by_key(|&node| node != me)?;
         let peer = topology.endpoint(node, group);
         let is_gone = self.links.was_pinged(peer) && self.links.watch(peer, self.now);
         (!is_gone).then_some(peer)

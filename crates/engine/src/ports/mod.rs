@@ -59,6 +59,8 @@ pub struct Load {
     pub node: Percent,
     /// What has lately come to each of the node's lanes, on average, in ordinary transfers.
     pub requests_per_s: u32,
+    /// Whether the lane's own work fills a core, or the node's all of its cores.
+    pub is_flat_out: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -84,8 +86,6 @@ pub struct Limits {
     pub unsaved_bytes: u64,
     /// Log bytes, over all the lane's groups, kept so that a replica can catch up without a copy.
     pub retained_bytes: u64,
-    /// Above this load a lane lends groups to followers that have less. `None` is never.
-    pub lend_above: Option<Percent>,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
 }
@@ -100,7 +100,6 @@ impl Default for Limits {
             requests: crate::sizes::REQUESTS_MAX,
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
-            lend_above: Some(60),
             wallets: u64::MAX,
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::{GroupId, NodeId, WalletId};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 use serde::Serialize;
 
 use super::{Damage, Percent};
@@ -65,6 +65,35 @@ pub struct Ruling {
     pub has_acted: bool,
 }
 
+/// Why a lane gives up its leads: the worst that it has been since it was last well.
+#[derive(Clone, Copy, Debug)]
+pub struct Sickness {
+    pub symptom: Symptom,
+    pub by: Span,
+    /// How late its peers were then.
+    pub peers: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Symptom {
+    Answers,
+    Writes,
+}
+
+impl fmt::Display for Sickness {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let (what, suspect) = match self.symptom {
+            Symptom::Answers => ("answers", "network or its CPU"),
+            Symptom::Writes => ("writes", "disk"),
+        };
+        let [by, peers] = [self.by, self.peers].map(|it| it.as_micros() / 1_000);
+        write!(
+            f,
+            "its {what} have been {by} ms late, and its peers' {peers} ms. Suspect its {suspect}"
+        )
+    }
+}
+
 #[derive(Clone, Debug, Serialize)]
 pub struct GroupStatus {
     pub group: GroupId,
@@ -86,7 +115,7 @@ pub struct GroupStatus {
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,
-    /// It leads only because the node that is first in line, though well, has too much to do.
+    /// It leads only because the node that is first in line, though up, is sick.
     pub on_loan: bool,
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
@@ -105,8 +134,9 @@ pub struct Status {
     /// The age of its oldest write that is not yet durable.
     pub disk_wait: Duration,
     pub requests_under_way: usize,
-    /// As it tells its peers.
     pub load: Percent,
+    #[serde(skip)]
+    pub sickness: Option<Sickness>,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,
     /// Running totals by name, the same names in the same order every time. Besides the paths

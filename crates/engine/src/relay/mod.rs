@@ -72,6 +72,8 @@ pub enum Signal {
     Found {
         through: NodeId,
     },
+    /// Its sender is [sick](crate::Sickness), and had better not relay.
+    Sick,
 }
 
 impl Signal {
@@ -108,6 +110,7 @@ struct Link {
     owed: Option<u32>,
     direct_until: u32,
     is_relay: bool,
+    sick_until: u32,
     detour: Option<NodeId>,
     /// The most relays that were left to a frame which wanted the link since the last seek. A seek
     /// gets no more, so those that seeks give rise to die out.
@@ -134,6 +137,8 @@ pub struct Router {
     ticks: u32,
     /// How many neighbours have been tried, so that each has its turn.
     tried: usize,
+    /// For the driver to set before each tick.
+    pub is_sick: bool,
 }
 
 impl Router {
@@ -167,16 +172,17 @@ impl Router {
         let relays = self.relays.get(usize::from(to)).copied().unwrap_or_default();
         // A relay that gives us its frames cannot pass them on itself.
         let relays = relays.map(|relay| relay.filter(|&relay| relay != last));
-        let first = |suits: fn(&Link) -> bool| {
+        let first = |suits: &dyn Fn(&Link) -> bool| {
             relays.into_iter().flatten().find(|&relay| self.known(relay).is_some_and(suits))
         };
         let own_works = self.known(to).is_some_and(Link::works);
-        match first(|link| !link.is_late) {
+        let well = first(&|link| !link.is_late && link.sick_until <= self.ticks);
+        match well.or_else(|| first(&|link| !link.is_late)) {
             _ if own_works && self.is_direct(to) => to,
             Some(relay) => relay,
             None if own_works || relays.contains(&None) => to,
-            None => first(|link| link.detour.is_some())
-                .or_else(|| first(|link| link.is_connected))
+            None => first(&|link| link.detour.is_some())
+                .or_else(|| first(&|link| link.is_connected))
                 .unwrap_or(to),
         }
     }
@@ -224,6 +230,10 @@ impl Router {
     pub fn hear(&mut self, neighbour: NodeId, from: NodeId, signal: Signal) -> Option<Errand> {
         match signal {
             Signal::Knock => None,
+            Signal::Sick => {
+                self.link(from).sick_until = self.ticks + HANG_UP_TICKS;
+                None
+            }
             Signal::Seek { through } => {
                 Some(self.signal(neighbour, from, RELAYS_MAX, Signal::Found { through }))
             }
@@ -259,6 +269,10 @@ impl Router {
             if (link.is_relay || link.detour.is_some()) && now % every == 1 {
                 link.wanted = RELAYS_MAX;
                 errands.push((peer, self.signal(peer, peer, 1, Signal::Knock)));
+            }
+            // A node is a relay for those that are its own relays, and for few others.
+            if self.is_sick && self.link(peer).is_relay && now % RETRY_TICKS == 0 {
+                errands.push((peer, self.signal(peer, peer, 1, Signal::Sick)));
             }
             let link = self.link(peer);
             if link.is_late && link.wanted > 0 && now >= link.seek_at {

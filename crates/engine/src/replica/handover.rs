@@ -1,5 +1,5 @@
 //! Giving the lead to a chosen peer: back to the node that is first in line, or away from one that
-//! is unfit or has too much to do. Raft's election still decides, so nothing here can do worse than
+//! is unfit or sick. Raft's election still decides, so nothing here can do worse than
 //! cost time.
 
 use meridian_model::{GroupId, NodeId};
@@ -8,12 +8,9 @@ use raft::StateRole;
 use raft::eraftpb::{Message, MessageType};
 
 use super::Replica;
-use crate::lane::{Books, Effort, Lane};
+use crate::lane::{Lane, Trips};
 use crate::timing;
-use crate::wire::{Burden, Fitness, LogEnd, ReplicaId};
-
-/// A voter that could lead, and what its lane last said of its load.
-type Candidate = (ReplicaId, Burden);
+use crate::wire::{Brief, Fitness, LogEnd, ReplicaId};
 
 /// The last that this replica began.
 pub struct Handover {
@@ -23,11 +20,15 @@ pub struct Handover {
     overdue_at: Monotonic,
 }
 
-/// A node that returns is given its groups one by one. Steps of the golden ratio spread any set of
-/// group numbers that a node is likely to hold, with no word among their leaders.
+/// In 65,536ths. Steps of the golden ratio spread any set of group numbers that a node is likely to
+/// hold, with no word among their leaders.
+fn fraction_of(group: GroupId) -> i64 {
+    (group.wrapping_mul(0x9E37_79B9) >> 16).into()
+}
+
+/// A node that returns is given its groups one by one.
 fn turn_in_spread(group: GroupId) -> Span {
-    let fraction = group.wrapping_mul(0x9E37_79B9);
-    Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * i64::from(fraction >> 16)) >> 16)
+    Span::from_nanos((timing::HANDBACK_SPREAD.as_nanos() * fraction_of(group)) >> 16)
 }
 
 /// A `MsgTimeoutNow` that lay in a socket through a pause is for a handover long called off. To stand
@@ -51,16 +52,10 @@ impl Replica {
     }
 
     /// The voter on `node`, if it is caught up and has been at least this fit for so long.
-    fn ready(&self, lane: &Lane, node: NodeId, least: Fitness, steady: Span) -> Option<Candidate> {
+    fn ready(&self, lane: &Lane, node: NodeId, least: Fitness, steady: Span) -> Option<ReplicaId> {
         let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
-        let peer = lane.endpoint(node, self.group)?;
-        let (fitness, fit_for) = lane.links.fitness(peer, lane.now);
-        // A peer does not know that it is slow to reach, unless we are the cause.
-        let is_laggard =
-            lane.links.lag(peer, lane.now) > lane.links.lags.usual() * 2 + timing::YOUNG;
-        let fitness = if is_laggard { fitness.min(Fitness::Strained) } else { fitness };
-        (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter))
-            .then(|| (voter, lane.links.burden(peer)))
+        let (fitness, fit_for) = lane.links.fitness(lane.endpoint(node, self.group)?, lane.now);
+        (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter)).then_some(voter)
     }
 
     /// The nodes that should hold the group, its preferred leader first.
@@ -68,61 +63,58 @@ impl Replica {
         &lane.config.topology.placement[self.group as usize].wanted
     }
 
-    /// Whether `node` is as well placed to lead as the first in line. From another region every
-    /// transfer would take a round trip longer, which no load is worth.
-    fn may_borrow(&self, lane: &Lane, node: NodeId) -> bool {
-        let region = |node: NodeId| lane.config.topology.nodes[usize::from(node)].region;
-        let line = self.line(lane);
-        line.contains(&node) && region(node) == region(line[0])
+    /// How much later transfers would be with the lead on `node` than with it here. Each takes a round
+    /// trip longer if the lead is away from its home region.
+    fn loss_by_moving(&self, lane: &Lane, node: NodeId) -> Option<Span> {
+        let trips = lane.links.trips(lane.endpoint(node, self.group)?, lane.now)?;
+        let distance = trips.distance()?;
+        let home = lane.region_of(self.line(lane)[0]);
+        let cost = |node, sick_by: Brief| {
+            Span::from(sick_by) + if lane.region_of(node) == home { Span::ZERO } else { distance }
+        };
+        Some(cost(node, trips.told.sick_by) - cost(self.id.node(), lane.health.vitals.sick_by))
     }
 
     /// Who should lead in our place, if anyone should and can.
-    pub fn successor(&self, lane: &Lane, effort: &Effort) -> Option<ReplicaId> {
+    pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
         let (me, line) = (self.id.node(), self.line(lane));
         let mut others = line.iter().copied().filter(|&node| node != me);
         let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
-        let best = if lane.must_give_up_leads() {
+        let loss = |node| self.loss_by_moving(lane, node).unwrap_or(Span::MAX);
+        let well = others.clone().filter(|&node| !lane.is_sick(node));
+        if lane.must_give_up_leads() {
             let strained = |node| self.ready(lane, node, Fitness::Strained, Span::ZERO);
-            others.clone().find_map(steady).or_else(|| others.find_map(strained))
-        } else if lane.books >= Books::Overflowing {
-            others.find_map(steady)
-        } else {
-            let (wait, lending) = (timing::STEADY + turn_in_spread(self.group), &lane.lending);
-            // Under load a group goes back only to the first in line, and at the pace that it left.
-            let is_due = |&(voter, burden): &Candidate| {
-                !self.may_borrow(lane, me)
-                    || lending.is_light_for(effort, burden)
-                    || voter.node() == line[0]
-                        && lending.is_rested(lane.now)
-                        && lane.now - effort.on_loan_at > timing::ROOMY
-                        && lending.has_room_for(effort, burden)
-            };
-            let ahead = line.iter().take_while(|&&node| node != me);
-            ahead.filter_map(|&node| self.ready(lane, node, Fitness::Fit, wait)).find(is_due)
-        };
-        best.map(|(voter, _)| voter)
+            return well.clone().find_map(steady).or_else(|| others.find_map(strained));
+        }
+        // One follower alone should not get them all.
+        let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;
+        let heirs = (0..).zip(well).filter(|_| lane.health.sickness.is_some());
+        let heirs =
+            heirs.filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
+        let relief = heirs.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
+
+        // Among those that stand in for the first in line, only the region matters.
+        let is_home = |node| lane.region_of(node) == lane.region_of(line[0]);
+        let is_better =
+            |node| node == line[0] || !line.contains(&me) || is_home(node) && !is_home(me);
+        let ahead = line.iter().copied().take_while(|&node| node != me);
+        let mut ahead = ahead.filter(|&node| is_better(node) && self.may_return_to(lane, node));
+        let wait = timing::STEADY + turn_in_spread(self.group);
+        relief.or_else(|| ahead.find_map(|node| self.ready(lane, node, Fitness::Fit, wait)))
     }
 
-    /// Whether nothing but load keeps the group from the first in line.
-    pub fn is_on_loan(&self, lane: &Lane, effort: &Effort) -> bool {
-        let first = self.ready(lane, self.line(lane)[0], Fitness::Fit, Span::ZERO);
-        self.may_borrow(lane, self.id.node())
-            && first.is_some_and(|(_, burden)| !lane.lending.has_room_for(effort, burden))
+    /// A sick node is better only than one in the wrong region. It must be better by far, since it
+    /// may measure the distance otherwise than we do, and would then hand the group back.
+    fn may_return_to(&self, lane: &Lane, node: NodeId) -> bool {
+        let trips = lane.endpoint(node, self.group).and_then(|it| lane.links.trips(it, lane.now));
+        let is_worth_it = |it: &Trips| Some(Span::from(it.told.sick_by) * 2) < it.distance();
+        !lane.is_sick(node) || trips.is_some_and(is_worth_it)
     }
 
-    /// The followers that could take the lead for a while. There are none while the group is new to
-    /// us, since its work is not yet known, or while its members are changing.
-    pub fn borrowers(&self, lane: &Lane) -> impl Iterator<Item = Candidate> {
-        let line = self.line(lane);
-        let is_at_rest = lane.now - self.led_since > timing::STEADY
-            && self.may_hand_over(lane)
-            && !self.raft.raft.has_pending_conf()
-            && self.members.learners.is_empty()
-            && self.members.voters.len() == line.len();
-        let others = line.iter().filter(move |&&node| is_at_rest && node != self.id.node());
-        others
-            .filter(|&&node| self.may_borrow(lane, node))
-            .filter_map(|&node| self.ready(lane, node, Fitness::Fit, timing::STEADY))
+    /// Whether nothing but its sickness keeps the group from the first in line.
+    pub fn is_on_loan(&self, lane: &Lane) -> bool {
+        let first = self.line(lane)[0];
+        first != self.id.node() && !self.may_return_to(lane, first)
     }
 
     /// Whether the last handover is long enough ago to try another.

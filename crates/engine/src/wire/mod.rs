@@ -11,9 +11,9 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Timestamp};
+use meridian_time::{Interval, Span, Timestamp};
 
-use crate::ports::{Incarnations, Percent, Serial};
+use crate::ports::{Incarnations, Serial};
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -33,7 +33,7 @@ pub struct Header {
     pub heard: Sequence,
     pub time: Time,
     pub fitness: Fitness,
-    pub burden: Burden,
+    pub vitals: Vitals,
     pub echo: Echo,
     /// How much longer than usual the sender's entries take to commit.
     pub backlog_ms: u16,
@@ -63,16 +63,38 @@ impl Echo {
     pub const NONE: u16 = 0;
 }
 
-/// How much a lane has to do: see `Lending`.
+/// How late a lane is: see `Health`.
 #[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Burden {
-    pub load: Percent,
-    /// What brings that load, for each second. Zero from a lane that neither lends nor borrows.
-    pub work: u32,
-    /// What the load would be if it led just the groups that placement gave it.
-    pub load_at_home: Percent,
-    /// It has lately had to lend a group.
-    pub is_wary: bool,
+pub struct Vitals {
+    /// To the receiver, as the sender has lately measured it.
+    pub round_trip: Brief,
+    pub answers: Brief,
+    pub writes: Brief,
+    /// The latest that it has been since it fell sick. Zero if it is well.
+    pub sick_by: Brief,
+}
+
+/// A span from zero to eight seconds, in eighths of a millisecond.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub struct Brief(u16);
+
+impl Brief {
+    pub const ZERO: Self = Self(0);
+    const MICROS: i64 = 125;
+}
+
+impl From<Span> for Brief {
+    fn from(span: Span) -> Self {
+        Self((span.as_micros() / Self::MICROS).clamp(0, u16::MAX.into()) as u16)
+    }
+}
+
+impl From<Brief> for Span {
+    fn from(brief: Brief) -> Self {
+        Self::from_micros(i64::from(brief.0) * Brief::MICROS)
+    }
 }
 
 /// Whether a lane should be handed a group to lead.
@@ -89,7 +111,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 65;
+    pub const BYTES: usize = 64;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -1,24 +1,28 @@
-//! How loaded each lane is, for the engine to choose its period and to compare with its peers'.
+//! How loaded each lane is, for the engine to choose its period and to judge its health.
 //!
 //! CPU time alone would make a starved machine look idle. So the time that the crew's threads spent
 //! waiting for a core counts too, and so does their part of what a hypervisor gave to other guests.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU32, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use meridian_engine::{Load, Percent};
 use parking_lot::Mutex;
 
-use crate::host::{Machine, Schedule, ThreadTime};
+use crate::host::{Machine, Schedule, ThreadTime, cpu_seconds};
 
 pub const PERIOD: Duration = Duration::from_millis(100);
 /// The kernel counts the machine's time in hundredths of a second, so several periods are pooled.
 const MACHINE_MEMORY: f64 = 0.7;
 const MACHINE_TICK: f64 = 0.01;
+/// Threads that sleep often lose a quarter of their time in waking, so a lane may be full well below 1.
+const LANE_FULL: f64 = 0.7;
+const CORES_FULL: f64 = 0.9;
 
 pub struct Gauge {
     loads: Vec<AtomicU16>,
+    flat_out: Vec<AtomicBool>,
     withheld: AtomicU16,
     node: AtomicU16,
     requests_per_s: AtomicU32,
@@ -27,6 +31,7 @@ pub struct Gauge {
     bulk_nanos: AtomicU64,
     /// How many lanes could run at once.
     width: f64,
+    cores: f64,
     tally: Mutex<Tally>,
 }
 
@@ -37,6 +42,8 @@ struct Tally {
     in_turns: Vec<f64>,
     threads: Vec<Schedule>,
     machine: Option<Machine>,
+    /// Of the whole process.
+    cpu_seconds: f64,
     /// Of the machine's recent time, in seconds.
     used: f64,
     stolen: f64,
@@ -58,12 +65,14 @@ impl Gauge {
         let (in_turns, machine) = (vec![0.0; lanes], Machine::watch());
         Self {
             loads: (0..lanes).map(|_| AtomicU16::new(0)).collect(),
+            flat_out: (0..lanes).map(|_| AtomicBool::new(false)).collect(),
             withheld: AtomicU16::new(0),
             node: AtomicU16::new(0),
             requests_per_s: AtomicU32::new(0),
             requests: AtomicUsize::new(0),
             bulk_nanos: AtomicU64::new(0),
             width: lanes.min(cores) as f64,
+            cores: cores as f64,
             tally: Mutex::new(Tally { in_turns, machine, ..Tally::default() }),
         }
     }
@@ -88,6 +97,7 @@ impl Gauge {
             withheld: self.withheld.load(Relaxed),
             node: self.node.load(Relaxed),
             requests_per_s: self.requests_per_s.load(Relaxed),
+            is_flat_out: self.flat_out[lane].load(Relaxed),
         }
     }
 
@@ -119,8 +129,19 @@ impl Gauge {
         for (load, share) in self.loads.iter().zip(shares) {
             load.store((100.0 * share / seconds).round() as Percent, Relaxed);
         }
+        let before = std::mem::replace(&mut tally.cpu_seconds, cpu_seconds());
+        let of_cores = (tally.cpu_seconds - before) / seconds / self.cores;
+        for (flag, in_turns) in self.flat_out.iter().zip(&tally.in_turns) {
+            flag.store(is_flat_out(in_turns / seconds, withheld, of_cores), Relaxed);
+        }
         tally.in_turns.fill(0.0);
     }
+}
+
+/// Whether a lane would be as late on any such machine. It takes the shares of the time that the lane
+/// spent in turns, that its threads were kept from a core, and that the process used of all its cores.
+pub fn is_flat_out(in_turns: f64, withheld: f64, of_cores: f64) -> bool {
+    in_turns * (1.0 - withheld) > LANE_FULL || of_cores > CORES_FULL
 }
 
 /// Each lane's part of the time that the crew `wanted` a core. Which lanes share a thread just now

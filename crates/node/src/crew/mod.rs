@@ -28,7 +28,7 @@ use tokio::sync::Notify;
 
 use crate::pace::{Pacer, SharedPeriod};
 use gauge::Gauge;
-pub use gauge::{PERIOD as GAUGING, share_out};
+pub use gauge::{PERIOD as GAUGING, is_flat_out, share_out};
 pub use plan::{Planner, SOCKETS, Worker};
 pub use relief::{Relief, choose as choose_relief};
 

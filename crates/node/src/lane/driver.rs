@@ -1,7 +1,7 @@
 //! A lane's turn: collect, read the clock, turn the engine, and carry out its effects.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Proof, Reading, Stored};
@@ -73,6 +73,8 @@ impl Work for Driver {
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         let wait = self.engine.turn(reading, inputs, &mut effects);
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
+        lane.is_sick.store(self.engine.is_sick(), Relaxed);
+        lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
         lanes.period.set(self.engine.period());
 
         if let Some(mut proof) = lane.proved_past.try_lock() {

@@ -12,7 +12,7 @@ mod payments;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicIsize, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 use std::time::{Duration, Instant};
 
 use meridian_engine::{Input, Proof, Status};
@@ -52,6 +52,9 @@ struct Lane {
     /// What may still come before the lane must be woken. See `Engine::room_in_batch`. It is zero from
     /// before the lane looks in its inbox until the turn ends, so no request is overlooked.
     room_in_batch: AtomicIsize,
+    /// As its engine last said.
+    is_sick: AtomicBool,
+    is_best_avoided: AtomicBool,
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<Proof>,
@@ -92,6 +95,14 @@ impl Lanes {
     /// The highest time that any of them knows to be past.
     pub fn proved_past(&self) -> Proof {
         self.lanes.iter().map(|lane| *lane.proved_past.lock()).max().unwrap_or_default()
+    }
+
+    pub fn is_any_sick(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.is_sick.load(Relaxed))
+    }
+
+    pub fn are_best_avoided(&self) -> bool {
+        self.lanes.iter().any(|lane| lane.is_best_avoided.load(Relaxed))
     }
 
     pub fn have_started(&self) -> bool {

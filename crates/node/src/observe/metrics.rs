@@ -7,8 +7,9 @@ use meridian_engine::{Damage, Role};
 use meridian_time::{ERROR_BOUND_MAX, Span};
 
 use super::Survey;
-use super::status::{cpu_seconds, resident_bytes};
+use super::status::resident_bytes;
 use crate::Node;
+use crate::host::cpu_seconds;
 use crate::lane::{BOUNDS_MICROS, Histogram};
 use crate::port::Ports;
 
@@ -156,10 +157,12 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     page.gauge("wallets_max", "How many it has memory for.", node.wallets_max);
     page.gauge("open_prepares", "Their undecided transfers.", prepares);
     let on_loan = led().filter(|group| group.on_loan).count();
+    page.gauge("groups_borrowed", "The groups that it leads for a sick node.", on_loan);
+    let sick_by = survey.sickness().map_or(0.0, |it| it.by.to_duration().as_secs_f64());
     page.gauge(
-        "groups_borrowed",
-        "The groups that it leads for a node with too much to do.",
-        on_loan,
+        "sick_by_seconds",
+        "How late it has been, if it is far later than its peers.",
+        sick_by,
     );
     let copies = || survey.groups().filter_map(|group| node.store.copy_progress(group.group));
     let missing: u64 = copies().map(|it| it.total_bytes.saturating_sub(it.bytes)).sum();

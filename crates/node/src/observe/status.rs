@@ -7,13 +7,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meridian_api::pb;
-use meridian_engine::{CopyProgress, Damage, GroupStatus, Role};
+use meridian_engine::{CopyProgress, Damage, GroupStatus, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
 use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
 
 use super::disk::DiskHealth;
+use crate::host::cpu_seconds;
 use crate::lane::{Latencies, Report};
 use crate::{LogOutput, Node};
 
@@ -87,6 +88,11 @@ impl Survey {
     /// Of the busiest lane.
     pub fn load(&self) -> u16 {
         self.lanes().map(|lane| lane.status.load).max().unwrap_or(0)
+    }
+
+    /// Of the lane that is worst off.
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.lanes().filter_map(|lane| lane.status.sickness).max_by_key(|it| it.by)
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.
@@ -244,6 +250,7 @@ impl Node {
             counters: counters.map(|(name, n)| (name.to_owned(), n)).chain(over_limit).collect(),
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
+            sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),
@@ -310,11 +317,6 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }
-}
-
-pub fn cpu_seconds() -> f64 {
-    let time = rustix::time::clock_gettime(rustix::time::ClockId::ProcessCPUTime);
-    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
 /// Zero where there is no `/proc`.

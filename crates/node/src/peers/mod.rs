@@ -64,6 +64,10 @@ pub trait Receiver: Send + Sync + 'static {
     fn frame(&self, from: Endpoint, lane: u16, frame: Bytes) -> bool;
     /// Serves a round of a copy of `group`. It is called on a thread of its own.
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
+
+    fn is_sick(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Default)]
@@ -309,6 +313,7 @@ impl Transport {
     async fn watch_links(self: Arc<Self>) {
         let mut known = Vec::new();
         loop {
+            self.router.lock().is_sick = self.receiver.is_sick();
             let errands = self.router.lock().tick();
             errands.into_iter().for_each(|(neighbour, errand)| self.perform(neighbour, errand));
             let detours = self.detours();

@@ -319,7 +319,8 @@ impl Stream for Exchange {
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
             let gather_micros =
                 self.caller.meters.lanes.period.get().client_pace().as_micros() as u32;
-            Poll::Ready(Some(Ok(pb::Answers { gather_micros, ..answers.take() })))
+            let sick = self.caller.meters.lanes.are_best_avoided();
+            Poll::Ready(Some(Ok(pb::Answers { gather_micros, sick, ..answers.take() })))
         } else if self.batches.is_none() && self.unanswered == 0 {
             Poll::Ready(None)
         } else {

@@ -109,7 +109,8 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
-        Ok(Response::new(self.node.recent_survey().await.routes()))
+        let routes = self.node.recent_survey().await.routes();
+        Ok(Response::new(pb::RoutesReply { sick: self.node.lanes.are_best_avoided(), ..routes }))
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {

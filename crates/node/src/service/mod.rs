@@ -132,8 +132,13 @@ impl Api {
         head.extensions.insert(Caller { role, place: place.clone(), queues, meters });
         let (body, buffers) = Inbound::new(body, place.clone(), is_stream);
         let response = self.routes.call(Request::from_parts(head, body));
+        let is_sick = self.meters.lanes.are_best_avoided();
         Either::Right(async move {
-            Ok(response.await?.map(|body| Outbound::new(body, place, is_stream, (charge, buffers))))
+            let mut response = response.await?;
+            if is_sick {
+                response.headers_mut().insert(meridian_api::SICK_HEADER, 1.into());
+            }
+            Ok(response.map(|body| Outbound::new(body, place, is_stream, (charge, buffers))))
         })
     }
 

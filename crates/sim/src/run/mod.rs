@@ -21,7 +21,9 @@ use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
-use crate::{Check, Fault, Options, Safeguard, Shape, Violation, World, oracle, run_timekeeping};
+use crate::{
+    Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
+};
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
 use dispatchers::Dispatchers;
@@ -97,7 +99,7 @@ pub struct Run {
     clients: Clients,
     workload: Workload,
     nemesis: Nemesis,
-    /// In every third seed, nodes are slowed as well, so that groups are lent amid the other faults.
+    /// In every third seed, nodes are slowed as well, so that sick ones give up their groups amid the other faults.
     /// It has dice of its own, and takes the place of no other fault or request.
     slowing: Option<Dice>,
     /// In every eighth, all time sources step once the storm is over.
@@ -214,9 +216,9 @@ impl Run {
     fn slow_a_node(&mut self) {
         let Some(dice) = &mut self.slowing else { return };
         let node = dice.below(self.world.node_ids().len()) as NodeId;
-        let (per_byte, length) = (dice.scaled(micros(20), millis(1)), dice.up_to(FAULT_LENGTH_MAX));
-        self.world.count("fault: slow processor");
-        self.world.inject(Fault::SlowCpu { node, per_byte, length });
+        let (by, length) = (dice.scaled(millis(10), millis(100)), dice.up_to(FAULT_LENGTH_MAX));
+        self.world.count("fault: late frames");
+        self.world.inject(Fault::Sick { node, sickness: Sickness::Late(by), length });
     }
 
     /// Returns the time over which the requests are spread.

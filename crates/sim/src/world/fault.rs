@@ -152,12 +152,6 @@ pub enum Fault {
         after: u32,
         length: Span,
     },
-    /// The node's lanes find themselves loaded, as if each byte of a frame took so long.
-    SlowCpu {
-        node: NodeId,
-        per_byte: Span,
-        length: Span,
-    },
     /// It takes the place of any sickness that the node has.
     Sick {
         node: NodeId,
@@ -347,9 +341,6 @@ impl World {
             Fault::FullDisk { node, length } => self.fill_disk(node, length),
             Fault::CrashInStore { node, after, length } => {
                 self.real_store(node).inspect(|store| store.crash_after(after, length));
-            }
-            Fault::SlowCpu { node, per_byte, length } => {
-                self.nodes[usize::from(node)].cpu_per_byte = (per_byte, now + length);
             }
             Fault::Sick { node, sickness, length } => {
                 self.nodes[usize::from(node)].ailment = Some(Ailment::new(sickness, now + length));

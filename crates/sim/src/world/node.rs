@@ -4,14 +4,14 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use meridian_engine::{
-    Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, Load, LogBatch, Proof, Status,
+    Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_store::{Job, Mark};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
-use super::cpu::{Core, Meter};
+use super::cpu::Core;
 use super::daemon::{Daemon, Write};
 use super::marks::Memory;
 use super::sickness::Ailment;
@@ -54,8 +54,6 @@ pub struct Node {
     /// What each write of its log takes on top, and until when.
     pub sync_lag: (Span, Timestamp),
     pub books_stuck_until: Timestamp,
-    /// What a byte costs its lanes, and until when. Otherwise it is nothing.
-    pub cpu_per_byte: (Span, Timestamp),
     pub core: Core,
     pub ailment: Option<Ailment>,
 }
@@ -95,7 +93,6 @@ pub struct Lane {
     wake: Timestamp,
     /// Turns in a row in which nothing came in or went out.
     idle_turns: u32,
-    meter: Meter,
     /// With hardware: it waits for its thread.
     pub(super) is_due: bool,
     pub(super) is_turning: bool,
@@ -134,7 +131,7 @@ impl World {
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
-            let (wake, meter) = (Timestamp::MAX, Meter::new(self.now));
+            let wake = Timestamp::MAX;
             let (inbox, unfinished) = (Vec::new(), Vec::new());
             Lane {
                 engine,
@@ -142,7 +139,6 @@ impl World {
                 unfinished,
                 wake,
                 idle_turns: 0,
-                meter,
                 is_due: false,
                 is_turning: false,
                 arrived: 0,
@@ -175,9 +171,6 @@ impl World {
     }
 
     pub(super) fn deliver(&mut self, to: Endpoint, input: Input<NodeBook>) {
-        if let Input::Frame { frame, .. } = &input {
-            self.lane(to).meter.bytes += frame.len();
-        }
         if self.shape.hardware.is_some() {
             return self.hand_to_lane(to, input);
         }
@@ -216,13 +209,10 @@ impl World {
         for effect in std::mem::take(&mut self.lane(me).unfinished) {
             self.carry_out(me, effect);
         }
-        let (now, (per_byte, until)) = (self.now, self.nodes[usize::from(me.node)].cpu_per_byte);
-        let load = self.lane(me).meter.read(now, if now < until { per_byte } else { Span::ZERO });
-        let usual = match self.shape.hardware {
+        let load = match self.shape.hardware {
             Some(_) => self.process(me.node).daemon.crew.load(me.lane),
             None => self.shape.load,
         };
-        let load = Load { wanted: load.max(usual.wanted), ..usual };
         let reading = self.read_clock(me.node, load);
         let words = self.status_before_words(me);
         let (lane, mut effects) = (self.lane(me), Vec::new());
@@ -303,7 +293,6 @@ impl World {
                 if direct {
                     self.direct_links.insert((me.node.min(to.node), me.node.max(to.node)));
                 }
-                self.lane(me).meter.bytes += frame.len();
                 self.send(me, to, frame, direct)
             }
             Effect::Persist(batch) => self.persist(me, batch),

@@ -245,10 +245,11 @@ impl<T> Dispatcher<T> {
             if link.is_due_a_probe(*now) {
                 dial(node, link);
             }
-            link.is_usable(*now) && Some(node) != pending.avoid
+            link.is_usable(*now) && !link.is_sick && Some(node) != pending.avoid
         });
+        let is_usable = |node| links[usize::from(node)].is_usable(*now);
         let node = best
-            .or(pending.avoid.filter(|&node| links[usize::from(node)].is_usable(*now)))
+            .or_else(|| self.routes.pick(pending.destination, is_usable))
             .unwrap_or_else(|| self.routes.last_resort(pending.destination, pending.failures));
         let link = &mut links[usize::from(node)];
         if link.state == State::Closed {
@@ -307,7 +308,8 @@ impl<T> Dispatcher<T> {
         }
         self.routes_asked_at = self.now;
         let in_use = (0..).zip(&mut self.links).filter(|(_, link)| {
-            link.state == State::Open && !link.is_silent() && link.sent_at > link.routes_asked_at
+            let is_of_interest = link.is_sick || link.sent_at > link.routes_asked_at;
+            link.state == State::Open && !link.is_silent() && is_of_interest
         });
         if let Some((node, link)) = in_use.min_by_key(|(_, link)| link.routes_asked_at)
             && self.now - link.routes_asked_at >= ROUTES_GAP_PER_NODE
@@ -328,10 +330,14 @@ impl<T> Dispatcher<T> {
                     wires.ask_routes(node);
                 }
             }
-            Event::Routes(hints) => self.routes.learn(&hints),
+            Event::Routes(hints) => {
+                self.link(node).is_sick = hints.sick;
+                self.routes.learn(&hints);
+            }
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {
                 self.link(node).heard(now);
+                self.link(node).is_sick = answers.sick;
                 self.link(node).gather =
                     Span::from_micros(answers.gather_micros.into()).min(GATHER_MAX);
                 let each = |tag, reply| self.answered(node, Key(tag), reply);

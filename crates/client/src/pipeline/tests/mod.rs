@@ -235,9 +235,11 @@ fn a_transfer_goes_to_its_leader_and_follows_it_when_it_moves() {
     assert_eq!(world.received(), [0, 0, 100]);
 
     let group = world.topology.sharding.group_of(world.wallet_led_by(2));
-    world.wires.hints = pb::RoutesReply { groups: vec![group], leaders: vec![1], terms: vec![5] };
+    world.wires.hints =
+        pb::RoutesReply { groups: vec![group], leaders: vec![1], terms: vec![5], sick: false };
     world.run(700, || vec![item.clone()]);
-    world.wires.hints = pb::RoutesReply { groups: vec![group], leaders: vec![0], terms: vec![4] };
+    world.wires.hints =
+        pb::RoutesReply { groups: vec![group], leaders: vec![0], terms: vec![4], sick: false };
     let before = world.received();
     world.run(2_000, || vec![item.clone()]);
     assert_eq!(world.received(), [0, before[1] + 2_000, before[2]], "an older hint is ignored");
@@ -268,7 +270,8 @@ fn reads_leave_a_region_that_answers_its_caller_but_is_cut_off_and_come_back_wit
     let lead = |world: &mut World, place: usize, term| {
         let groups: Vec<_> = (0..topology.sharding.groups).collect();
         let leaders = topology.placement.iter().map(|it| it.wanted[place].into()).collect();
-        world.wires.hints = pb::RoutesReply { terms: vec![term; groups.len()], groups, leaders };
+        world.wires.hints =
+            pb::RoutesReply { terms: vec![term; groups.len()], groups, leaders, sick: false };
         world.run(2_000, || vec![read.clone()]);
         let before = world.received();
         world.run(100, || vec![read.clone()]);
@@ -327,6 +330,28 @@ fn batches_gather_for_as_long_as_a_node_asks_within_a_limit() {
         }
         assert_eq!(world.wires.batches - before, batches);
     }
+}
+
+#[test]
+fn a_sick_node_is_asked_only_if_no_other_can_be_and_until_its_routes_say_that_it_is_well() {
+    let mut world = World::new();
+    let says_so =
+        || (0, Event::Answers(Box::new(pb::Answers { sick: true, ..Default::default() })));
+    world.submit(world.transfer_to(0));
+    world.wires.events.push(says_so());
+    world.submit(world.transfer_to(0));
+    assert_eq!((world.received()[0], world.done.len()), (1, 2));
+
+    let elsewhere = world.transfer_to(1);
+    world.run(1_500, || vec![elsewhere.clone()]);
+    world.submit(world.transfer_to(0));
+    assert_eq!(world.received()[0], 2);
+
+    (1..3).for_each(|node| world.set(node, Mood::Dead));
+    world.wires.events.push(says_so());
+    world.submit(world.transfer_to(0));
+    world.run(20, Vec::new);
+    assert_eq!(world.received()[0], 3);
 }
 
 #[test]

@@ -76,7 +76,7 @@ impl Scene {
         self.lane.links.greet(peer, self.lane.now);
         let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
         let header = Header {
-            burden: Default::default(),
+            vitals: Default::default(),
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,

@@ -141,6 +141,7 @@ impl World {
             self.happen_in(node, self.now + took, Inside::Request { lane, caller, request, time });
         }
         let gather_micros = self.period(node).client_pace().as_micros() as u32;
+        let sick = self.is_best_avoided(node);
         for (stream, replies) in work.replies {
             let (mut replies, mut answers) =
                 (replies.into_iter().peekable(), AnswersBuilder::default());
@@ -149,7 +150,7 @@ impl World {
                     answers.push(tag, reply);
                 }
                 took += costs.packet + costs.batch;
-                let answers = Box::new(pb::Answers { gather_micros, ..answers.take() });
+                let answers = Box::new(pb::Answers { gather_micros, sick, ..answers.take() });
                 self.send_to_client(stream, Event::Answers(answers), took);
                 if replies.peek().is_none() {
                     break;
@@ -177,13 +178,18 @@ impl World {
             let known = &mut newest[replica.group as usize];
             *known = replica.leader.map(|leader| (leader, replica.term)).or(*known);
         }
-        let mut routes = pb::RoutesReply::default();
+        let mut routes = pb::RoutesReply { sick: self.is_best_avoided(node), ..Default::default() };
         for (group, (leader, term)) in (0..).zip(newest).filter_map(|(id, it)| Some((id, it?))) {
             routes.groups.push(group);
             routes.leaders.push(leader.into());
             routes.terms.push(term);
         }
         routes
+    }
+
+    fn is_best_avoided(&self, node: NodeId) -> bool {
+        let process = self.nodes[usize::from(node)].process.iter();
+        process.flat_map(|it| &it.lanes).any(|lane| lane.engine.is_best_avoided())
     }
 
     fn send_to_client(&mut self, stream: Stream, event: Event, after: Span) {

@@ -20,6 +20,7 @@ pub struct Crew {
     relief: Option<Relief>,
     /// How many lanes could run at once.
     width: u16,
+    cores: u16,
     pub(super) period: Period,
     weighing: Usage,
     gauging: Usage,
@@ -35,6 +36,8 @@ struct Usage {
     in_turns: Vec<Span>,
     running: Span,
     waiting: Span,
+    /// By all the threads of the process.
+    used: Span,
     in_sockets: Span,
     /// Of the sockets' thread.
     in_rounds: Span,
@@ -63,6 +66,7 @@ impl Crew {
             workers: vec![SOCKETS; lanes.into()],
             weighing: Usage::new(now, lanes),
             width: lanes.min(cores),
+            cores,
             gauging: Usage::new(now, lanes),
             loads: vec![Load::default(); lanes.into()],
             ..Self::default()
@@ -89,6 +93,10 @@ impl Crew {
                 None => usage.in_sockets += took,
             }
         }
+    }
+
+    pub(super) fn count_use(&mut self, took: Span) {
+        self.gauging.used += took;
     }
 
     pub(super) fn count_round(&mut self, took: Span) {
@@ -121,15 +129,24 @@ impl Crew {
         let (running, wanted) =
             (in_seconds(usage.running), in_seconds(usage.running + usage.waiting));
         let percent = |share: f64| (100.0 * share).round() as Percent;
+        let withheld = (wanted - running) / wanted.max(f64::EPSILON);
+        let of_cores = in_seconds(usage.used) / seconds / f64::from(self.cores);
         let of_node = Load {
             wanted: 0,
-            withheld: percent((wanted - running) / wanted.max(f64::EPSILON)),
+            is_flat_out: false,
+            withheld: percent(withheld),
             node: percent(wanted / seconds),
             requests_per_s: (usage.requests as f64 / self.loads.len() as f64 / seconds) as u32,
         };
         let in_turns = Vec::from_iter(usage.in_turns.iter().copied().map(in_seconds));
         let shares = policy::share_out(wanted, running, &in_turns, self.width.into());
-        self.loads = shares.map(|it| Load { wanted: percent(it / seconds), ..of_node }).collect();
+        self.loads = (shares.zip(&in_turns))
+            .map(|(share, own)| Load {
+                wanted: percent(share / seconds),
+                is_flat_out: policy::is_flat_out(own / seconds, withheld, of_cores),
+                ..of_node
+            })
+            .collect();
     }
 }
 

@@ -268,6 +268,9 @@ impl World {
                 Thread::Client(client) => self.run_client(client, waking),
             };
             self.thread(thread).busy += took;
+            if let Some(node) = thread.node().filter(|&node| self.is_up(node)) {
+                self.daemon(node).crew.count_use(took);
+            }
             self.scheduler.hosts.entry(host).or_default().in_use += 1;
             let hiccup = self.scheduler.hiccups.iter().find(|it| it.0.contains(&self.now));
             let factor = hiccup.filter(|_| thread.node().is_some()).map_or(1.0, |it| it.1);

@@ -277,6 +277,7 @@ impl World {
         let (now, process) = (self.now, self.process(node));
         let next = (now + LINK_TICK).max(process.paused_until);
         let peers = &mut process.daemon.peers;
+        peers.router.is_sick = process.lanes.iter().any(|lane| lane.engine.is_sick());
         for (peer, errand) in peers.router.tick() {
             peers.perform((node, peer), errand, now);
         }

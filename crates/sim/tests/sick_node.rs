@@ -1,0 +1,182 @@
+//! One node is half broken, and payments go on. They are judged while the fault lasts.
+
+use meridian_bench::{Config, Load, Mix, Report, Workload};
+use meridian_engine::Symptom;
+use meridian_model::NodeId;
+use meridian_sim::Sickness::{Crowded, Late, Lossy};
+use meridian_sim::{Costs, Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, World};
+use meridian_time::Span;
+
+const SECOND: Span = Span::from_secs(1);
+const LATE: Sickness = Late(Span::from_millis(20));
+
+fn sick(node: NodeId, sickness: Sickness, seconds: i64) -> Fault {
+    Fault::Sick { node, sickness, length: SECOND * seconds }
+}
+
+fn shape(nodes: u16, regions: u16) -> Shape {
+    let (groups, clock_width) = (2 * u32::from(nodes), Span::from_micros(250));
+    Shape { nodes, regions, groups, clock_width, real_store: false, ..Shape::default() }
+}
+
+/// Work is dear, so that 5,000 a second load the nodes as a high rate would. Faults strike after 2 s.
+fn under_load(shape: Shape, mix: Mix, faults: impl IntoIterator<Item = Fault>) -> Report {
+    let costs = Costs { message: Span::from_micros(10), ..Costs::default() };
+    let direct_peers = if shape.nodes > 8 { 4 } else { 8 };
+    let hardware = Some(Hardware { costs, direct_peers, ..Hardware::default() });
+    let config = Config { warmup: Default::default(), ..Config::new(Load::Workload(mix)) };
+    let mut run = LoadRun::new(Shape { hardware, ..shape }, config, 1);
+    run.faults.extend(faults.into_iter().map(|fault| (SECOND * 2, fault)));
+    let report = run.run().unwrap();
+    assert_eq!(report.violations, 0, "{report}");
+    report
+}
+
+fn peak(seconds: f64) -> Mix {
+    Mix::new(Workload::Peak, 20_000, 5_000.0, seconds)
+}
+
+fn has_moved_a_lead(report: &Report) -> bool {
+    report.servers.counters_per_s["handovers"] > 0.0
+}
+
+fn is_done_without(shape: Shape, sickness: Sickness) {
+    let report = under_load(shape, peak(11.0), [sick(0, sickness, 100)]);
+    assert_eq!(report.missed, 0, "{report}");
+    let seconds = &report.timeline[..11];
+    let transfers = Vec::from_iter(seconds.iter().map(|it| it.p99_ms.unwrap()));
+    let reads = Vec::from_iter(seconds.iter().map(|it| it.read_p99_ms.unwrap()));
+    assert!(transfers[2].max(transfers[3]) > 2.0 * transfers[1], "it must hurt: {transfers:?}");
+    for p99s in [transfers, reads] {
+        assert!(p99s[7..].iter().all(|&p99| p99 <= 2.0 * p99s[1]), "{sickness:?}: {p99s:?}");
+    }
+}
+
+#[test]
+fn a_node_that_loses_packets_costs_little_after_five_seconds() {
+    is_done_without(shape(3, 1), Lossy(5));
+    is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Lossy(5));
+}
+
+#[test]
+fn nor_does_one_whose_frames_are_late() {
+    is_done_without(shape(3, 1), LATE);
+    is_done_without(Shape { groups: 1, ..shape(3, 1) }, LATE);
+}
+
+#[test]
+fn nor_does_one_that_is_starved() {
+    is_done_without(shape(3, 1), Crowded(5));
+    is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Crowded(5));
+}
+
+/// These nodes reach most others through the grid.
+#[test]
+fn nor_is_it_a_relay() {
+    is_done_without(shape(16, 1), LATE);
+}
+
+/// Each fault ends within the run, and not all notice that at the same moment.
+#[test]
+fn no_lead_moves_when_all_are_slow_alike() {
+    for sickness in [LATE, Lossy(5), Crowded(2)] {
+        let faults = (0..4).map(|node| sick(node, sickness, 4));
+        assert!(!has_moved_a_lead(&under_load(shape(4, 1), peak(12.0), faults)), "{sickness:?}");
+    }
+}
+
+#[test]
+fn a_hot_group_stays_among_equals_however_late_its_load_makes_it() {
+    let mix = Mix::new(Workload::HotDebit, 20_000, 40_000.0, 3.0);
+    let report = under_load(shape(6, 1), mix, []);
+    assert!(report.transfer_ms.p50.is_none_or(|it| it > 50.0), "it must be late: {report}");
+    assert!(!has_moved_a_lead(&report));
+}
+
+struct Stage(World);
+
+impl Stage {
+    fn new(shape: Shape) -> Self {
+        let mut stage = Self(World::new(shape, 1, Options::default()));
+        stage.run(10);
+        assert_eq!(stage.0.unsettled(), None);
+        stage
+    }
+
+    fn run(&mut self, seconds: i64) {
+        self.0.run_for(SECOND * seconds).unwrap();
+    }
+
+    fn led_by(&self, node: NodeId) -> usize {
+        let groups = 0..self.0.topology().sharding.groups;
+        groups.filter(|&group| self.0.leader_of(group) == Some(node)).count()
+    }
+
+    fn symptoms(&self) -> Vec<(NodeId, Symptom)> {
+        let of =
+            |node| self.0.lanes_of(node).filter_map(move |it| Some((node, it.sickness?.symptom)));
+        self.0.node_ids().flat_map(of).collect()
+    }
+
+    fn seconds_until_settled(&mut self) -> usize {
+        let is_over = |_: &usize| {
+            self.run(1);
+            self.0.unsettled().is_none()
+        };
+        (1..90).find(is_over).expect("its groups come back")
+    }
+}
+
+#[test]
+fn only_the_sick_node_is_named_and_each_relapse_keeps_it_out_for_longer() {
+    let mut stage = Stage::new(shape(5, 1));
+    let absences = [(); 3].map(|()| {
+        stage.0.inject(sick(0, LATE, 3));
+        stage.run(3);
+        assert_eq!((stage.symptoms(), stage.led_by(0)), (vec![(0, Symptom::Answers)], 0));
+        stage.seconds_until_settled()
+    });
+    assert!(absences[0] < 20 && absences[1] > 30 && absences[2] > 60, "{absences:?}");
+    assert_eq!(stage.0.coverage()["fell_sick"], 3);
+}
+
+#[test]
+fn a_restart_ends_a_probation_and_one_pause_begins_none() {
+    let mut stage = Stage::new(shape(3, 1));
+    stage.0.inject(sick(0, LATE, 3));
+    stage.run(3);
+    stage.0.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND });
+    assert!(stage.seconds_until_settled() <= 8);
+    for millis in [100, 300, 3_000] {
+        stage.run(6);
+        stage.0.inject(Fault::Pause { node: 0, length: Span::from_millis(millis) });
+        stage.run(4);
+        assert_eq!(stage.symptoms(), [], "after {millis} ms");
+    }
+}
+
+#[test]
+fn a_lead_leaves_its_region_only_if_that_is_better_than_staying_and_comes_home() {
+    let mut stage = Stage::new(Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) });
+    stage.0.inject(sick(0, LATE, 100));
+    stage.run(5);
+    assert_eq!((stage.symptoms(), stage.led_by(0)), (vec![(0, Symptom::Answers)], 2));
+    stage.0.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND });
+    assert!(stage.seconds_until_settled() <= 9);
+
+    stage.0.inject(sick(0, Late(Span::from_millis(120)), 10));
+    stage.run(5);
+    assert_eq!(stage.led_by(0), 0);
+    stage.seconds_until_settled();
+}
+
+/// Round trips seem to take no time meanwhile, and the usual ones would then seem late for minutes.
+#[test]
+fn a_counter_that_stalls_or_leaps_does_not_make_another_region_seem_near() {
+    let mut stage = Stage::new(Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) });
+    stage.0.inject(Fault::Stall { node: 0, length: SECOND * 3 });
+    stage.run(4);
+    stage.0.inject(Fault::Drift { node: 0, ppb: -500_000_000, length: SECOND });
+    stage.run(25);
+    assert_eq!((stage.symptoms(), stage.0.unsettled()), (vec![], None));
+}
