@@ -16,6 +16,7 @@ last mends are in no model. The next step should be a design and not another pat
 - The clock now has [one rule, with a model](two-bounds.md). No reviewer has attacked it yet.
 
 ## Other things
+- A node whose counter jumps while only one other machine hears it waits for up to 1.4 s, where it [used not to](two-bounds.md#what-it-costs). A second vote by way of that machine would end the wait.
 - Two nodes that sleep across a step of all sources, and wake at the same moment, serve the old time until their masters answer. The promises leave that outside, but each could tell that it had slept.
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,

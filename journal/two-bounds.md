@@ -34,7 +34,8 @@ Its ticks are too coarse for one rule, which rests on reasoning: a late reading 
 
 ## What it costs
 - A counter that jumps far needs a round trip to two other machines. With only one in reach, its node waits for as long as the jump, up to 1.4 s, where its own callers used not to wait.
-  Serving at once on one machine's word is the very case of the frozen peer.
+  Serving at once on one machine's word is the very case of the frozen peer, in which the old code answered too low:
+  `a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_the_step` fails on it.
 - After a reboot, a node that finds only one other machine may wait 1.4 s too.
 - After a restart or a refusal a lane waits for a thousandth of that time, since its counter may have been slow.
 
