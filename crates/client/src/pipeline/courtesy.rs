@@ -2,7 +2,8 @@
 //!
 //! After a surge there may be millions. Sent as fast as the nodes take them, they keep every queue
 //! full, and new items are slow or refused for as long as the backlog lasts. So the backlog gets
-//! only the room that leaves first tries quick, unless it would then miss its deadlines.
+//! only the room that leaves first tries quick, but a tenth of theirs unless they are being refused,
+//! and in any case what its deadlines need.
 
 use std::collections::VecDeque;
 
@@ -15,6 +16,7 @@ const QUICK: Span = Span::from_millis(12);
 /// What first tries usually take is the best second of this many.
 const SECONDS_REMEMBERED: usize = 16;
 const ALLOWED_MIN: usize = 64;
+const LEAST_SHARE: i64 = 10;
 
 #[derive(Clone, Copy, Default)]
 struct Tally {
@@ -83,10 +85,13 @@ impl Courtesy {
         let most_out = std::mem::take(&mut self.most_out);
         let bearable = QUICK.max(self.usual + Span::from_nanos(self.usual.as_nanos() / 4));
         let is_slow = answered.mean().is_some_and(|mean| mean > bearable);
-        if std::mem::take(&mut self.any_refused) || is_slow {
-            // By Little's law.
+        let any_refused = std::mem::take(&mut self.any_refused);
+        if any_refused || is_slow {
+            // Both by Little's law.
+            let first_tries_out = answered.total.as_nanos() / period.as_nanos();
+            let share = if any_refused { 0 } else { first_tries_out / LEAST_SHARE };
             let due = due_per_s * answered.mean().unwrap_or(period).as_micros() / 1_000_000;
-            let least = ALLOWED_MIN.max(due as usize);
+            let least = ALLOWED_MIN.max(due.max(share) as usize);
             self.allowed = (self.allowed.min(most_out) * 3 / 4).max(least);
         } else if let Some(mean) = answered.mean().filter(|_| most_out >= self.allowed) {
             let room = (bearable - mean).as_nanos() * self.allowed as i64 / bearable.as_nanos();

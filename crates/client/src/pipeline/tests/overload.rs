@@ -103,3 +103,18 @@ fn a_job_that_keeps_its_backlog_full_misses_nothing() {
     assert!(world.done.len() >= 2_400_000, "{} were served", world.done.len());
     world.slowest_success();
 }
+
+/// As after the loss of a node: first tries stay slower than they were, but nothing is refused.
+#[test]
+fn a_backlog_does_not_wait_for_first_tries_to_be_as_quick_as_they_were() {
+    let mut world = World::new();
+    let load = vec![world.transfer_to(0); 200];
+    world.run(1_100, || load.clone());
+    world.set_all(overloaded(50));
+    world.run(100, || load.clone());
+    world.set_all(Mood::Healthy);
+    world.on_the_way.resize_with(20, Vec::new);
+    world.run(2_000, || load.clone());
+    assert!(world.dispatcher.len() < 5_000, "{} are left", world.dispatcher.len());
+    world.slowest_success();
+}
