@@ -4,7 +4,9 @@
 //! old disk, and an empty disk is the oldest of all. The replica is *recovering* until it has a term and a *bar*. From then on it
 //! acts as if its vote in that term were spent, and its log as long as the bar. It gets them from:
 //!
-//! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too;
+//! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too.
+//!   Of five replicas another may be bad as well, and not always the same. So there each must report
+//!   twice from one life, with a moment in between that is common to all;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
 //! - or an operator, who can excuse it from hearing some voters: see `words`.
 //!
@@ -22,8 +24,10 @@ use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 /// Present from a start until the replica's log has reached the bar.
 #[derive(Default)]
 pub struct Rejoin {
-    /// The newest from each peer. All were made after this start, so any mix of them is a round.
+    /// The newest from each peer. All were made after this start.
     reports: Vec<Report>,
+    /// Our first round of polls since each of them has been heard from its present life.
+    steady_since: u64,
     /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
     newest: Members,
     /// The nodes that have answered in this round of the search for the group, and the rounds before.
@@ -64,6 +68,7 @@ impl Replica {
     pub(super) fn unheard(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
+        nodes.extend(self.unconfirmed(lane, rejoin));
         if self.may_have_moved(lane, rejoin) {
             nodes.extend(self.unsearched(lane, rejoin));
         }
@@ -78,6 +83,21 @@ impl Replica {
         let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
         let silent = rejoin.members(&self.members).voters.iter().filter(|&&it| !has_reported(it));
         silent.map(|voter| voter.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// The voters whose reports may be from before another voter's start. One of them may have caught up
+    /// since, and so have left room for that other to come back on an old disk.
+    fn unconfirmed(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
+        let rounds = rejoin.steady_since..=self.round;
+        let is_early =
+            |it: &&Report| self.allows_two_bad_disks(lane) && !rounds.contains(&it.round);
+        let early = rejoin.binding(&self.members).filter(is_early);
+        early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// Otherwise either ours is good, and any bar will do, or all the others are.
+    fn allows_two_bad_disks(&self, lane: &Lane) -> bool {
+        self.line(lane).len() > 3
     }
 
     /// The nodes that the group may have moved to, and that have yet to answer in this round.
@@ -199,7 +219,13 @@ impl Replica {
             rejoin.newest = report.members.clone();
         }
         self.count_answer(lane, report.from.node(), &report.wanted);
+        let needs_one_moment = self.allows_two_bad_disks(lane);
         if let Some(rejoin) = &mut self.rejoin {
+            let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
+            if needs_one_moment && !rejoin.reports.iter().any(is_alike) {
+                self.round += 1;
+                rejoin.steady_since = self.round;
+            }
             rejoin.reports.retain(|earlier| earlier.from.node() != report.from.node());
             rejoin.reports.push(report);
         }

@@ -100,3 +100,20 @@ fn members_that_were_reported_are_not_forgotten_when_the_reporter_forgets() {
     [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
     assert_eq!(scene.replica.waiting_for(&scene.lane), [LEARNER.node()]);
 }
+
+/// B may have caught up since its report, and C have gone back only then.
+#[test]
+fn of_five_voters_all_report_again_once_one_has_restarted() {
+    let others = [B, C, founder(3), founder(4)];
+    let mut scene = Scene::wanted_on(&[0, 1, 2, 3, 4], &[[ME].as_slice(), &others].concat(), &[]);
+    let hear = |scene: &mut Scene, voter, life| {
+        scene.hear(Report { life, ..scene.report(voter, BASE.term, BASE) });
+    };
+    others.into_iter().for_each(|voter| hear(&mut scene, voter, 0));
+    for (voter, life) in [(B, 0), (C, 1), (C, 1), (others[2], 0), (others[3], 0)] {
+        hear(&mut scene, voter, life);
+    }
+    assert_eq!(scene.replica.waiting_for(&scene.lane), [1]);
+    hear(&mut scene, B, 0);
+    assert!(scene.replica.has_rejoined());
+}
