@@ -51,7 +51,9 @@ impl Replica {
         // A node that is unfit would only hand the group on, so it lets others try first.
         let fit = lane.fitness() > Fitness::Unfit && !lane.is_disk_stalled() || orphaned;
         let log = &self.raft.raft.raft_log;
-        let current = self.has_rejoined() && self.applied.index == log.committed;
+        // A sole voter is elected at once, and Raft takes a new leader's log to be on its disk.
+        let is_saved = log.persisted == log.last_index();
+        let current = self.has_rejoined() && self.applied.index == log.committed && is_saved;
         let misses_leader = self.misses_leader(lane);
         let is_due = misses_leader || lane.now >= self.election_at && !self.awaits_votes(lane);
         let campaigns = is_due && fit && current && self.may_stand(lane);

@@ -390,3 +390,22 @@ fn a_repeated_write_off_does_not_outlast_the_refill() -> Ending {
     assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
     story.end(&[])
 }
+
+/// It needs no vote, so nothing else makes it wait for its disk. The transfer is only in its memory.
+#[test]
+fn a_sole_survivor_leads_only_once_its_log_is_saved() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, other, survivor] = story.nodes();
+    story.then(Fault::SlowDisk { node: survivor, length: secs(12) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(BRIEFLY)?;
+    for node in [leader, other] {
+        story.then(Fault::Crash { node, loss: Loss::Everything, length: Span::MAX });
+    }
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &[leader, other])?);
+    story.wait(secs(8))?;
+    assert_eq!(story.replica(survivor).unwrap().leader, Some(survivor));
+    [leader, other].into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
