@@ -253,11 +253,12 @@ impl Survey<'_> {
         (0..self.cluster.groups).map(end).collect()
     }
 
-    /// A group with a replica whose log is short of `log_ends`, in words.
+    /// A group with a replica whose disk is short of `log_ends`, in words. A power cut would take
+    /// back a move or a catching up that it has only in memory.
     fn laggard(&self, log_ends: &[u64]) -> Option<String> {
         let (group, _) = (0..).zip(log_ends).find(|&(group, &end)| {
             let mut wanted = self.topology.placement[group as usize].wanted.iter();
-            wanted.any(|&node| self.replica(node, group).is_none_or(|it| it.last_index < end))
+            wanted.any(|&node| self.replica(node, group).is_none_or(|it| it.saved_index < end))
         })?;
         Some(format!("a replica is behind in {}", self.describe(group)))
     }

@@ -36,6 +36,20 @@ fn a_load_misses_nothing_while_one_disk_is_slow_and_then_hangs() {
     cluster.fleet.wait_for(Goal::Settled).unwrap();
 }
 
+/// Otherwise a power cut could make a voter miss a move that the operator was told had ended.
+#[test]
+fn a_group_is_not_whole_while_a_replica_has_a_commit_only_in_memory() {
+    let cluster = Cluster::start();
+    cluster.open(2, 5);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    cluster.run("fault node2 hang-disk").succeeds();
+    cluster.run("transfer --id 1 1:-1 2:1").succeeds();
+    // For its first second a disk does not count as hung.
+    cluster.run("status --wait whole --timeout-s 1").fails(1, "node2");
+    cluster.run("fault node2 heal").succeeds();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
 /// What it had applied was never on its disk.
 #[test]
 fn a_node_that_is_killed_while_its_disk_hangs_loses_nothing() {

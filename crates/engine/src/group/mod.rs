@@ -409,6 +409,7 @@ impl<B: Book> Group<B> {
             term: replica.term(),
             last_index: replica.log_end().index,
             applied_index: replica.applied.index,
+            saved_index: replica.saved_index(),
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
             waiting_for: replica.waiting_for(lane),

@@ -102,6 +102,8 @@ pub struct GroupStatus {
     pub term: u64,
     pub last_index: u64,
     pub applied_index: u64,
+    /// How far its log is on its own disk. It may have applied more.
+    pub saved_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some

@@ -250,6 +250,10 @@ impl Replica {
         LogEnd { term: log.last_term(), index: log.last_index() }
     }
 
+    pub fn saved_index(&self) -> u64 {
+        self.raft.raft.raft_log.persisted
+    }
+
     pub fn log(&self) -> &Log {
         self.raft.store()
     }

@@ -300,6 +300,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         term: group.term,
         last_index: group.last_index,
         applied_index: group.applied_index,
+        saved_index: group.saved_index,
         voters: widen(&group.voters),
         learners: widen(&group.learners),
         waiting_for: widen(&group.waiting_for),
