@@ -6,13 +6,13 @@ No case here is known to lose data or give a wrong answer.
 ## The reviews have not converged
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
-| [Replication](reviews-of-replication.md) | 6 | 5, 2, 0, 2, 3, 1 | Since the fourth: a truthful write-off that was believed for too long, or went by an old answer. |
+| [Replication](reviews-of-replication.md) | 7 | 5, 2, 0, 2, 3, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh: the moment at which a bad disk stops counting. |
 | [The clock](reviews-of-the-clock.md) | 5 | 1, 2, 1, 2, 2 | All sources step back while some nodes are away. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
 
-- Write-offs have since been [designed anew](write-offs.md), and are in the models. No review has attacked that design yet.
+- Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
 - The clock now has [one rule, with a model](two-bounds.md). No reviewer has attacked it yet.
 
 ## Other things

@@ -338,3 +338,61 @@ A client that knows one node which is dead but not retired is left alone. The ol
 This round found lost data, so another is due. It made no run under load.
 
 The mends to write-offs from the fourth round to the sixth have since been replaced by [one design](write-offs.md).
+
+## Seventh round
+
+A reviewer who did not write the code read 289bbca, with [the new write-offs](write-offs.md), and 4b7a1cb, since which a replica applies a commit before its own disk has it.
+Two ways to lose a confirmed transfer were found within the promises. Each was shown on real processes, in one run, by a strong read that missed it. Neither needs a write-off.
+
+### Five replicas whose disks are old in turn
+
+A recovery took the newest report of each voter, however far apart they were made. That is sound for three replicas, where no other disk may be bad meanwhile. Five may have one more, and it need not stay the same one.
+
+1. A, P and Q hold a transfer. A and P come back on old disks. A hears from everyone but Q, and is then cut off from P.
+2. P hears Q and catches up, so it no longer counts. Q now comes back on an old disk, and reports to A.
+3. A has four reports, and none shows the transfer. It helps to elect a leader without it, although P has it and only two disks were ever bad at once.
+
+No size of `rejoin.pml` had five replicas and three old disks. `models/reports.pml` has just that, and finds it with `ANY_MIX_IS_A_ROUND`.
+**The mend** is the double collect that a write-off already makes. With more than three replicas, a report from a new life begins a new round, and every voter must answer in it. That costs such a start one more poll.
+It also waits now for a voter that reported once and then fell silent, as for one that never did. Groups of three are unchanged.
+The story is in `membership/in_turn.rs`, and fails without the mend. The script for real processes no longer gets past its second step, because P will not go by its own old reports either. So only the story tests the third.
+
+### A group was whole while a voter had the move only in memory
+
+A replaced replica stops counting as a bad disk when `meridian status --wait whole` passes, because no voter can then have [missed the move](#a-voter-that-missed-the-move). But the command went by what replicas had in memory, and a disk counts as hung only after a second.
+A voter's disk hung just before a promotion, and 0.6 s later the command had passed. That voter was killed, one other and the replaced one came back on old disks, and the three went on without the newcomer and its transfer.
+**The mend:** a replica's status says how far its log is on its disk, and the command waits for that. This also covers a replica that has caught up only in memory. The test is in `cluster/sick_disk.rs`, and failed before.
+
+### A survivor stopped at an assertion
+
+After a write-off, a sole survivor whose disk hung stood for election with entries that it had applied and not saved. It needs no vote, so nothing waited for the disk, and Raft asserts that a new leader's log is saved.
+The process ended, and with it the last copy of those entries. That is beyond the limit on disks, so it is not counted. A replica now stands only when its log is saved. The story is `a_sole_survivor_leads_only_once_its_log_is_saved`.
+
+### What held
+
+| attack, by reading | why it fails |
+|---|---|
+| Two survivors decide at once, and a late append improves one log | The append ends that replica's view and its word. The poll of its next word makes the other give way, or finds it leading and gets no answer. Still only a unit test guards that. |
+| An acknowledgement, a vote or a follower's early commit rests on an unsaved entry | The first two leave only after the write, and the third goes by both replicas' saved indexes. |
+| A checkpoint is ahead of the log, or of the saved term | The log is cleared, the term is the checkpoint's, and the vote in it counts as spent. |
+| A report shows entries that a power cut then takes | That only raises a bar, and the next report lowers it. |
+| A removed replica is erased on the word of a voter that has not saved the removal | No report leaves before that is saved. |
+
+After the mends, three and five replicas on real processes each took 2,000 checked transfers and 2,000 reads a second for 90 s, in one run each on a busy shared VM, through 26 and 19 faults. In turn a minority's disks hung and every node was killed,
+or a minority came back on old disks: alone, beside a node that was killed with a slow disk, or in a restart of all. The cluster was whole after each. Nothing was missed, there was no violation, and every balance matched the journal. Seeds 0 to 599 passed.
+
+### The tests that were changed
+
+4b7a1cb changed no test. It added a kind of fault to the seeds. These are from 289bbca.
+
+| change | verdict |
+|---|---|
+| `cluster/write_off.rs` repeats the command | As strict. The refusals are checked as before, and the repeat is the written price of the design. |
+| Its test of the wait by the counter is replaced, and the freeze story no longer adds that wait | As strict. The wait is gone. If a write-off goes by recent answers and not by its round, the freeze story and three others fail. |
+| `a_copy_outlives_its_source` and `a_replica_that_has_applied_what_was_given_up_is_refilled` cut or delay a link after the ruling | As strict. Each still fails when the rule that it guards is taken out. |
+| `outlive_a_write_off`, `a_replaced_replica_that_repeats_an_old_write_off_ends_no_search` and `a_write_off_frees_no_recovering_replica_while_a_better_copy_may_exist` | Stricter, by reading. The first two assert that the word was acted on, and the third checks both replicas and their roles. |
+| `Scene::write_off`, `starts.rs` and `world/words.rs` | As strict, by reading. The last now judges every turn after a word, and not only the one that takes it. |
+| The planted faults of `models/check` | As strict. All that concern words are caught. |
+| Its sizes | **Weaker, and mended.** A write-off that ends a recovery used to reach every replica, and now reached one. Those two sizes now have two words, and hold. |
+
+This round found lost data, so another is due.
