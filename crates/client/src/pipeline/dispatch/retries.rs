@@ -20,6 +20,13 @@ fn is_excess(cause: &Cause) -> bool {
     matches!(cause, Cause::Node(Failure::Refused(Refusal::Overloaded { cause, .. })) if *cause != Overload::SlowLeader)
 }
 
+fn is_lasting(cause: &Cause) -> bool {
+    matches!(
+        cause,
+        Cause::Node(Failure::Refused(Refusal::Overloaded { cause: Overload::Lasting, .. }))
+    )
+}
+
 impl<T> Pending<T> {
     /// Not if an earlier try is in doubt: a late answer serves its caller better than none.
     fn is_excess(&self) -> bool {
@@ -61,7 +68,8 @@ impl<T> Dispatcher<T> {
         pending.avoid = (!overloaded).then_some(node);
         pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
         if pending.failures == 1 {
-            self.refusals.first_try_ended(pending.destination.group, is_excess(&cause));
+            // A node is also full during a failover, and its other groups must go on then.
+            self.refusals.first_try_ended(pending.destination.group, is_lasting(&cause));
             if overloaded {
                 self.courtesy.first_try_refused();
             }

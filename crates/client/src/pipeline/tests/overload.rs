@@ -118,3 +118,16 @@ fn a_backlog_does_not_wait_for_first_tries_to_be_as_quick_as_they_were() {
     assert!(world.dispatcher.len() < 5_000, "{} are left", world.dispatcher.len());
     world.slowest_success();
 }
+
+#[test]
+fn a_node_that_was_full_during_a_fault_is_sent_every_new_item() {
+    let (mut world, item) = busy_world();
+    world.run(100, || vec![item.clone(); 50]);
+    world.set_all(Mood::Failing(Overload::Full.refusal().into()));
+    world.run(300, || vec![item.clone(); 50]);
+    world.set_all(Mood::Healthy);
+    let over = world.now + MILLISECOND * 2;
+    world.run(1_000, || vec![item.clone(); 50]);
+    let later = world.done.iter().filter(|(_, done)| done.tag > over);
+    assert!(later.map(|&(took, _)| took).max() < Some(MILLISECOND * 5));
+}
