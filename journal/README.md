@@ -20,6 +20,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [a-million](a-million.md): fewer and fuller steps at every load, cheaper merges, and why a million a second still misses 25 ms.
 - [overload](overload.md): admission by Little's law.
 - [admission](admission.md): one rule for admission, deadlines, and when the client stops retrying.
+- [excess](excess.md): the second design of admission, in which the client keeps the excess and a hiccup misses nothing.
 - [bounded-entries](bounded-entries.md): one entry larger than a frame, which stopped its group for good.
 - [bursts](bursts.md): bursts, standing queues, one busy payer and many audits.
 

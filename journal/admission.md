@@ -8,14 +8,14 @@ a dead leader from a busy one. That took a count of stalled requests, then a mea
 And the result was poor. The client retried every refusal until its deadline, so nothing was ever really refused: just past capacity a
 transfer's p99 was seconds, and a surge's backlog outlived the surge. A node also did not know whether anyone still waited for a request.
 
-[flow-control.md](../docs/flow-control.md#admission) states the rule that we have now. This is how we came to it.
+This is how we came to the first rule. [A second design](excess.md) has since changed what an overloaded lane and the client do.
 
 ## The designs
 All share a window for each leader, by Little's law, and differ in what becomes of the queue behind it. They are behind switches in `3a91bf9` and `db20554`.
 
 - **A. One queue deadline**, of a second, and nothing else.
 - **B. By queueing delay, oldest first.** When requests have waited over 40 ms for a whole second, any that waits so long is refused.
-- **C. The same, newest first** while that lasts. We kept this.
+- **C. The same, newest first** while that lasts. We kept this, at first.
 - **D. A short deadline always**: 40 ms, with no second of grace.
 - *Credits from each leader* were not built. A transfer needs several leaders and their followers, so no one of them knows what the cluster can take.
 

@@ -25,3 +25,5 @@ last mends are in no model. The next step should be a design and not another pat
   but [the aim](bulk-beside-payers.md) was twice at most.
 - The highest rates are [slower and dearer](../docs/performance.md#the-present-version) than before. About 8% of CPU at 600,000/s came with the mends, before the new flow control.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
+- `batch-job` takes 8 to 53% longer than at `7f03ef9`. On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
+- The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.

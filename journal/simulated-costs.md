@@ -65,3 +65,27 @@ These three set-ups were written down before any was run, simulated or real. Nod
 3. 3 nodes in 3 regions 30 ms apart, 3 cores, `merchant`.
 
 Capacity is what is confirmed each second, after the first two, when 800,000, 300,000 and 300,000 are offered. The median is taken at a quarter, a half and three quarters of the *predicted* capacity.
+The third set-up carried 300,000 in the simulator, so it was offered 600,000 instead, before any real run. Each real case ran once, for 3 s, with a release build, on a shared VM whose other cores were overloaded.
+
+| | median in ms, predicted and real, at each rate | capacity |
+|---|---|---|
+| 1 | 144k: 5.1, 5.2. 288k: 6.1, 7.7. 432k: **7.8, 39.5** | **577k, 413k** |
+| 2 | 42k: 8.9, 12.6. 84k: **9.7, 14.8**. 126k: **19.0, 70.8** | 168k, 159k |
+| 3 | 86k: 64.9, 73.3. 172k: 67.5, 82.0. 259k: 78.5, 100.4 | **345k, 167k** |
+
+It missed in five figures of twelve, all too hopeful. The third carried 259,000 a second, and lost much of that when the generator made 600,000 on the same three cores.
+
+**A second model.** The real nodes of the first set-up took a third more CPU than the simulated ones at 288,000/s, so we raised the price of a message from 0.55 to 0.8 µs (`--cost message=0.8`). That gave capacities of
+450k, 143k and 280k. We then wrote down three more set-ups, and offered the real ones 1.25 times the predicted capacity to find theirs.
+
+| | median in ms, predicted and real, at each rate | capacity |
+|---|---|---|
+| 3 nodes of 2 lanes, 9 cores, `peak` | 110k: 5.3, 4.8. 220k: **9.3, 6.8**. 330k: 13.1, 11.2 | 440k, 460k |
+| 4 nodes, 5 cores, `uniform` | 101k: 4.9, 5.3. 203k: **5.4, 9.6**. 305k: 12.5, 14.0 | 406k, 378k |
+| 6 nodes in 3 regions 10 ms apart, 6 cores, `merchant` | 135k: 16.1, 21.0. 270k: **19.9, 39.8**. 404k: **36.7, 201.7** | **539k, 314k** |
+
+**That missed too**, in five figures of twelve, and now on both sides. So the price stays as it was: the higher one fits a crowded host, and no better than the lower fits a quiet one.
+The same real cluster confirmed from 205,000 to 298,000 a second in runs of one hour, which is more than the 30% that we aimed for.
+
+Both models are worst for `merchant` across regions in overload. There a lane has tens of thousands of requests under way, and a real one then costs more: 13 µs of the nodes' CPU for each
+transfer, against 10 just below capacity. We suspect the cache, which the simulator does not have. A price that rises with the requests under way is the next thing to try.
