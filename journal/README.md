@@ -56,6 +56,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The cluster**
 - [placement](placement.md): where groups live, with no coordinator.
 - [packets](packets.md): why a large cluster relays.
+- [cut-links](cut-links.md): one rule that takes frames round a cut link, at any size.
+- [failover](failover.md): the budget of each step after a node dies, and what a late node may not cause.
 - [handover](handover.md): why a node's return was felt, and what a handover costs.
 - [returning-follower](returning-follower.md): a follower that came back and got nothing for 48 s.
 - [region-cut-at-600](region-cut-at-600.md): why losing a region at the full size melted down, and the bounds that stop it.

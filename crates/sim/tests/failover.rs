@@ -20,7 +20,7 @@ fn cluster(nodes: u16) -> Shape {
 
 fn under_load(shape: Shape, rate: f64, seconds: f64, faults: Vec<(Span, Fault)>) -> Report {
     let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 10_000, rate, seconds)));
-    let shape = Shape { hardware: Some(Hardware::default()), ..shape };
+    let shape = Shape { hardware: shape.hardware.or(Some(Hardware::default())), ..shape };
     let report = LoadRun { faults, ..LoadRun::new(shape, config, 1) }.run().unwrap();
     assert_eq!((report.violations, report.missed), (0, 0), "{report}");
     report
@@ -44,6 +44,16 @@ fn nobody_waits_over_a_quarter_of_a_second_for_a_node_that_is_killed_or_paused()
             assert_eq!(count(&report, "tenures"), 3.0, "each of its groups has one new leader");
         }
     }
+}
+
+#[test]
+fn across_regions_or_as_a_relay_it_costs_the_longer_pause_that_is_promised() {
+    let paused = || vec![(ms(1_200), Fault::Pause { node: 1, length: SECOND * 60 })];
+    let report = under_load(Shape { regions: 3, ..cluster(6) }, 5_000.0, 2.0, paused());
+    assert!(report.longest_gap_ms <= 600.0, "{report}");
+    let hardware = Some(Hardware { direct_peers: 2, ..Hardware::default() });
+    let report = under_load(Shape { hardware, ..cluster(9) }, 5_000.0, 2.0, paused());
+    assert!(report.longest_gap_ms <= 1_000.0, "{report}");
 }
 
 #[test]

@@ -1,0 +1,56 @@
+# A quarter of a second for a dead node
+
+## The problem
+A killed or paused node cost its callers 0.5 to 0.9 s. The aim is 250 ms, with no needless election, although a healthy thread on a busy host can be 100 ms late.
+
+## Where the time went
+We printed the simulator's counters every 10 ms round the fault, at 120,000/s on three nodes. The steps run side by side, so each had to shrink.
+
+| step | before | now |
+|---|---|---|
+| Followers miss the leader | 400 ms without a word of that group | 130 ms without any frame from its lane, or 210 ms under a light load |
+| A split vote | seldom, with 120 ms between candidates | 25 ms between them, and of two that stand one gives way |
+| The successor waits out the lease | up to 450 ms | up to 150 ms |
+| Election, first commit, and taking up open attempts | a few milliseconds | the same |
+| Fronts find the successor, and another witness | at once, and after 3 to 25 ms | the same |
+| Prepares are sent again | hasty ones were refused as too old: 7,000 aborts in one run | they are taken if the participant's clock is near its own proof of the past |
+| The client leaves a paused node | 340 ms | 130 ms |
+| The backlog is worked off | | 60 to 80 ms more for the unluckiest |
+
+## The options
+`meridian sim --load peak --rate 120000 --nodes 3 --seconds 1 --warmup 0.7 --sick 0,1,3,process=killed`, and `=paused`. The first row is from a longer run.
+
+| design | killed | paused |
+|---|---|---|
+| Before | 617 ms | 748 ms |
+| A busy group sends a heartbeat every 50 ms, so it is missed after 160 ms. The client waits as long. | 245 ms | 304 ms |
+| **Each frame of a steady stream promises the next within 20 ms.** This row has the last three steps above too. | 189 ms | 212 ms |
+
+The promise is one flag. A stream that ends costs one more frame for at least sixteen, and an idle cluster sends nothing new. We did not use a closed connection as a hint.
+A paused node gives none and must meet the same aim, and the lease would still have to run out.
+
+The price is more leases, 2,600 in 9 s against 800. A strong read also waits for a commit if its group has had no read for 150 ms, where that was 450.
+
+## Real processes
+`scripts/bench.sh kill --rate 120000 --wallets 2000000 --seconds 9`, and `pause`, on 9 cores of a shared VM that was busy with other work. Nothing was missed.
+
+| | longest wait in each run |
+|---|---|
+| Before, killed | 888 ms |
+| Killed | 188 ms, 3,726 ms |
+| Paused | 233 ms, 1,492 ms |
+
+So the aim was met in two runs of four. In the bad ones p99 had reached 379 and 58 ms before the fault, and the worst seconds include some after the election. With a node gone
+each commit needs both other disks, and here all are one. That is our guess, but not the whole cause. Four earlier runs with their data in memory had 256, 334, 1,273 and 2,800 ms.
+In the last two, which also wrote a history, the wait grew steadily after the election, so the survivors were not keeping up with the load.
+
+## No needless elections
+`sim/tests/failover.rs` runs an hour in which, each second, one node stops for up to 100 ms or all stop for up to 300 ms. No group changes its leader. That needs a follower to leave its own
+stalls out of the leader's silence. Three real nodes at 120,000/s had no pre-vote in 100 s.
+
+## Across regions the aim is missed
+The aim is 430 ms with round trips of 60 ms. The longest wait is 570 ms at 120,000/s, and 502 ms at 30,000/s, where the first design had 714 ms. The silence takes 160 ms with
+the last frame's crossing. Pre-vote, vote and first commit take three round trips. News of the leader and the resent request take one, and its commit and answer one and a half.
+
+A second design announced the leader as soon as it was elected, so that requests travelled during its first commit. At 30,000/s the worst second's p99 fell from 457 to about 420 ms, but the longest wait
+was 508 ms. It is commit `f709346`, and was reverted.
