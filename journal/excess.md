@@ -55,7 +55,8 @@ which either build meets in some runs, and which is just over 1% of a run. Those
 |---|---|---|---|---|---|---|---|---|---|
 | 14 → 12 | 18 → 13 | 20 → 10 | 14 → 6 | 20 → 13 | 14 → 7 | 50 → 38 | 35 → 35 | 21 → 16 | **1,934 → 2,497** |
 
-**`batch-job` is worse**, by 8%, 29% and 53% in three sets of three runs, on successive builds and an ever busier host. It misses nothing. It is slower from its first second, before any lane is overloaded, so we suspect the cost of a
+**`batch-job` is worse**, by 8%, 29% and 53% in three sets of three runs, on successive builds and an ever busier host. It misses nothing. That came before this design: in a last set of three runs each, the median p99 was 1,744 ms at `7f03ef9`, 2,800 at `9bf85c6` and 2,578 with H.
+It is slower from its first second, before any lane is overloaded, so we suspect the cost of a
 request and of refusing it as `full`, but did not show that. In the simulator its p99 is 12% higher than under the first rule. The servers also take two to three times the CPU on the light traces, which is [batching](batching.md)'s price for their lower latency.
 
 ## What it costs, and what is still poor
