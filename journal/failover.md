@@ -13,7 +13,7 @@ We printed the simulator's counters every 10 ms round the fault, at 120,000/s on
 | The successor waits out the lease | up to 450 ms | up to 150 ms |
 | Election, first commit, and taking up open attempts | a few milliseconds | the same |
 | Fronts find the successor, and another witness | at once, and after 3 to 25 ms | the same |
-| Prepares are sent again | hasty ones were refused as too old: 7,000 aborts in one run | they are taken if the participant's clock is near its own proof of the past |
+| Prepares are sent again | hasty ones were refused as too old: 7,000 aborts in one run | they are taken if the participant's clock is near its own proof of the past, which leaves 3,000 |
 | The client leaves a paused node | 340 ms | 130 ms |
 | The backlog is worked off | | 60 to 80 ms more for the unluckiest |
 
@@ -30,23 +30,26 @@ The promise is one flag. A stream that ends costs one more frame for at least si
 A paused node gives none and must meet the same aim, and the lease would still have to run out.
 
 The price is more leases, 2,600 in 9 s against 800. A strong read also waits for a commit if its group has had no read for 150 ms, where that was 450.
+With `meridian sim --large --nodes 75 --groups 250 --rate 15000` an idle node sends 73 frames a second, as before, and a loaded one 20,650 against 20,241. The longest wait after
+a crash there is 770 ms against 1,020. The full 600 nodes have not been run since.
 
 ## Real processes
 `scripts/bench.sh kill --rate 120000 --wallets 2000000 --seconds 9`, and `pause`, on 9 cores of a shared VM that was busy with other work. Nothing was missed.
 
-| | longest wait in each run |
-|---|---|
-| Before, killed | 888 ms |
-| Killed | 188 ms, 3,726 ms |
-| Paused | 233 ms, 1,492 ms |
+| lanes of each node | killed: the longest wait of each run | paused |
+|---|---|---|
+| One, which is the default on 9 cores, before the change | 888 ms | |
+| One | 188 and 3,726 ms | 233 and 1,492 ms |
+| One, with the data in memory | 2,210 ms | 1,827, 2,490 and 3,093 ms |
+| Three (`--seconds 6 -- --lanes 3`) | 255 and 296 ms | 234 and 276 ms |
 
-So the aim was met in two runs of four. In the bad ones p99 had reached 379 and 58 ms before the fault, and the worst seconds include some after the election. With a node gone
-each commit needs both other disks, and here all are one. That is our guess, but not the whole cause. Four earlier runs with their data in memory had 256, 334, 1,273 and 2,800 ms.
-In the last two, which also wrote a history, the wait grew steadily after the election, so the survivors were not keeping up with the load.
+We first blamed the shared disk for the waits of seconds, and the runs in memory showed that to be wrong. Sampling the threads found the cause. On that busy host a healthy node's one lane
+took 50 to 80% of a core, and after the fault one survivor's stayed at about 90% and fell behind. With three lanes there is room,
+and the aim is missed by up to 46 ms in three runs of four. It has not been measured on a quiet host.
 
 ## No needless elections
 `sim/tests/failover.rs` runs an hour in which, each second, one node stops for up to 100 ms or all stop for up to 300 ms. No group changes its leader. That needs a follower to leave its own
-stalls out of the leader's silence. Three real nodes at 120,000/s had no pre-vote in 100 s.
+stalls out of the leader's silence. Three real nodes at 120,000/s had no pre-vote in 100 s, nor in 30 s at 400,000/s, which was far more than they could carry.
 
 ## Across regions the aim is missed
 The aim is 430 ms with round trips of 60 ms. The longest wait is 570 ms at 120,000/s, and 502 ms at 30,000/s, where the first design had 714 ms. The silence takes 160 ms with

@@ -19,7 +19,7 @@ last mends are in no model. The next step should be a design and not another pat
 - A node whose counter jumps while only one other machine hears it waits for up to 1.4 s, where it [used not to](two-bounds.md#what-it-costs). A second vote by way of that machine would end the wait.
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.
 - A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.
-- A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes whose host is short of CPU or disk.
+- A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
 - A copy of a replica takes no detour, so a repair or a move can wait for a cut link.
 - Two nodes that sleep across a step of all sources, and wake at the same moment, serve the old time until their masters answer. The promises leave that outside, but each could tell that it had slept.
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
