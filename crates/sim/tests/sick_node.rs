@@ -93,17 +93,6 @@ fn a_hot_group_stays_among_equals_however_late_its_load_makes_it() {
     assert!(!has_moved_a_lead(&report));
 }
 
-/// Two of the machines are half as fast, and cannot carry their share. The rest have room.
-#[test]
-fn a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more() {
-    let mix = Mix::new(Workload::Peak, 100_000, 38_000.0, 10.0);
-    let faults = [0, 5].map(|node| sick(node, Sickness::Slow(200), 100));
-    let report = under_load(Shape { groups: 72, ..shape(12, 1) }, mix, faults);
-    let p99s = Vec::from_iter(report.timeline[..10].iter().map(|it| it.p99_ms.unwrap()));
-    assert!(p99s[3] > 50.0 && p99s[8..].iter().all(|&it| it < 25.0), "{p99s:?}");
-    assert!(report.servers.counters_per_s["handovers"] * 10.0 < 12.0);
-}
-
 struct Stage(World);
 
 impl Stage {

@@ -289,7 +289,7 @@ impl<D: Disk> Groups<D> {
         }
     }
 
-    fn examine(&mut self, lane: &mut Lane) {
+    fn examine(&self, lane: &mut Lane) {
         if lane.health.is_window_over(lane.now) {
             let (mut fellows, mut others) = (vec![], vec![]);
             for Group { replica, .. } in self.iter() {
@@ -299,15 +299,7 @@ impl<D: Disk> Groups<D> {
                     list.extend(lane.endpoint(voter.node(), replica.group));
                 }
             }
-            let mut led = vec![];
-            self.each(|group| {
-                let before =
-                    std::mem::replace(&mut group.records_seen, group.ledger.records_applied);
-                let records = group.records_seen.saturating_sub(before);
-                led.extend(group.tenure.as_ref().map(|_| (records, group.id())));
-                false
-            });
-            lane.end_window(fellows, others, led);
+            lane.end_window(fellows, others);
         }
         let saving = self.iter().map(|group| group.saving_for(lane.now)).max();
         let books = saving.filter(|_| lane.books > Books::Current).unwrap_or(Span::ZERO);

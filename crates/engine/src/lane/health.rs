@@ -6,13 +6,10 @@
 //! rule. One that is far later than its peers is *sick*: it gives up its leads, and others do without
 //! it where they can. If all are slow alike, none is sick.
 //!
-//! A lane that is flat out may be late only by its load, which would go along with the lead. So it
-//! keeps its busiest group, and gives up the others one by one until it is no longer late.
-//!
 //! A lane that has been relieved may look well just for that. So it stays sick for a *probation*,
 //! which is longer after each relapse. Only cost depends on any of this. See docs/policy.md.
 
-use meridian_model::{Endpoint, GroupId, NodeId};
+use meridian_model::{Endpoint, NodeId};
 use meridian_time::{Monotonic, Span};
 
 use super::Lane;
@@ -31,8 +28,6 @@ const RATIO: i64 = 4;
 const LATE: Span = Span::from_millis(10);
 /// If its peers are this late too, all are short of something, and it may only have the most to do.
 const PEERS_LATE: Span = Span::from_millis(50);
-/// A lane lends for load only if its other groups have one in so many of the records that it leads.
-const SPARE_PARTS: u64 = 4;
 /// It triples with each relapse. One that has been well for the longest starts afresh.
 const PROBATION: Span = Span::from_secs(10);
 const PROBATION_MAX: Span = Span::from_secs(60);
@@ -130,11 +125,6 @@ pub struct Health {
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
     answers: [Span; 3],
     unexcused: [Span; 2],
-    /// How late they were in the last windows alone, if it was flat out and has lent nothing since.
-    flat_out: [Span; LATE_WINDOWS],
-    /// The group that it would lend for its load, and whether that is now due.
-    spare: Option<GroupId>,
-    is_overloaded: bool,
     sick_until: Option<Monotonic>,
     probation: Span,
     /// By node: until when to go by its word that a lane there is sick.
@@ -155,15 +145,6 @@ impl Health {
         now >= self.window_ends
     }
 
-    pub fn would_lend(&self, group: GroupId) -> bool {
-        let is_spare = self.is_overloaded && self.spare == Some(group);
-        self.sickness.is_some_and(|it| it.symptom != Symptom::Load || is_spare)
-    }
-
-    pub fn note_handover(&mut self) {
-        self.flat_out = Default::default();
-    }
-
     /// Returns whether it has just fallen sick.
     fn judge(&mut self, found: Option<Sickness>, now: Monotonic) -> bool {
         let was_well = self.sickness.is_none();
@@ -172,20 +153,13 @@ impl Health {
                 let is_relapse = self.sick_until.is_some_and(|it| now - it < PROBATION_MAX);
                 self.probation = match found.symptom {
                     _ if is_relapse => (self.probation * 3).clamp(PROBATION, PROBATION_MAX),
-                    Symptom::Answers | Symptom::Load => PROBATION,
+                    Symptom::Answers => PROBATION,
                     // A follower writes as much as a leader, so relief hides nothing.
                     Symptom::Writes => Span::ZERO,
                 };
             }
-            let gravity = |it: &Sickness| (it.symptom != Symptom::Load, it.by);
             // The worst counts, since it may well be less late once it leads nothing.
-            self.sickness =
-                self.sickness.filter(|it| gravity(it) > gravity(&found)).or(Some(found));
-            self.sick_until = Some(now + self.probation);
-        } else if self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
-            && self.excused & 1 == 1
-        {
-            // It still has no room for what it has lent.
+            self.sickness = self.sickness.filter(|it| it.by > found.by).or(Some(found));
             self.sick_until = Some(now + self.probation);
         } else if Some(now) >= self.sick_until {
             self.sickness = None;
@@ -203,14 +177,7 @@ impl Lane {
     }
 
     /// `fellows` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
-    /// `led` has the groups that it leads, each with its records in this window.
-    pub fn end_window(
-        &mut self,
-        mut fellows: Vec<Endpoint>,
-        others: Vec<Endpoint>,
-        led: Vec<(u64, GroupId)>,
-    ) {
-        self.health.spare = spare_of(led);
+    pub fn end_window(&mut self, mut fellows: Vec<Endpoint>, others: Vec<Endpoint>) {
         fellows.sort_unstable();
         fellows.dedup();
         // With one peer alone, neither could tell which of them is late.
@@ -227,6 +194,7 @@ impl Lane {
         let health = &mut self.health;
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
+        // A lane that is flat out is late by its load, which would go along with the lead.
         let (ticks, flat_out) = std::mem::take(&mut health.ticks);
         health.excused = health.excused << 1 | u32::from(flat_out * 2 > ticks);
         // The gauge tells of a window in the next, and so do the peers.
@@ -241,8 +209,6 @@ impl Lane {
         health.answers = [health.answers[1], health.answers[2], told];
         health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
         health.unexcused = [health.unexcused[1], median(&|it| it.lateness(excused))];
-        health.flat_out.rotate_right(1);
-        health.flat_out[0] = median(&|it| it.excess(it.newest())) * i64::from(health.excused & 1);
         health.fellows = fellows;
     }
 
@@ -263,25 +229,12 @@ impl Lane {
             (by > peers * RATIO).then_some(Sickness { symptom, by, peers })
         };
         let of_writes = is_store_stalled.then(|| compare(Symptom::Writes, writes, |it| it.writes));
-        let of_answers = |symptom, by| {
-            let found = (by > LATE).then(|| compare(symptom, by, |it| it.answers));
-            found.flatten().filter(|it| it.peers < PEERS_LATE)
-        };
-        let by_load = health.flat_out.into_iter().fold(Span::MAX, Span::min);
-        let of_load = health.spare.and_then(|_| of_answers(Symptom::Load, by_load));
-        let found = of_writes.flatten().or(of_answers(Symptom::Answers, answers)).or(of_load);
-        health.is_overloaded = of_load.is_some();
+        let of_answers =
+            (answers > LATE).then(|| compare(Symptom::Answers, answers, |it| it.answers));
+        let found = of_writes.flatten().or(of_answers.flatten().filter(|it| it.peers < PEERS_LATE));
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }
-}
-
-/// The second busiest, unless the busiest is so much of the work that nothing else matters.
-fn spare_of(mut led: Vec<(u64, GroupId)>) -> Option<GroupId> {
-    let all: u64 = led.iter().map(|it| it.0).sum();
-    led.sort_unstable();
-    let others = all - led.pop()?.0;
-    led.pop().filter(|_| others * SPARE_PARTS > all).map(|it| it.1)
 }
 
 /// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.

@@ -88,7 +88,7 @@ impl Replica {
         }
         // One follower alone should not get them all.
         let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;
-        let heirs = (0..).zip(well).filter(|_| lane.health.would_lend(self.group));
+        let heirs = (0..).zip(well).filter(|_| lane.health.sickness.is_some());
         let heirs =
             heirs.filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
         let relief = heirs.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
@@ -127,7 +127,6 @@ impl Replica {
     /// Must follow the last proposal.
     pub fn hand_over(&mut self, lane: &mut Lane, to: ReplicaId) {
         lane.counters.handovers += 1;
-        lane.health.note_handover();
         lane.note(self.group, self.term(), "handing over the lead");
         let overdue_at = lane.now + self.handover_patience(lane, to);
         self.handover = Some(Handover { to, term: self.term(), at: lane.now, overdue_at });
