@@ -17,11 +17,13 @@ use crate::ports::{Sickness, Symptom};
 use crate::timing;
 use crate::wire::{Brief, Message, Vitals};
 
-/// Round trips are averaged over this long. One of TCP's stalls fills most of it.
+/// Round trips are averaged over this long.
 const WINDOW: Span = Span::from_millis(250);
 const WINDOWS: usize = 20;
-/// A link is as late as it was in this many of them. A single pause spoils fewer.
+/// A link is late if it was in so many windows in a row, or has stalled in so many of them all.
 const LATE_WINDOWS: usize = 3;
+/// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
+const STALL: Span = Span::from_millis(150);
 /// A sick lane is this many times as late as its peers...
 const RATIO: i64 = 4;
 /// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`].
@@ -41,9 +43,11 @@ pub struct Trips {
     /// Of this window's samples.
     sum: Span,
     count: i64,
+    longest: Span,
     /// What a round trip usually takes if the peer is in another region, or else zero.
     distance: Option<Span>,
-    /// The means, newest first. A stall shows only at the end that it kept waiting, so
+    /// Each window's mean, or its longest stall, newest first.
+    /// A stall shows only at the end that it kept waiting, so
     /// each end tells the other.
     ours: [Brief; WINDOWS],
     theirs: [Brief; WINDOWS],
@@ -54,6 +58,7 @@ impl Trips {
     pub fn hear(&mut self, sample: Option<Span>, told: Vitals) {
         self.told = told;
         self.sum += sample.unwrap_or(Span::ZERO);
+        self.longest = self.longest.max(sample.unwrap_or(Span::ZERO));
         self.count += i64::from(sample.is_some());
     }
 
@@ -69,7 +74,9 @@ impl Trips {
         let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
         self.ours.rotate_right(1);
         self.theirs.rotate_right(1);
-        self.ours[0] = Span::from_nanos(sum.as_nanos() / count.max(1)).into();
+        let longest = std::mem::take(&mut self.longest).into();
+        let mean = Span::from_nanos(sum.as_nanos() / count.max(1)).into();
+        self.ours[0] = if self.excess(longest) > STALL { longest } else { mean };
         self.theirs[0] = std::mem::take(&mut self.told.round_trip);
         if !is_far {
             self.distance = Some(Span::ZERO);
@@ -84,6 +91,12 @@ impl Trips {
         }
     }
 
+    /// Zero unless the link has lately stood still for about as long as TCP waits to send again.
+    pub fn longest_stall(&self) -> Span {
+        let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
+        worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
+    }
+
     fn excess(&self, trip: Brief) -> Span {
         self.distance.map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
     }
@@ -94,9 +107,12 @@ impl Trips {
             (0..WINDOWS)
                 .filter(|at| excused >> at & 1 == 1)
                 .for_each(|at| windows[at] = Brief::ZERO);
-            *windows.select_nth_unstable(WINDOWS - LATE_WINDOWS).1
+            let newest = windows[..LATE_WINDOWS].iter().map(|&it| self.excess(it));
+            let steady = newest.fold(Span::MAX, Span::min);
+            let stalls = self.excess(*windows.select_nth_unstable(WINDOWS - LATE_WINDOWS).1);
+            if stalls > STALL { stalls } else { steady }
         };
-        self.excess(of(self.ours).max(of(self.theirs)))
+        of(self.ours).max(of(self.theirs))
     }
 }
 
@@ -205,7 +221,7 @@ impl Lane {
         };
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
-        let told = median(&|it| it.lateness(0).max(it.excess(it.newest())));
+        let told = median(&|it| it.lateness(0).max(it.excess(it.newest())).max(it.longest_stall()));
         health.answers = [health.answers[1], health.answers[2], told];
         health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
         health.unexcused = [health.unexcused[1], median(&|it| it.lateness(excused))];

@@ -266,6 +266,10 @@ impl Links {
         Some(&link.trips)
     }
 
+    pub fn has_stalled(&self, peer: Endpoint) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.trips.longest_stall() > Span::ZERO)
+    }
+
     pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool) {
         self.links.iter_mut().for_each(|(peer, link)| link.trips.end_window(is_far(peer.node)));
     }

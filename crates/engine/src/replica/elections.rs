@@ -79,7 +79,9 @@ impl Replica {
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: &Lane) -> Option<Span> {
         let leader = lane.endpoint(self.leader()?.node(), self.group)?;
-        let patience = timing::OVERDUE + lane.links.lag(leader, lane.now) * 2;
+        // Otherwise a network that loses packets everywhere would unseat one leader after another.
+        let stall = if lane.links.has_stalled(leader) { timing::OVERDUE } else { Span::ZERO };
+        let patience = timing::OVERDUE + stall + lane.links.lag(leader, lane.now) * 2;
         Some(patience - lane.links.overdue(leader))
     }
 
