@@ -64,7 +64,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [starved-client](starved-client.md): why a client of 600 nodes fell behind for good, and the one line that cured it.
 - [short-of-cpu](short-of-cpu.md): timeouts that stretch, refusing by each leader's delay, and a smaller window that lost.
 - [hot-group-at-48](hot-group-at-48.md): what holds 48 nodes back: packets, hot groups and overload.
-- [lending](lending.md): leaders that move off slow and hot nodes by themselves, and how they are kept still.
+- [lending](lending.md): leaders that moved off slow and hot nodes by a forecast of load, which has been removed.
+- [health](health.md): the one measure by which a lead leaves a node that loses packets, is starved or has a hung disk.
 - [pruning](pruning.md): each rule for thin wallets and for lending, switched off in turn.
 - [spreading-the-file](spreading-the-file.md): new epochs that reach every node, and a watcher that writes them.
 - [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.

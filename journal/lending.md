@@ -3,7 +3,7 @@
 **Problem.** On 48 VMs, one that was slow or lost a core to other guests sank the run, and the hot wallets' nodes led as many other
 groups as anyone ([hot-group-at-48](hot-group-at-48.md)). Only an operator could move a leader.
 
-Fleeing, which came later, [has been removed](pruning.md#lending-and-fleeing), and `MERIDIAN_SHED_ABOVE` is now `MERIDIAN_LEND_ABOVE`.
+All of this [has since been replaced](health.md) by a measure of how late a node is, and the settings that it names are gone. So is [fleeing](pruning.md#lending-and-fleeing), which came later.
 
 ## Who decides
 A central balancer sees everything, but it polls every node, and takes a new cluster file for each move. That is too slow for a

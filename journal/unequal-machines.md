@@ -21,9 +21,9 @@ Each row has the ones above it. Several changes share a row, so their gains are 
 
 ## Who goes where
 
-- **Fleeing.** A leader forecasts a follower's load in proportion to work. A hot group's work is cheaper than it counts for, so no follower ever looked better.
-  Mending the forecast needs a model of each machine's fixed costs. But that a machine is starved needs none: lanes now tell how much of their load is waiting for a core,
-  and a full one leaves for a peer that is served much better. The simulator tests that, but no run on VMs shows it alone.
+- **Fleeing, which is gone.** A leader forecast a follower's load in proportion to work. A hot group's work is cheaper than it counted for, so no follower ever looked better.
+  So a full lane left for a peer that waited much less for a core. No run on VMs showed that alone, and [it was removed](pruning.md#lending-and-fleeing). The forecast has gone too:
+  a lead now moves only when [its node is far later than its peers](health.md), and not for load. The runs on this page had both.
 - **`rebalance` measures speed**, as a lane's time in turns for each record. A fixed benchmark in each node was the other way. It would miss what matters most here,
   which is memory and other guests, and the counters were there already. A node with a hot group cannot be compared with the others, so a hot group is placed by speed only once.
 - **A slow node's handicap is a pin** that counts as several groups. A weight that could change would be cleaner, but weights are part of the history that

@@ -1,0 +1,71 @@
+# One measure of health
+
+**Problem.** A machine that is half broken kept its leads. In the simulator, with `peak` at 120,000/s on three nodes, the p99 went from 8 ms to between 219 and 338 when one node
+lost 5% of its packets, and to 48 when its frames took 20 ms longer. It stayed there. With three busy loops on its core, 341,320 requests were missed.
+
+Two rules could move a lead. [Lending](lending.md) forecast each follower's load, with 14 constants and a setting. It saw neither loss nor delay, and it
+[moved a hot group between equal machines](batching.md#a-second-look). A slow store had thresholds of its own. `3dd2768` is the last commit that we measured them at, and `bab37d8` removes them.
+
+## What we chose
+We measure the symptom: how late a lane's answers and writes are, beside its peers'. [policy.md](../docs/policy.md#a-sick-node) has the rule.
+Frames already showed a round trip. It is the same at both ends, so it cannot say who is late. But only the guilty end is late to most of its peers, so each lane judges itself and tells the rest.
+Nobody votes, and nothing is sent for it, except a ping by a lane that hears only one peer.
+
+## What it does
+These are the p99s of each second, in ms, under `peak` at 120,000/s on three nodes. Nothing was missed in any of the runs.
+
+| fault | where | healthy | the first 5 s | after that |
+|---|---|---|---|---|
+| 5% of packets lost | simulator | 7 | 348, 178, 9, 8, 9 | 8 to 9 |
+| 2% lost | simulator | 7 | 240, 208, 226, 9, 8 | 8 |
+| three busy loops | simulator | 7 | 2,163, 1,196, 20, 9, 9 | 9 |
+| 20 ms of delay † | simulator | 8 | 48, 58, 9, 9, 9 | 9 |
+| 20 ms of delay | two lanes | 9 to 20 | 52, 75, 22, 36, 11 | 11 to 30, and once 80 |
+| the same † | two lanes | 11 to 32 | 56, 61, 21, 38, 20 | 13 to 38, and once 62 |
+| three busy loops † | two lanes | 9 to 35 | 852, 762, 26, 27, 13 | 9 to 26 |
+| the same | two lanes | 10 to 48 | 50, 49, 199, 102, 47 | **10 to 578** |
+| the same | one lane | 7 to 28 | 205, 84, 29, 27, 32 | **29 to 43, and no lead moved** |
+
+† Before the last changes to the rule. The real runs are of development builds on 9 cores of a shared VM, whose other cores and disk were very busy. So they show that the leads move, and cannot show
+the aim of twice the healthy p99. In two earlier runs with one lane and delay, and one with busy loops, the leads moved, and the two other nodes then could not carry the load on that host: 35,558 to 236,922 were missed.
+Its kernel has no `netem`, so **real packet loss has not been tried.** The simulator repairs a loss with the next packet, and stalls the link for 200 ms if the repair is lost too.
+
+    scripts/bench.sh delay --rate 120000 --wallets 2000000 --seconds 24 -- --lanes 2      # or: starved
+    meridian sim --load peak --nodes 3 --rate 120000 --seconds 9 --sick 0,1,100,loss=5    # or: delay=20, loops=3
+
+`hot-debit` at 300,000/s moved no lead in two runs. It was beyond what those 9 cores could carry, so we have no p99 to compare.
+
+## Lending for load did gain, and is gone all the same
+We simulated twelve nodes of two cores under `peak`, of which two were half as fast. A cell is the p99 in ms after 5 s of warm-up. The last two rows make messages dear, so that they run quickly.
+
+| rate | by forecast (`3dd2768`) | never | when late and flat out (`c69538d`) |
+|---|---|---|---|
+| 400,000/s | 15 | 24 | not run |
+| 480,000/s | 16 | 81,044 missed | not run |
+| 30,000/s, `--cost message=10` | 10 | 12 | 12 |
+| 38,000/s, the same | 15 | 4,194 | 11 |
+
+    meridian sim --load peak --nodes 12 --cores 2 --cost message=10 --rate 38000 --seconds 9 --warmup 5 --sick 0,0,100,slow=200 --sick 5,0,100,slow=200
+
+So **near capacity on unequal machines, main is now much worse than it was.** A slow machine that is full is flat out, and so is excused. `meridian rebalance --watch` still deals such a node fewer groups, in minutes.
+The forecast cannot stay, since it harms equal machines. `c69538d` gets most of the gain from the one measure: a lane that is late while flat out keeps its busiest group, and lends the next busiest
+until it is no longer late. We reverted it because its own test fails. That has relays and a slower network, and its p99 stayed at 320 to 400 ms. A like run had one handover, and we did not find out why. Nor has it run on real processes.
+It is the next thing to finish.
+
+## What went wrong on the way
+| what we had | what happened | now |
+|---|---|---|
+| A lane that worked over half the time was excused. | At 120,000/s every lane does, so loss and delay went unseen. | Only one that is flat out. |
+| A lane compared its newest figure with its peers'. | When a delay of all nodes came and went, leads moved. With three starved neighbours, news of the others was as late as they were. | What it tells rises early and falls late. |
+| Only the ratio counted. | With 66 nodes all starved, the merchant's was six times later than its peers. Its group moved, and made the next one sick. | Nothing moves while the peers are 50 ms late. |
+| The distance to a region was the least round trip. | A counter that stalled made it too short. The node stayed sick, and its group went to and fro for 100 terms. | It is a median, and a group returns only to a node that is better by far. |
+| Any three late windows in five seconds counted. | Pauses of 50 to 100 ms gave 29 new tenures in a healthy hour. | They must be in a row, or be stalls of over 150 ms. |
+| [Failover](failover.md) came after 130 ms on any link. | With loss on all of four nodes for 4 s, three seeds had 8, 24 and 10 new tenures. | A link that has stalled gets 110 ms more. A first version of that had 4, 0 and 0. |
+| Every sickness had a probation. | A store that had caught up got its groups back late. | A follower writes as much as a leader, so writes have none at first. |
+
+## Not solved
+- **A node that is mildly starved is not found.** That is the last row of the first table. A guess: it keeps up by lengthening its batching period, which delays requests but not round trips.
+- We do not know whether the bad seconds in the row above it came from the host or from the starved follower.
+- Stalls that are rarer than three in five seconds on most links are not found either. A stall of the healthy nodes hides a sick one for five seconds.
+- The first stalls on two links can still coincide, and cause an election.
+- A caller that cannot choose its node, or ignores the hint, stays slow.
