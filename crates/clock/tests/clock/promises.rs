@@ -308,3 +308,22 @@ fn after_a_step_no_node_serves_the_new_line_while_another_region_serves_the_old(
         assert_ne!(has_stepped(&late), Ok(false), "polling every {poll}");
     }
 }
+
+/// Two masters are dead and one stays on the old line. An answer that takes 6 ms still shows a step of a second.
+#[test]
+fn a_slow_answer_that_shows_a_step_counts_as_heard() {
+    for step in ["1s", "-1s"] {
+        let mut world = World::new(1, 5, 2);
+        let source = |_| SourceOptions { name: String::new(), key: Some(key()) };
+        let options = ClientOptions::new((0..5).map(source).collect(), 2, POLL, 1);
+        world.client = Client::new(ClientOptions { role: Role::Node, ..options }, world.now);
+        (world.remotes[3].dead, world.remotes[4].dead) = (true, true);
+        world.run(SECOND);
+        world.remotes[0].delay = [Span::from_millis(3); 2];
+        world.run(SECOND);
+        assert!(world.read().is_ok());
+        (0..2).for_each(|it| world.fault(it, "lie", step));
+        world.run(POLL * 2);
+        assert_eq!(world.run(SECOND * 5).served, 0, "{step}: it serves the old line");
+    }
+}
