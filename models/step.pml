@@ -33,7 +33,7 @@
 #define UNKNOWN 99
 #define NOBODY N
 
-mtype = { Firm, Leapt, Blank, Awake, Asleep, Frozen, Down };
+mtype = { Firm, Leapt, Missed, Blank, Awake, Asleep, Frozen, Down };
 
 byte now = START, highest, faults, late;
 short step;
@@ -55,7 +55,9 @@ Answer answer[2];
 
 /* Only the assertions read these. A lane is blind if its counter is wrong; if it passes its bar on a
  * proof from over AWAY before the step; or if it lacks a steady counter and believes blind lanes, of
- * which it takes two unless it has no disk. */
+ * which it takes two unless it has no disk. That last is no excuse below `owed`, which comes of a proof
+ * that it had saved or has seen ahead of its clock. */
+byte owed[N];
 bool blind[N], misled[N], blind_voter[N], was_away[N], lost_count[N], is_wrong;
 hidden byte i;
 
@@ -82,16 +84,17 @@ hidden byte i;
 #define may_witness(n) (!pauses[n])
 #endif
 #define witnesses(n) (above(n) && may_witness(n))
+#define is_unsteady(n) (word[n] == Leapt || word[n] == Missed)
 #ifdef OLD_LEAP_RULE
 /* As it was: a long leap kept a lane from being a witness, and not from stamping. */
-#define stamps(n) (above(n) || reads(n) && word[n] == Leapt && time(n) >= proved[n])
+#define stamps(n) (above(n) || reads(n) && is_unsteady(n) && time(n) >= proved[n])
 #else
 #define stamps(n) above(n)
 #endif
 #ifdef FIRM_IS_OUTVOTED
 #define yields(n) (word[n] != Blank)
 #else
-#define yields(n) (word[n] == Leapt)
+#define yields(n) is_unsteady(n)
 #endif
 #define noticed(n) (state[n] != Awake || offset[n] == step)
 #define is_right(n) (n != 0 || !is_wrong)
@@ -113,7 +116,12 @@ inline watch(n) {
     :: reads(n) && time(n) < proved[n] ->
         limit[n] = UNKNOWN;
         if
-        :: reach[n] < proved[n] -> reach[n] = UNKNOWN; word[n] = Leapt; seconded_by[n] = NOBODY
+        :: reach[n] < proved[n] -> reach[n] = UNKNOWN; word[n] = Missed; seconded_by[n] = NOBODY
+        :: reach[n] >= proved[n] && (word[n] == Leapt || word[n] == Blank) ->
+#ifndef SEEN_STEP_IS_OUTVOTED
+            kept[n] = proved[n] + UNPROVED;
+#endif
+            owed[n] = proved[n] + UNPROVED
         :: else
         fi
     :: else
@@ -159,11 +167,11 @@ inline go_away(n) {
     :: n == 0 -> state[n] = Frozen; blind[n] = true; lost_count[n] = true; is_wrong = true
     :: n == 0 -> error[n] = STEP; line[n] = min(line[n] + STEP, UNKNOWN); leap(n); blind[n] = true; lost_count[n] = true; is_wrong = true
     :: state[n] = Down; unsettle(n); limit[n] = UNKNOWN; line[n] = max(line[n], reach[n]);
-        kept[n] = proved[n] + UNPROVED; word[n] = Leapt;
+        kept[n] = proved[n] + UNPROVED; owed[n] = kept[n]; word[n] = Leapt;
         if
         :: skip
         :: line[n] = UNKNOWN; lost_count[n] = true  /* A reboot. */
-        :: line[n] = UNKNOWN; lost_count[n] = true; proved[n] = 0; kept[n] = 0; word[n] = Blank
+        :: line[n] = UNKNOWN; lost_count[n] = true; proved[n] = 0; kept[n] = 0; owed[n] = 0; word[n] = Blank
         fi
     fi
 }
@@ -196,7 +204,7 @@ inline take_vote(it, n) {
     if
     :: word[n] == Blank || yields(n) && seconded_by[n] != NOBODY && seconded_by[n] != it.from ->
         if
-        :: it.is_blind && kept[n] <= STEP_AT && (word[n] == Blank || word[n] == Leapt && blind_voter[n]) ->
+        :: it.is_blind && owed[n] <= STEP_AT && (word[n] == Blank || is_unsteady(n) && blind_voter[n]) ->
             blind[n] = true; misled[n] = kept[n] > time(n)
         :: else
         fi;
@@ -226,7 +234,7 @@ inline hear(it, n) {
     :: it.fresh && it.reading != 0 && above(n) ->
         reach[n] = min(reach[n], bar(n)); limit[n] = UNKNOWN;
         if
-        :: it.reading >= time(n) -> word[n] = Firm; seconded_by[n] = NOBODY; kept[n] = 0; blind_voter[n] = false
+        :: it.reading >= time(n) -> word[n] = Firm; seconded_by[n] = NOBODY; kept[n] = 0; owed[n] = 0; blind_voter[n] = false
         :: else
         fi;
 #ifdef FLOOR_FROM_OWN_CLOCK

@@ -600,3 +600,41 @@ fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serv
     }
     Ok(())
 }
+
+/// Node 0's second vote needs a link that is late for as long as a detour takes to find.
+#[test]
+fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    let cut = Cut { from: vec![0], to: vec![1], delays: true };
+    bank.world.inject(Fault::Cut { cut, length: ms(550) });
+    bank.world.inject(Fault::Jump { node: 0, by: ms(40_000) });
+    bank.world.run_for(ms(200))?;
+    assert!(bank.tells_the_time(0)?);
+    bank.world.judge_timing()
+}
+
+/// Nodes 4 and 5 have long been down, and are blind. Node 3 knows how far time had come shortly before
+/// the step, and sees its clock below that. It meets the two when their clocks have passed its proof.
+#[test]
+fn blind_machines_do_not_outvote_one_that_has_seen_the_step() {
+    let rise = |away: Fault, after: Span| {
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        for node in [4, 5] {
+            bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
+        }
+        bank.world.inject(Fault::Later { after, fault: Box::new(away) });
+        bank.part(&[0, 1, 2], &[4, 5], ms(60_000));
+        bank.part(&[3], &[4, 5], ms(9_380));
+        bank.world.run_for(ms(6_380))?;
+        bank.part(&[0, 1, 2], &[3], ms(60_000));
+        bank.world.run_for(ms(450))?;
+        bank.rise_across_step(ms(-3_000), ms(2_550))
+    };
+    let crash = |loss| Fault::Crash { node: 3, loss, length: ms(6_000) };
+    let rises = [
+        rise(crash(Loss::Unsynced), Span::ZERO),
+        rise(crash(Loss::Everything), Span::ZERO),
+        rise(Fault::Pause { node: 3, length: ms(2_000) }, ms(6_380)),
+    ];
+    assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
+}

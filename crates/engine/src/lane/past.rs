@@ -45,8 +45,10 @@ pub struct Past {
     /// The second bound as it was when we first met a machine that serves. Its proofs go on rising.
     wait_ends: Timestamp,
     outvoted: Outvoted,
-    /// The second bound for the proof that we had saved, which no vote lowers.
-    saved_bound: Timestamp,
+    /// The second bound for a proof that we had saved, or have seen ahead of our clock. No vote lowers it.
+    kept_bound: Timestamp,
+    /// Our counter has fallen behind a proof, and no other machine has agreed with us since.
+    has_missed_time: bool,
     /// The high water of our last refusal, without end until that is over.
     refused_below: Timestamp,
     /// The first frame whose answers count. Our clock has run steadily since it left.
@@ -56,6 +58,8 @@ pub struct Past {
     counter: Option<Monotonic>,
     own: Option<Interval>,
     patience_ends: Monotonic,
+    /// Until then, requests wait for a second vote. That may have to find a detour.
+    second_vote_by: Monotonic,
     /// How often our clock has fallen back against its counter, or refused.
     corrections: u64,
 }
@@ -69,13 +73,15 @@ impl Default for Past {
             reach: Timestamp::MAX,
             wait_ends: Timestamp::MAX,
             outvoted: Outvoted::ByOne,
-            saved_bound: Timestamp::ZERO,
+            kept_bound: Timestamp::ZERO,
+            has_missed_time: false,
             refused_below: Timestamp::ZERO,
             steady_since: 0,
             left_line_at: Timestamp::MAX,
             counter: None,
             own: None,
             patience_ends: Monotonic::ZERO,
+            second_vote_by: Monotonic::ZERO,
             corrections: 0,
         }
     }
@@ -133,7 +139,7 @@ impl Past {
         if saved.time == Timestamp::ZERO {
             return;
         }
-        (self.proved, self.saved_bound) = (saved.time, saved.time + timing::UNPROVED_MAX);
+        (self.proved, self.kept_bound) = (saved.time, saved.time + timing::UNPROVED_MAX);
         (self.counter, self.outvoted) = (Some(counter), Outvoted::ByTwo { first: None });
         // A counter that has gone back is from another boot, and tells nothing.
         if counter >= saved.counter {
@@ -146,7 +152,7 @@ impl Past {
     /// Takes each turn's reading, and the number of the next frame.
     pub fn watch(&mut self, reading: Reading, next_frame: Sequence) {
         if self.own.is_some_and(|own| own.latest < self.proved) {
-            self.admit_missed_time();
+            self.fall_behind();
         }
         let moved =
             reading.counter - self.counter.replace(reading.counter).unwrap_or(reading.counter);
@@ -187,10 +193,14 @@ impl Past {
     }
 
     /// Two machines have proved a time that our clock has yet to reach.
-    fn admit_missed_time(&mut self) {
+    /// Unless our counter has lost that time, it shows a step back, whatever blind machines may say later.
+    fn fall_behind(&mut self) {
         self.wait_ends = Timestamp::MAX;
         if self.reach < self.proved {
             (self.reach, self.outvoted) = (Timestamp::MAX, Outvoted::ByTwo { first: None });
+            self.has_missed_time = true;
+        } else if self.outvoted != Outvoted::Never && !self.has_missed_time {
+            self.kept_bound = self.proved + timing::UNPROVED_MAX;
         }
     }
 
@@ -205,10 +215,17 @@ impl Past {
         if by <= Span::ZERO {
             self.patience_ends = now + timing::CLOCK_GRACE;
         }
+        let has_one_vote = matches!(self.outvoted, Outvoted::ByTwo { first: Some(_) });
+        if !has_one_vote {
+            self.second_vote_by = now + timing::RESEND;
+        }
         if own.is_ok() && now < self.patience_ends {
             return own;
         }
         self.refused_below = Timestamp::MAX;
+        if has_one_vote && now < self.second_vote_by {
+            return own;
+        }
         own.and(Err(ClockRefusal::Behind { by }))
     }
 
@@ -227,7 +244,7 @@ impl Past {
             self.end_wait();
             self.raise(earliest.min(own.earliest));
             if own.earliest - earliest <= timing::LEAP_MAX {
-                self.outvoted = Outvoted::Never;
+                (self.outvoted, self.has_missed_time) = (Outvoted::Never, false);
             }
         }
     }
@@ -248,8 +265,25 @@ impl Past {
             Outvoted::ByOne => true,
         };
         if is_outvoted {
-            self.reach = self.reach.min(own.latest.max(self.saved_bound));
+            self.reach = self.reach.min(own.latest.max(self.kept_bound));
             (self.line, self.is_adrift) = (own.latest, false);
         }
+    }
+}
+
+/// Its counter jumps by less than a sleep, and its masters correct it before any peer is heard. Its logs go on.
+#[test]
+fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
+    let (mut past, ms) = (Past::default(), Span::from_millis);
+    let at = |millis| Timestamp::ZERO + ms(10_000 + millis);
+    for now in (0..3_000).step_by(50) {
+        let counter = Monotonic::ZERO + ms(now + if now > 100 { 800 } else { 0 });
+        let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
+        past.watch(Reading { counter, interval, may_witness: true, load: Default::default() }, 1);
+        if now == 50 {
+            past.hear(1, 1, at(now));
+        }
+        past.raise(at(now - 70));
+        assert!(now < 1_200 || past.bar() <= at(now), "after {now} ms");
     }
 }
