@@ -240,3 +240,47 @@ The fix above lets a node whose counter has just jumped far do the same, for a s
 ### What held
 - **One wrong clock and no other fault.** One of seven idle nodes jumped by 800 ms, once or twenty times, or ran 90% fast, with and without its masters. No other node refused when it was asked.
 - **By reading,** a margin never raises the time that is proved past, and `least_stamp` keeps it out of every log and file. No strong read was found that misses a transfer, but none was tried in a scenario.
+
+## Round 6, at `18a6fb1`: two wrong answers, and a refusal
+
+This was the first attack on the [two bounds](two-bounds.md), and on keeping the last agreement while masters are slow.
+
+### Found: one slow master hid a step of any size
+A node kept its last agreement unless more than `liars` masters answered within 4 ms. But a slower answer can show a step perfectly well. On real processes, one of two regions had two
+masters dead, one that stayed on the old line and one that was 6 ms away. All other sources stepped forward by a second. That region went on with the old line, and its `Now` was about 990 ms
+below the other's in 4 runs of 4, and in 0 of 3 after the fix. An answer that has left the node's line now counts however slow it was. The test is `a_slow_answer_that_shows_a_step_counts_as_heard`.
+
+### Found: blind machines outvoted a node that had seen the step
+A node that has restarted, lost its disk or slept for long gives up its wait on the word of others. It did so even when it had seen its own clock far below a new proof, which only a step back explains.
+In the simulator it then answered `Now` 350, 368 and 373 ms below what had been said. The promise had been reworded to excuse this, although its older text covered it.
+No vote now lowers the second bound for such a proof. The scenario is `blind_machines_do_not_outvote_one_that_has_seen_the_step`, and the model fails with `SEEN_STEP_IS_OUTVOTED`.
+The first fix was that nothing outvotes a restarted node. It left the other two cases open, and a node that came back after the step could have waited 1.4 s longer than the others.
+
+### Found: a refusal just before the second vote
+One of three nodes jumps by 40 s while its link to a second is held up. It has one vote at once, and the other as soon as its frames find a detour. But the jump itself used 200 ms of its half second
+of patience, so it refused first. It had served at `9bf85c6`, on one machine's word. Requests now wait 600 ms from the first vote. On real processes `Now` was answered within 0.4 s of the jump in 7 runs of 7.
+The scenario is `a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped`. One vote might do among three machines, since every answer involves the voter or the node. That was rejected, because neither may know of a fourth.
+
+### What the promise excuses
+Three cases are left that the text at `9bf85c6` promised. In each, the node sees the same in two runs, and must serve in one of them.
+
+| the node | the other run | the older text |
+|---|---|---|
+| slept for long through a step back, never has its clock below a proof, and hears two blind machines | Its counter jumped, and the two are right. | It was false. It also promised that one wrong clock causes no wait, and the code then stamped on one machine's word. |
+| was down, and is otherwise in the same state | The step is long over, or there was none. | It held only by taking a peer's margin, with which one wrong counter held up other nodes. |
+| gets answers from its masters that fit both lines | The masters are slow and nothing has stepped. | It held, since the node refused in both runs. This is the price of serving while masters are slow. |
+
+### What held
+- **By reading,** a detour changes no header. A reading counts by the frame of ours that its sender had heard, in whatever order frames arrive. A lease is a timestamp in the log, so its length bears on no answer.
+- On three real nodes under `contended` at 1,000 transfers a second, 23 times a link was cut, and then a counter jumped, froze or stalled, or all masters stepped back by 300 ms. The history had no violation, and nothing was missed.
+- Seeds 0 to 1,500 pass with the mends, and so does `step.pml`, with two faults and with a late answer.
+
+### The checks that had been changed
+
+| check | verdict |
+|---|---|
+| The shared set-ups of `sim/tests/clocks.rs` | Stricter. Faults, times and limits are the same, and the oracle now judges them too. |
+| `check_order` in the oracle, and so `judge_timing` | Stricter. It compares with all earlier replies, and in scenarios too. |
+| Sleepers in stepping seeds wake 150 ms apart | Sound. That step is new, and the older promise also left out two that wake together. It never has two blind machines, so it could not find the second fault above. |
+| `step.pml` and its cases | Stricter than the old model. But it excused an outvoted lane by the rule's own variable, so the rule could not fail. That excuse now has a variable of its own. |
+| The deleted unit test of `past.rs` | **Weaker.** Nothing else judged a jump of under 900 ms. It is back, and passes. |
