@@ -41,8 +41,25 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. Its shards are one failure from stopping."
+          summary: "{{ $labels.instance }} does not answer. Until others stand in for it, its shards are one failure from stopping."
           action: "Restart it, or give its replicas to a new node with `meridian replace`."
+
+      - alert: MeridianStandIns
+        expr: sum(meridian_groups_with_stand_in) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $value }} groups have a stand-in for a node that is gone, and may be unable to heal a second loss."
+          action: "`meridian status` names the node. Restart it, or `meridian replace` or `drain` it."
+
+      - alert: MeridianCannotHeal
+        # Not by instance, since the lead may move meanwhile.
+        expr: sum(meridian_groups_unhealed) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} groups have lost a replica, and no node has stood in for it."
+          action: "`meridian replace` the nodes that are gone. See 'A node is gone for good' in the runbook."
 
       - alert: MeridianNodeNotServing
         expr: meridian_serving == 0

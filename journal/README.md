@@ -92,6 +92,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [reviews-of-replication](reviews-of-replication.md): each round of attack on restarts and moves, and what it found.
 - [restart-proofs](restart-proofs.md): how a node that was merely killed shows that its disk is not old, and why that makes its restart a pause.
 - [write-offs](write-offs.md): an operator's word is true for one moment. How a replica acts on it later with no clock and no gossip.
+- [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.
 - [reviews-of-the-clock](reviews-of-the-clock.md): each round of attack on time, and a pause that shrank with the poll period.
 - [reviews-of-the-api](reviews-of-the-api.md): each round of attack on what a caller is told, and a frozen client that was refused for minutes.
 - [load-generator](load-generator.md): a load that cannot hide a stall.

@@ -1,6 +1,6 @@
 /*
  * Rule 4 and changes of membership: a Raft group whose replicas restart, come back on old or empty
- * disks, run twice, move to other nodes, and are written off.
+ * disks, run twice, move to other nodes, are stood in for, and are written off.
  *
  * A request and its answer are one step, which may come at any later time for as long as the asker
  * keeps its role. That is how messages are delayed: what a candidate or leader has counted outlives
@@ -18,7 +18,8 @@
  * differ, the entry that adds a learner, and forgetting a removed replica's incarnation. An erased
  * replica is one that never speaks again.
  *
- * `search.pml` has the search for a group that goes on moving, on more nodes than fit here.
+ * `search.pml` has the search for a group that goes on moving, and `stand_in.pml` has long runs of changes,
+ * on more nodes than fit here.
  *
  * To add a way of rejoining, add a step that ends in `rejoin`. To add a fault, add a step to
  * `process` with a budget of its own.
@@ -29,6 +30,9 @@
 #endif
 #ifndef MOVES
 #define MOVES 0    /* So many founders, the last ones, are to be replaced by new nodes. */
+#endif
+#ifndef SPARES
+#define SPARES 0   /* 1: a node that is not wanted may stand in for the last founder, at any time. */
 #endif
 #ifndef TERMS
 #define TERMS 2    /* Node 0 leads term 1 at the start. */
@@ -76,7 +80,9 @@
 #define STARTS (RESTARTS + REWINDS + WIPES + RETURNS + 2 * TWINS) /* The highest incarnation. */
 #endif
 
-#define NODES (N + MOVES)
+#define NODES (N + MOVES + SPARES)
+#define SPARE (SPARES << (N + MOVES))
+#define RELIEVED (SPARES << (N - 1))
 #define PROCESSES (NODES + TWINS)
 #define NOBODY 7
 #define FOUNDERS ((1 << N) - 1)
@@ -459,15 +465,16 @@ end:
                 on[r].vector[node(p)] == own(p) ->
             merge(p, r); j = rank(r); k = on[r].term; rejoin(p, k, j) }
 #endif
-    /* A move: first one voter more, and then one less. */
+    /* A move: first one voter more, and then one less. So it is for a stand-in, and for the way home. */
+#define may_join(r) (WANTED | (count(applied(r)) == N && most(applied(r) & ~RELIEVED, WANTED) -> SPARE : 0))
     :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged &&
-                count(applied(r)) <= N && (WANTED & ~applied(r) & flag(p)) ->
+                count(applied(r)) <= N && (may_join(r) & ~applied(r) & flag(p)) ->
             k = applied(r) | flag(p); propose(r) }
     :: d_step { is_established(r) && on[r].length < ENTRIES && !on[r].salvaged && (applied(r) & flag(p)) &&
 #if defined(REMOVES_THE_RECOVERING)
                 on[p].role == recovering && count(applied(r)) > REMOVES_THE_RECOVERING ->
 #else
-                count(applied(r)) > N && !(WANTED & flag(p)) ->
+                count(applied(r)) > N && ((~WANTED | RELIEVED) & flag(p)) ->
 #endif
             k = applied(r) & ~flag(p); propose(r) }
     od
@@ -561,6 +568,8 @@ end:
     /* The decision, once every node that is not named has answered. */
 #ifdef WRITE_OFF_ASKS_ONLY_VOTERS
 #define holders(r) (applied(r) | on[r].newest)
+#elif defined(WRITE_OFF_SKIPS_SPARES)
+#define holders(r) (applied(r) | on[r].newest | WANTED)
 #else
 #define holders(r) ((1 << NODES) - 1)
 #endif

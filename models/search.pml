@@ -4,7 +4,8 @@
  * it has left forgets it. They may go on by themselves only if the group is on none of those nodes.
  *
  * With WRITE_OFF an operator names some nodes that have no copy at that moment. The group may move to
- * them afterwards, and the word and every answer may be any amount late.
+ * them afterwards, and the word and every answer may be any amount late. With STAND_INS it also moves back,
+ * as it does to and from a spare. `stand_in.pml` shows that the search itself needs no spare's answer.
  */
 
 #ifndef BETWEEN
@@ -66,7 +67,11 @@ active proctype operator() {
 end:
     d_step { word == said -> word = received; round = 1 }
     /* The decision would be that the group is nowhere. */
+#ifdef WRITE_OFF_SKIPS_SPARES
+    d_step { word == received && (answered | named | 1) == ALL && life(0) -> assert(false) }
+#else
     d_step { word == received && (answered | named) == ALL -> assert(false) }
+#endif
 }
 #endif
 
@@ -76,11 +81,16 @@ end:
     /* A move may skip nodes, but only to where its voters' files want it. The old copy stays till then. */
     :: d_step { copies < 1 << n && (n < NEWER || copies & has_newer_file) -> copies = copies | 1 << n }
     /* A copy is erased only if its node's own file no longer wants it. */
-    :: d_step { copies >= 2 << n && (n < BETWEEN || has_newer_file & 1 << n) ->
+    :: d_step { copies >= 2 << n && !life(n) && (n < BETWEEN || has_newer_file & 1 << n) ->
 #ifdef WRITE_OFF
             erased = erased | copies & 1 << n;
 #endif
             copies = copies & ~(1 << n) }
+#ifdef STAND_INS
+    :: d_step { n < NEWER -> copies = copies | 1 << n }
+    :: d_step { n < NEWER && (copies & 1 << n) && copies != 1 << n && !life(n) ->
+            erased = erased | 1 << n; copies = copies & ~(1 << n) }
+#endif
     :: d_step { has_newer_file = has_newer_file | 1 << n }
     :: d_step { n < NEWER &&
 #ifndef ANY_FILE_COUNTS

@@ -10,6 +10,7 @@
 #   audit          peak, with one full audit
 #   wide           peak, with ten 1,000-leg transfers a second
 #   kill           peak; a node is killed, and restarted at two thirds
+#   gone           peak; a node is killed for good. Give `up` some --nodes to spare and a short --heal-after-s
 #   stop           the same with SIGTERM, as in a rolling restart
 #   pause          peak; a node is stopped for 3 s
 #   delay          peak; what a node sends its peers takes 20 ms longer, to the end
@@ -34,7 +35,7 @@ usage() { sed -n '2,/^set /s/^# \?//p' "$0" >&2; exit 2; }
 name=$1; shift
 case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
-    audit | wide | kill | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
+    audit | wide | kill | gone | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
@@ -106,6 +107,11 @@ during_load() {
             sleep $((warmup + third)); kill -"${signal[$name]}" "${node_pids[0]}"
             note fault_at_s $((warmup + third))
             sleep $third; note return_at_s $((warmup + 2 * third)); timed_restart ;;
+        gone)
+            sleep $((warmup + third)); kill -KILL "${node_pids[0]}"; note fault_at_s $((warmup + third))
+            local began=${EPOCHREALTIME/[.,]/}
+            sleep 1; "$MERIDIAN" status --wait healed >&2
+            note healed_ms $(((${EPOCHREALTIME/[.,]/} - began) / 1000)) ;;
         pause)
             sleep $((warmup + third)); kill -STOP "${node_pids[0]}"; note fault_at_s $((warmup + third))
             sleep 3; kill -CONT "${node_pids[0]}"; note return_at_s $((warmup + third + 3)) ;;

@@ -54,6 +54,8 @@ pub struct Settings {
     pub liars: u32,
     /// How often a node asks each master of its region for the time.
     pub clock_poll_ms: u32,
+    /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
+    pub heal_after_s: u32,
     /// Whether processes open their control ports and obey `meridian fault`.
     pub allow_faults: bool,
     /// Whether processes may listen beyond loopback although there are no secrets.
@@ -69,6 +71,7 @@ impl Default for Settings {
             commit_wait: CommitWait::default(),
             liars: 2,
             clock_poll_ms: 100,
+            heal_after_s: 300,
             allow_faults: false,
             insecure: false,
             simulated_wan_round_trip_ms: 0,

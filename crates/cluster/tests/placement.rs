@@ -43,6 +43,32 @@ fn assert_even(cluster: &ClusterFile, slack: f64) {
     }
 }
 
+#[test]
+fn spares_scatter_and_none_is_ever_forgotten() {
+    let mut cluster = cluster(60, 3, 600, 1);
+    let mut before = cluster.topology();
+    let of_node_0 = before.placement.iter().filter(|it| it.wanted.contains(&0));
+    let firsts: BTreeSet<_> = of_node_0.map(|it| it.spares[0]).collect();
+    assert!(firsts.len() > 10, "{firsts:?}");
+    for step in 0..12 {
+        let retire = Change { retire: vec![format!("node{step}")], ..Change::default() };
+        cluster =
+            if step % 2 == 0 { grown(&cluster, step % 3) } else { cluster.with(&retire).unwrap() };
+        let after = cluster.topology();
+        for (old, new) in before.placement.iter().zip(&after.placement) {
+            assert!(old.holders().all(|node| new.holders().any(|it| it == node)));
+            let may_stay = |node: &&NodeId| {
+                !after.nodes[usize::from(**node)].retired && !new.wanted.contains(node)
+            };
+            assert!(old.spares.iter().filter(may_stay).all(|it| new.spares.contains(it)));
+            let regions =
+                new.spares.iter().filter(may_stay).map(|&it| after.nodes[usize::from(it)].region);
+            assert_eq!(regions.collect::<Vec<_>>(), [0, 0, 1, 1, 2, 2]);
+        }
+        before = after;
+    }
+}
+
 fn assert_sound(cluster: &ClusterFile) {
     let topology = cluster.topology();
     for (group, placement) in (0..).zip(&topology.placement) {

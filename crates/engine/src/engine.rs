@@ -272,16 +272,16 @@ impl<D: Disk> Engine<D> {
                 lane.counters.frames_fenced += 1;
                 lane.links.greet(from, lane.now);
             }
-            Message::Hello { challenge } => {
+            Message::Hello { challenge, is_urgent } => {
                 lane.send(
                     from,
-                    Message::Welcome { challenge, wallets: lane.config.limits.wallets },
+                    Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
                 );
                 if !fresh {
-                    lane.links.greet(from, lane.now);
+                    lane.links.greet_with(from, lane.now, is_urgent);
                 }
             }
-            Message::Welcome { challenge, wallets } => {
+            Message::Welcome { challenge, wallets, .. } => {
                 lane.wallets_of.insert(from.node, wallets);
                 self.welcomed(from, header, challenge);
             }

@@ -104,6 +104,8 @@ pub const REPAIR_OVERDUE: Span = ms(5_000);
 pub const LEADERLESS: Span = ms(5_000);
 /// A write-off is refused if its round of polls takes longer.
 pub const WRITE_OFF: Span = ms(2_000);
+/// How often a leader that has lost a voter asks its peers, the region and a spare how they are.
+pub const ROLL_CALL: Span = ms(500);
 /// A checkpoint that takes longer shows that the store is not keeping up.
 pub const SAVING_SLOW: Span = ms(1_000);
 /// A lane with a write this old that is not yet durable is handed no group...

@@ -27,11 +27,13 @@ pub fn block_on<T>(call: impl Future<Output = T>) -> T {
     RUNTIME.block_on(call)
 }
 
-/// What to wait for. Each includes the ones before it.
+/// What to wait for. Each includes the ones before it, except that a node may serve before it is healed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Goal {
     /// Every group has a leader that serves, and can commit.
     Led,
+    /// Every group has its full number of voters in step, be it with a stand-in for a node that is gone.
+    Healed,
     /// Every active node serves, too.
     Serving,
     /// Every group votes on just the nodes that the file wants, and none of them is recovering, behind or on a hung disk.
@@ -133,9 +135,8 @@ impl Survey<'_> {
 
     /// The replicas of `group` that answered.
     pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &GroupStatus)> {
-        let placement = &self.topology.placement[group as usize];
-        let nodes = placement.wanted.iter().chain(&placement.former);
-        nodes.filter_map(move |&node| Some((node, self.replica(node, group)?)))
+        let nodes = self.topology.placement[group as usize].holders();
+        nodes.filter_map(move |node| Some((node, self.replica(node, group)?)))
     }
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.
@@ -163,13 +164,21 @@ impl Survey<'_> {
         }
         let wanted = &self.topology.placement[group as usize].wanted;
         // A replica that has not yet heard of a removal would, after a restart, wait for that node.
-        let in_step = |replica: &GroupStatus| {
+        let votes = |replica: &GroupStatus| {
             matches!(replica.role(), Role::Follower | Role::Leader)
                 && !replica.disputed
                 && replica.breach.is_empty()
                 && replica.term == status.term
-                && replica.learners.is_empty()
                 && replica.voters.len() == wanted.len()
+        };
+        let is_well = |&node: &u32| {
+            let replica = self.replica(node as NodeId, group);
+            replica.is_some_and(|it| votes(it) && it.voters == status.voters)
+                && !self.has_hung_disk(node)
+        };
+        let in_step = |replica: &GroupStatus| {
+            votes(replica)
+                && replica.learners.is_empty()
                 && wanted.iter().all(|&node| replica.voters.contains(&node.into()))
         };
         let whole = || {
@@ -180,9 +189,36 @@ impl Survey<'_> {
         };
         match goal {
             Goal::Led | Goal::Serving => true,
+            Goal::Healed => status.voters.iter().all(is_well),
             Goal::Whole => whole(),
             Goal::Settled => whole() && (leader == wanted[0] || status.on_loan),
         }
+    }
+
+    /// What has become of the groups of nodes that are gone, in words, if anything has or is overdue.
+    pub fn healing(&self) -> Option<String> {
+        let (mut healed, mut filling, mut overdue) = (0, 0, 0);
+        for group in 0..self.cluster.groups {
+            let Some((_, it)) = self.leader(group) else { continue };
+            if it.stand_ins.iter().any(|node| it.learners.contains(node)) {
+                filling += 1;
+            } else if it.lost_voter.is_some() {
+                overdue += 1;
+            } else if !it.stand_ins.is_empty() && self.group_reached(group, Goal::Healed) {
+                healed += 1;
+            }
+        }
+        let parts = [
+            (healed, "are healed by stand-ins, until the missing node is back or replaced."),
+            (filling, "are filling a stand-in."),
+            (
+                overdue,
+                "have lost a replica and have no stand-in for it: if that lasts, `meridian replace` the node.",
+            ),
+        ];
+        let parts = parts.iter().filter(|it| it.0 > 0);
+        let parts: Vec<_> = parts.map(|(count, what)| format!("{count} groups {what}")).collect();
+        (!parts.is_empty()).then(|| parts.join(" "))
     }
 
     pub fn groups_short_of(&self, goal: Goal) -> Vec<GroupId> {
@@ -218,7 +254,7 @@ impl Survey<'_> {
             let short = self.groups_short_of(goal);
             let lack = match goal {
                 Goal::Led | Goal::Serving => "have no leader that can commit",
-                Goal::Whole => "lack a replica or a leader",
+                Goal::Healed | Goal::Whole => "lack a replica or a leader",
                 Goal::Settled => "are not yet where the cluster file wants them",
             };
             // What will not mend by itself comes first.
@@ -280,6 +316,8 @@ impl Survey<'_> {
                 let (done, all) = (copy.bytes >> 20, copy.total_bytes.div_ceil(1 << 20));
                 format!(", with {done} of {all} MiB copied from {source}")
             });
+            let role =
+                if it.stand_ins.contains(&node.into()) { format!("stand-in {role}") } else { role };
             let role = if it.disputed { format!("disputed {role}") } else { role };
             let role = if it.stalled { format!("stalled {role}") } else { role };
             let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };

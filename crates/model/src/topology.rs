@@ -74,7 +74,7 @@ pub fn scatter(value: u64) -> u64 {
     value ^ (value >> 31)
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupPlacement {
     /// The replicas that the group was created with.
     pub founders: Vec<NodeId>,
@@ -82,6 +82,22 @@ pub struct GroupPlacement {
     pub wanted: Vec<NodeId>,
     /// Other nodes that once had a replica, newest first. During a move the group may still be there.
     pub former: Vec<NodeId>,
+    /// The nodes that may stand in for one that is gone, and those that once could.
+    pub spares: Vec<NodeId>,
+    pub former_spares: Vec<NodeId>,
+}
+
+impl GroupPlacement {
+    /// Where the group is or was wanted. Most of its voters are always there.
+    pub fn homes(&self) -> impl Iterator<Item = NodeId> + Clone {
+        self.wanted.iter().chain(&self.former).copied()
+    }
+
+    /// Every node that may have a replica, each once.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let spares = self.spares.iter().chain(&self.former_spares).copied();
+        self.homes().chain(spares.filter(|&spare| self.homes().all(|home| home != spare)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

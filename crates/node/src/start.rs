@@ -169,7 +169,12 @@ fn start_lanes(
             me,
             topology: topology.clone(),
             commit_wait: settings.commit_wait,
-            limits: Limits { wallets: node.wallets_max, ..limits(lanes) },
+            limits: Limits {
+                wallets: node.wallets_max,
+                heal_after: (settings.heal_after_s > 0)
+                    .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
+                ..limits(lanes)
+            },
             seed: u64::from_le_bytes(seed.expose()),
             era: mark.era(),
         };

@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 16] = [
+    pub const ALL: [(&str, Self); 18] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -49,6 +49,8 @@ impl Safeguard {
         ("keep-copies", Self::Engine(meridian_engine::Safeguard::KeepCopies)),
         ("best-copy", Self::Engine(meridian_engine::Safeguard::BestCopy)),
         ("agreed-moves", Self::Engine(meridian_engine::Safeguard::AgreedMoves)),
+        ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
+        ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [
@@ -211,6 +213,13 @@ impl Shape {
         if dice.percent(25) {
             self.on_one_machine = dice.between(2, (self.nodes - 1).into()) as u16;
         }
+        self
+    }
+
+    /// Two times in three, an ordinary outage is long enough to bring on stand-ins.
+    pub(crate) fn quick_to_heal(mut self, dice: &mut Dice) -> Self {
+        let after = dice.pick(&[None, Some(millis(1_000)), Some(millis(2_500))]);
+        self.limits.heal_after = after.or(self.limits.heal_after);
         self
     }
 

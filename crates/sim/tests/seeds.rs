@@ -69,6 +69,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // These guard against faults too rare for so few seeds. `membership` has their stories.
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
+    let rare = [&rare[..], &["few-stand-ins", "ask-spares"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();

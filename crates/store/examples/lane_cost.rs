@@ -53,7 +53,7 @@ impl Cluster {
         let sharding = Sharding { regions: 1, shards: 2_000, groups };
         let place = |group: u32| {
             let wanted: Vec<_> = (0..NODES).map(|n| (group as u16 + n) % NODES).collect();
-            GroupPlacement { founders: wanted.clone(), wanted, former: vec![] }
+            GroupPlacement { founders: wanted.clone(), wanted, ..Default::default() }
         };
         let node = |n: u16| NodeInfo { region: 0, machine: n.into(), lanes, retired: false };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());

@@ -55,6 +55,7 @@ pub trait Host: Send + Sync {
     /// if another is in it.
     fn lock(&self, folder: &Path) -> io::Result<Option<Box<dyn Send + Sync>>>;
     fn open_files_max(&self) -> u64;
+    fn free_bytes(&self, folder: &Path) -> io::Result<u64>;
     /// Bulk moves in pieces of this size, which is whole pages. It is the most that one thread ever has in
     /// the device's queue ahead of the log, and that a broken copy loses.
     fn piece_bytes(&self) -> usize;

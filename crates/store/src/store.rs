@@ -438,6 +438,10 @@ impl meridian_engine::Disk for Disk {
         self.0.copy_progress(group)
     }
 
+    fn free_bytes(&self) -> u64 {
+        self.0.services.host.free_bytes(&self.0.services.folder).unwrap_or(0)
+    }
+
     fn quarantined(&self, group: GroupId) -> Option<Damage> {
         self.0.services.quarantine.of_group(group)
     }

@@ -144,6 +144,11 @@ impl Host for Linux {
         prepare_process()
     }
 
+    fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
+        let it = rustix::fs::statvfs(folder)?;
+        Ok(it.f_bavail.saturating_mul(it.f_frsize))
+    }
+
     fn piece_bytes(&self) -> usize {
         PIECE_BYTES
     }

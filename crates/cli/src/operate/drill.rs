@@ -54,7 +54,9 @@ pub fn demo(args: DemoArgs) -> Result<()> {
     })
 }
 
-pub fn chaos(args: ChaosArgs) -> Result<()> {
+pub fn chaos(mut args: ChaosArgs) -> Result<()> {
+    // So short that many outages bring on stand-ins, and end while those are being filled.
+    args.layout.shape.heal_after_s.get_or_insert(2);
     let seed = args.seed.unwrap_or_else(|| rand::random::<u32>().into());
     eprintln!("Seed {seed}.");
     let (workload, wallets) =

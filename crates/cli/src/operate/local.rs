@@ -30,7 +30,7 @@ pub struct LayoutArgs {
     #[arg(long)]
     lanes: Option<u16>,
     #[command(flatten)]
-    shape: ShapeArgs,
+    pub shape: ShapeArgs,
     /// Simulate this round trip between nodes of different regions.
     #[arg(long, value_name = "MS")]
     wan_ms: Option<u32>,

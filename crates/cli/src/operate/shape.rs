@@ -21,6 +21,9 @@ pub struct ShapeArgs {
     /// How many of a region's masters may lie. [default: 2, or as many as fewer masters allow]
     #[arg(long)]
     liars: Option<u32>,
+    /// How long a node may be silent before its replicas are remade on others. 0 is never. [default: 300]
+    #[arg(long, value_name = "SECONDS")]
+    pub heal_after_s: Option<u32>,
     /// Make no keys: nothing is encrypted, and anyone who reaches a port may move money.
     #[arg(long)]
     insecure: bool,
@@ -43,6 +46,7 @@ impl ShapeArgs {
             settings: Settings {
                 commit_wait: self.commit_wait.unwrap_or(settings.commit_wait),
                 liars: self.liars.unwrap_or(settings.liars.min(masters.saturating_sub(1) / 2)),
+                heal_after_s: self.heal_after_s.unwrap_or(settings.heal_after_s),
                 insecure: self.insecure,
                 ..settings
             },
@@ -50,13 +54,14 @@ impl ShapeArgs {
     }
 
     /// Each flag, and whether it was given with a value that `cluster` does not have.
-    pub fn disagreements(&self, cluster: &ClusterFile) -> [(&'static str, bool); 6] {
+    pub fn disagreements(&self, cluster: &ClusterFile) -> [(&'static str, bool); 7] {
         [
             ("--shards", differs(self.shards, cluster.shards)),
             ("--groups", differs(self.groups, cluster.groups)),
             ("--replicas", differs(self.replicas, cluster.replicas)),
             ("--commit-wait", differs(self.commit_wait, cluster.settings.commit_wait)),
             ("--liars", differs(self.liars, cluster.settings.liars)),
+            ("--heal-after-s", differs(self.heal_after_s, cluster.settings.heal_after_s)),
             ("--insecure", self.insecure && cluster.secrets.is_some()),
         ]
     }

@@ -35,7 +35,9 @@ pub struct Args {
 enum State {
     /// Every group has a leader that can commit.
     Led,
-    /// Every node serves, too.
+    /// Every group has all its voters, be it with a stand-in for a node that is gone.
+    Healed,
+    /// Every group is led, and every node serves.
     Serving,
     /// Every replica votes, so any one node may now be stopped.
     Whole,
@@ -54,6 +56,8 @@ struct Report {
     /// The shards that take no transfers, for whatever reason, and one of their groups in words.
     shards_stopped: u32,
     stopped_example: Option<String>,
+    /// What has become of the groups of nodes that are gone.
+    healing: Option<String>,
     /// What keeps the cluster from being settled.
     trouble: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -83,6 +87,8 @@ struct NodeReport {
     load_percent: u32,
     replicas: usize,
     held: usize,
+    /// The replicas that it has in place of a node that is gone.
+    stand_ins: usize,
     /// The groups whose replica here was damaged and is not yet repaired, and what was wrong.
     quarantined: std::collections::BTreeMap<u32, String>,
     /// The peers to which its own link is cut, each with the node through which it reaches them.
@@ -121,6 +127,7 @@ pub fn run(args: Args) -> Result<()> {
     let waited = args.wait.map_or(Ok(()), |state| {
         let goal = match state {
             State::Led => Goal::Led,
+            State::Healed => Goal::Healed,
             State::Serving => Goal::Serving,
             State::Whole => Goal::Whole,
             State::Settled => Goal::Settled,
@@ -145,7 +152,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
     let cluster = survey.cluster;
     let here = running(&cluster.path);
     let pid = |name: &str| here.get(name).map(|process| process.pid);
-    let nodes = cluster.nodes.iter().zip(&survey.nodes).map(|(node, answer)| {
+    let nodes = (0..).zip(&cluster.nodes).zip(&survey.nodes).map(|((id, node), answer)| {
         let known = NodeReport {
             name: node.name.clone(),
             region: node.region,
@@ -170,6 +177,11 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 load_percent: it.load_percent,
                 replicas: it.groups.len(),
                 held: it.groups.iter().filter(|replica| replica.role() == Role::Held).count(),
+                stand_ins: it
+                    .groups
+                    .iter()
+                    .filter(|replica| replica.stand_ins.contains(&id))
+                    .count(),
                 quarantined: it.quarantined.clone().into_iter().collect(),
                 detours: it.detours.clone().into_iter().collect(),
                 copy_missing_bytes: (it.groups.iter().filter_map(|replica| replica.copy))
@@ -217,6 +229,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
+        healing: survey.healing(),
         trouble: survey.shortfall(Goal::Settled).or(timeless),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
@@ -268,6 +281,7 @@ fn render(report: &Report) -> String {
     for node in &report.nodes {
         text.extend(node.sick_because.iter().map(|why| format!("{} is sick: {why}.\n", node.name)));
     }
+    text.extend(report.healing.iter().map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);

@@ -12,6 +12,7 @@ mod digests;
 mod exchange;
 mod faults;
 mod harness;
+mod healing;
 mod ledger;
 mod limits;
 mod links;

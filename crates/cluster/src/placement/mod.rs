@@ -9,6 +9,7 @@
 //! is a change of format, and a test holds them still.
 
 mod load;
+mod spares;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -51,6 +52,7 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));
         }
+        (0..cluster.groups).for_each(|group| placer.choose_spares(group));
     }
     placer.topology
 }
@@ -64,12 +66,11 @@ impl<'a> Placer<'a> {
             let retired = node.retired.is_some();
             NodeInfo { region: node.region, machine, lanes: node.lanes, retired }
         });
-        let nowhere = GroupPlacement { founders: vec![], wanted: vec![], former: vec![] };
         let topology = Topology {
             epoch: cluster.epoch,
             sharding: cluster.sharding(),
             nodes: nodes.collect(),
-            placement: vec![nowhere; cluster.groups as usize],
+            placement: vec![GroupPlacement::default(); cluster.groups as usize],
             stripe: cluster.nodes.iter().filter(|node| node.joined == 0).count() as u32,
         };
         Self {

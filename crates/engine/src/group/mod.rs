@@ -9,6 +9,7 @@ mod checkpoints;
 mod comparing;
 mod copying;
 mod quarantine;
+mod room;
 mod set;
 
 use meridian_model::limits::BULK_WALLETS;
@@ -18,7 +19,7 @@ use meridian_time::{ERROR_BOUND_MAX, Timestamp};
 use crate::lane::{Books, Caller, Lane};
 use crate::leader::{Leader, Tenure};
 use crate::ledger::{Draft, Ledger, Memory, PrepareNumber, Prepared};
-use crate::ports::{Book, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
+use crate::ports::{Book, BookSize, Damage, GroupStatus, PagingIn, Read, Role, Safeguard};
 use crate::replica::{self, Replica};
 use crate::timing;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
@@ -376,6 +377,9 @@ impl<B: Book> Group<B> {
         if self.tenure.is_none() {
             return true;
         }
+        let book = &self.ledger.book;
+        let size = || BookSize { wallets: book.wallets(), bytes: book.saved_bytes() };
+        self.replica.prepare_relief(lane, size);
         if let Some((change, replica)) = self.replica.next_change(lane) {
             self.replica.propose_change(lane, change, replica);
         } else if *handovers > 0
@@ -412,6 +416,8 @@ impl<B: Book> Group<B> {
             saved_index: replica.saved_index(),
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
+            stand_ins: replica.stand_ins(lane).map(|it| it.replica.node()).collect(),
+            lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
             waiting_for: replica.waiting_for(lane),
             view: replica.view(),
             ruling: replica.ruling(),

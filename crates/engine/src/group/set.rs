@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use meridian_model::{Endpoint, GroupId};
-use meridian_time::Span;
+use meridian_time::{Monotonic, Span};
 use raft::eraftpb::MessageType;
 
 use super::checking::Checking;
@@ -32,6 +32,8 @@ pub struct Groups<D: Disk> {
     /// The groups that wait for each log batch.
     writing: VecDeque<(u64, GroupId)>,
     pub(super) checking: Checking,
+    /// The group that was last offered room for a stand-in, and until when.
+    pub(super) offered: Option<(GroupId, Monotonic)>,
 }
 
 impl<D: Disk> Groups<D> {
@@ -50,6 +52,7 @@ impl<D: Disk> Groups<D> {
             lingering: vec![],
             writing: VecDeque::new(),
             checking: Checking::default(),
+            offered: None,
         };
         groups.recall_quarantined(lane);
         stored.into_iter().for_each(|stored| groups.load(lane, stored));
@@ -197,6 +200,11 @@ impl<D: Disk> Groups<D> {
         message: ReplicaMessage,
         theirs: &Incarnations,
     ) {
+        if let ReplicaMessage::SeekRoom(size) = message
+            && self.offer_room(lane, id, size)
+        {
+            lane.send_to_replica(from.node, id, ReplicaMessage::HasRoom, Incarnations::default());
+        }
         let Some(group) = self.stir(id) else {
             return self.receive_vacant(lane, from, id, message);
         };
@@ -236,7 +244,9 @@ impl<D: Disk> Groups<D> {
                 }
             }
             ReplicaMessage::Vacant(member) => replica.vacant(lane, member),
+            ReplicaMessage::HasRoom => replica.has_room(lane, from.node),
             ReplicaMessage::Raft(_)
+            | ReplicaMessage::SeekRoom(_)
             | ReplicaMessage::Saved { .. }
             | ReplicaMessage::Vouch { .. }
             | ReplicaMessage::Create(_)

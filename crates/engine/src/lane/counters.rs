@@ -33,6 +33,7 @@ counters! {
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
     starts_proved rejoined votes_withheld vouches superseded releases write_offs
     replicas_created replicas_reused replicas_destroyed replicas_damaged replicas_repaired
+    stand_ins_added voters_relieved room_refused
     promotions removals checkpoints compactions paged_in fetches fetches_outdated installs
     segments_checked digests_agreed flawed_ledgers disputes breaches wrong_copies
 }

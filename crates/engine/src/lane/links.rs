@@ -90,6 +90,11 @@ impl Links {
         wire::put(self.frame_for(to, message.is_urgent()), message);
     }
 
+    /// By the relays, whatever it is.
+    pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
+        wire::put(self.frame_for(to, false), message);
+    }
+
     fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
@@ -188,11 +193,15 @@ impl Links {
     }
 
     pub fn greet(&mut self, peer: Endpoint, now: Monotonic) {
+        self.greet_with(peer, now, true);
+    }
+
+    pub fn greet_with(&mut self, peer: Endpoint, now: Monotonic, is_urgent: bool) {
         let link = self.links.entry(peer).or_default();
         if now >= link.greet_after {
             link.greet_after = now + timing::GREETING;
             let challenge = self.boot.wrapping_add(link.adoptions);
-            self.send(peer, &Message::Hello { challenge });
+            self.send(peer, &Message::Hello { challenge, is_urgent });
         }
     }
 
@@ -246,6 +255,10 @@ impl Links {
     /// How long a question, and then a ping, may go unanswered if there is no lag.
     pub fn patience(&self) -> Span {
         Span::from_nanos(self.silence.as_nanos() / 2)
+    }
+
+    pub fn heard_at(&self, peer: Endpoint) -> Monotonic {
+        self.links.get(&peer).map_or(Monotonic::ZERO, |link| link.heard_at)
     }
 
     pub fn was_pinged(&self, peer: Endpoint) -> bool {

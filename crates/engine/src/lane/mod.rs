@@ -7,6 +7,7 @@ mod health;
 mod lag;
 mod links;
 mod past;
+mod roll;
 mod routes;
 mod unsynced;
 
@@ -85,6 +86,8 @@ pub struct Lane {
     pub quarantined: BTreeMap<GroupId, Quarantined>,
     /// How often each group's copy here has been erased or found damaged.
     copies_lost: BTreeMap<GroupId, u64>,
+    /// When each region was last pinged.
+    roll_called_at: BTreeMap<u16, Monotonic>,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -138,6 +141,7 @@ impl Lane {
             wallets_of: BTreeMap::new(),
             quarantined: BTreeMap::new(),
             copies_lost: BTreeMap::new(),
+            roll_called_at: BTreeMap::new(),
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),

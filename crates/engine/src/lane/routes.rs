@@ -196,18 +196,20 @@ impl Lane {
                 route.silent.map_or(self.links.lags.usual(), |it| self.links.lag(it, self.now));
             route.probe_after = self.now + gap + lag;
             route.probes = route.probes.saturating_add(1);
-            for to in self.possible_replicas(group) {
+            // A stand-in seldom leads, and it announces itself if it does.
+            let with_spares = route.probes > 1;
+            for to in self.possible_replicas(group, with_spares) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
             }
         }
     }
 
-    /// Everywhere that the group has, or once had, a replica.
-    pub fn possible_replicas(&self, group: GroupId) -> Vec<Endpoint> {
+    /// Everywhere that the group has, or once had, a replica. Without the spares that leaves out stand-ins.
+    pub fn possible_replicas(&self, group: GroupId, with_spares: bool) -> Vec<Endpoint> {
         let topology = &self.config.topology;
         let placement = &topology.placement[group as usize];
-        let nodes = placement.wanted.iter().chain(&placement.former);
-        nodes.map(|&node| topology.endpoint(node, group)).collect()
+        let count = if with_spares { usize::MAX } else { placement.homes().count() };
+        placement.holders().take(count).map(|node| topology.endpoint(node, group)).collect()
     }
 
     /// The replica that a read of the past is cheapest from: on this node, or else in this region.

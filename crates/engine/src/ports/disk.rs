@@ -220,6 +220,8 @@ pub trait Book {
     /// The [digest](super::posting_digest) of the postings and decisions in the checkpoint that
     /// [`Book::saved`] last returned, worked out from the rows that were written.
     fn saved_history(&self) -> u64;
+    /// What a copy of that checkpoint takes on disk.
+    fn saved_bytes(&self) -> u64;
 
     /// What has been found wrong with this replica's book or log, by anyone. It is asked at every
     /// turn. A book that is damaged at start may hold nothing but what [`Book::saved`] returns.
@@ -281,6 +283,13 @@ pub struct Stored<B> {
     pub book: B,
 }
 
+/// What another replica of a group would need, in memory and on disk.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BookSize {
+    pub wallets: u32,
+    pub bytes: u64,
+}
+
 /// What a node sends of all its copies together.
 pub const COPY_BYTES_PER_SECOND: u64 = 128 << 20;
 
@@ -325,4 +334,5 @@ pub trait Disk: Send + 'static {
     fn preserve_quarantined(&mut self, group: GroupId);
     /// It outlasts a restart, and a reset too.
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress>;
+    fn free_bytes(&self) -> u64;
 }

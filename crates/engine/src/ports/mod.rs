@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
-use meridian_time::{ClockRefusal, Interval, Monotonic, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
 
 pub(crate) use digest::hash_words;
 pub use digest::posting_digest;
@@ -88,6 +88,8 @@ pub struct Limits {
     pub retained_bytes: u64,
     /// The wallets that the whole node has memory for. Leaders open no more than any replica has.
     pub wallets: u64,
+    /// A voter that is silent for longer gets a stand-in. `None` is never.
+    pub heal_after: Option<Span>,
 }
 
 // Whatever reads the three tokens send, a lane has a quarter of its places left for transfers.
@@ -101,6 +103,7 @@ impl Default for Limits {
             unsaved_bytes: 128 << 20,
             retained_bytes: 1 << 30,
             wallets: u64::MAX,
+            heal_after: Some(Span::from_secs(300)),
         }
     }
 }
@@ -226,4 +229,8 @@ pub enum Safeguard {
     BestCopy,
     /// Without it a leader moves its group by its own cluster file alone.
     AgreedMoves,
+    /// Without it any number of a group's voters may be stand-ins.
+    FewStandIns,
+    /// Without it a write-off does not ask the spares.
+    AskSpares,
 }

@@ -106,6 +106,10 @@ pub struct GroupStatus {
     pub saved_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// Those of both that are there in place of a node that is gone.
+    pub stand_ins: Vec<NodeId>,
+    /// Known to a leader: a voter that is overdue for a stand-in.
+    pub lost_voter: Option<NodeId>,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some
     /// seconds with no leader, also every other node that a write-off would have to name.
     pub waiting_for: Vec<NodeId>,

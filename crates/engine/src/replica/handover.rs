@@ -77,7 +77,7 @@ impl Replica {
 
     /// Who should lead in our place, if anyone should and can.
     pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
-        let (me, line) = (self.id.node(), self.line(lane));
+        let (me, line) = (self.id.node(), self.acting_line(lane));
         let mut others = line.iter().copied().filter(|&node| node != me);
         let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
         let loss = |node| self.loss_by_moving(lane, node).unwrap_or(Span::MAX);
@@ -93,7 +93,7 @@ impl Replica {
             heirs.filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
         let relief = heirs.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
 
-        // Among those that stand in for the first in line, only the region matters.
+        // Among those that lead for the first in line, only the region matters.
         let is_home = |node| lane.region_of(node) == lane.region_of(line[0]);
         let is_better =
             |node| node == line[0] || !line.contains(&me) || is_home(node) && !is_home(me);

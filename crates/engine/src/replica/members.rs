@@ -1,6 +1,6 @@
 //! Membership. A leader moves its group, one change at a time, towards the placement in the cluster
-//! file. No other process has a say, and nothing but a move or a write-off changes the members: a
-//! replica that has lost its disk stays one, and is filled again.
+//! file, or away from a node that is gone: see `healing`. No other process has a say, and nothing but a
+//! move or a write-off changes the members: a replica that has lost its disk stays one, and is filled again.
 //!
 //! A move promotes a learner and then removes a voter, so the voters are the configured number or one
 //! more. That number is odd, and a majority of one more is a majority of the rest without any one of
@@ -14,7 +14,7 @@ use super::Replica;
 use super::log::LAG_MAX;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
-use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Takeover};
+use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, StandIn, Takeover};
 
 /// The members that a leader knows to be recovering, and the entry that is to vouch for each.
 #[derive(Default)]
@@ -54,14 +54,20 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let Members { changed_at, changed_in, voters, learners, written_off } = &mut self.members;
+        let Members { changed_at, changed_in, voters, learners, written_off, stand_ins } =
+            &mut self.members;
         (*changed_at, *changed_in) = (entry.index, entry.term);
         voters.retain(|&voter| voter != replica);
         learners.retain(|&learner| learner != replica);
         match kind {
             ConfChangeType::AddNode => voters.push(replica),
-            ConfChangeType::AddLearnerNode => learners.push(replica),
+            ConfChangeType::AddLearnerNode => {
+                learners.push(replica);
+                let relieved = borsh::from_slice::<ReplicaId>(&change.context);
+                stand_ins.extend(relieved.map(|relieves| StandIn { replica, relieves }));
+            }
             ConfChangeType::RemoveNode => {
+                stand_ins.retain(|it| it.replica != replica);
                 let takeover = borsh::from_slice::<Takeover>(&change.context);
                 written_off.extend(takeover.map(|takeover| (replica, takeover)));
                 self.salvage.written_off.retain(|&lost| lost != replica);
@@ -137,8 +143,10 @@ impl Replica {
         let change = match members.learners.iter().find(ready) {
             Some(&learner) => (ConfChangeType::AddNode, learner),
             None => {
-                let node =
-                    wanted.iter().find(|&&node| members.all().all(|it| it.node() != node))?;
+                let is_missing = |&&node: &&NodeId| members.all().all(|it| it.node() != node);
+                let Some(node) = wanted.iter().find(is_missing) else {
+                    return self.next_relief(lane);
+                };
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, *node))
             }
         };
@@ -152,10 +160,14 @@ impl Replica {
     /// A member that the file does not want, and that the group can do without.
     fn surplus(&self, lane: &Lane) -> Option<ReplicaId> {
         let (members, wanted) = (&self.members, self.line(lane));
-        let spare = members.voters.iter().filter(|_| members.voters.len() > wanted.len());
+        let is_one_too_many = members.voters.len() > wanted.len();
+        let voters =
+            members.voters.iter().filter(|&&it| is_one_too_many && self.may_go_first(lane, it));
+        let learners = members.learners.iter().filter(|&&it| !self.is_needed(lane, it));
         // A node that our cluster file lacks was added by a newer one, which we should not undo.
-        let unwanted = members.learners.iter().chain(spare).filter(|it| {
+        let unwanted = learners.chain(voters).filter(|&&it| {
             !wanted.contains(&it.node()) && lane.endpoint(it.node(), self.group).is_some()
+                || self.is_relieved(lane, it)
         });
         let long_recovering = self.roster.0.iter().filter(|it| !self.may_vouch_for(lane, it.0));
         // The change must leave a majority that is alive.
@@ -164,9 +176,17 @@ impl Replica {
             let live = others.filter(|&&voter| self.is_live(lane, voter)).count();
             *replica != self.id && live > (members.voters.len() - 1) / 2
         };
-        // The dead go first, since the group may yet need the living.
+        let is_needed_there = |replica: ReplicaId| {
+            let is_near = |&node: &NodeId| lane.region_of(node) == lane.region_of(replica.node());
+            let voters = members.voters.iter().map(|it| it.node());
+            voters.filter(is_near).count() <= wanted.iter().copied().filter(is_near).count()
+        };
+        // The dead go first, since the group may yet need the living. A drain does not wait for a dead
+        // node's replacement, so a stand-in goes last.
         let doomed = unwanted.copied().chain(long_recovering.map(|it| it.0)).filter(removable);
-        doomed.min_by_key(|&replica| self.is_live(lane, replica))
+        doomed.min_by_key(|&it| {
+            (self.is_live(lane, it), is_needed_there(it), self.is_stand_in(lane, it))
+        })
     }
 
     /// Without this safeguard, a voter that stays recovering is removed and added anew.
@@ -194,6 +214,12 @@ impl Replica {
     ) {
         let mut change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
         let what = match change_type {
+            ConfChangeType::AddLearnerNode if !self.line(lane).contains(&replica.node()) => {
+                let lost = self.lost_voter(lane).expect("only a stand-in is not wanted");
+                change.context = borsh::to_vec(&lost).expect("it encodes").into();
+                lane.counters.stand_ins_added += 1;
+                "adding a stand-in for a voter that has long been silent"
+            }
             ConfChangeType::AddLearnerNode => "adding a learner",
             ConfChangeType::AddNode => {
                 lane.counters.promotions += 1;
@@ -214,6 +240,7 @@ impl Replica {
                 );
                 self.roster.forget(replica.node());
                 lane.counters.removals += 1;
+                lane.counters.voters_relieved += u64::from(self.is_relieved(lane, replica));
                 "removing a replica that has moved"
             }
         };

@@ -8,6 +8,7 @@
 mod elections;
 mod fence;
 mod handover;
+mod healing;
 mod leaving;
 mod log;
 mod members;
@@ -34,6 +35,7 @@ use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
 use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
 use fence::Fence;
 use handover::Handover;
+use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::Roster;
 use polls::Answers;
@@ -81,6 +83,7 @@ pub struct Replica {
     /// The nodes whose polls we have yet to answer, and their rounds.
     pollers: Vec<(NodeId, u64)>,
     roster: Roster,
+    healing: Healing,
     words: Words,
     salvage: Salvage,
     shortcut: Shortcut,
@@ -166,6 +169,7 @@ impl Replica {
             round: first,
             pollers: vec![],
             roster: Roster::default(),
+            healing: Healing::default(),
             words: Words::new(first),
             salvage: Salvage::default(),
             shortcut: Shortcut::default(),

@@ -10,7 +10,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
 use crate::timing;
-use crate::wire::{LogEnd, Members, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -97,7 +97,7 @@ impl Replica {
 
     pub(super) fn poll(&mut self, lane: &mut Lane) {
         let mut nodes: Vec<NodeId> =
-            lane.possible_replicas(self.group).iter().map(|e| e.node).collect();
+            lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane).all().map(ReplicaId::node));
         nodes.extend(self.unheard(lane));
@@ -109,6 +109,15 @@ impl Replica {
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
         let claim = self.words.pending.is_some().then(|| self.log_end());
         let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
+        // Only a write-off needs the spares, so an ordinary start does not ask them.
+        let spares = lane.possible_replicas(self.group, self.is_orphaned(lane) && !self.leads());
+        for to in
+            spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
+        {
+            let (message, incarnations) =
+                (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
+            lane.tell_spare(to, &Message::Replica { group: self.group, message, incarnations });
+        }
         for node in nodes {
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
@@ -156,6 +165,7 @@ impl Replica {
             has_rejoined: self.has_rejoined(),
             is_damaged: self.has_withdrawn,
             wanted: self.line(lane).to_vec(),
+            spares: self.spares(lane).to_vec(),
             round,
             life: lane.life_of(self.group),
         }

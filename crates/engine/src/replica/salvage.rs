@@ -32,8 +32,8 @@ impl Replica {
     /// Those that count towards a majority.
     pub(super) fn electorate(&self) -> impl Iterator<Item = ReplicaId> {
         let (voters, written_off) = (&self.members.voters, &self.salvage.written_off);
-        let stand_in = (!written_off.is_empty() && !voters.contains(&self.id)).then_some(self.id);
-        voters.iter().copied().filter(|it| !written_off.contains(it)).chain(stand_in)
+        let survivor = (!written_off.is_empty() && !voters.contains(&self.id)).then_some(self.id);
+        voters.iter().copied().filter(|it| !written_off.contains(it)).chain(survivor)
     }
 
     /// Whether a peer could have written the node off: we have no leader, and it shows no copy.

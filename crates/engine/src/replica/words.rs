@@ -139,8 +139,8 @@ impl Replica {
         // We may have missed whole moves, so the cluster file says where else the group may be. Retired
         // nodes count too: that our voters are the wanted ones may only mean that it is on its way back.
         let seeks = lane.keeps(Safeguard::BestCopy);
-        holders
-            .extend(lane.possible_replicas(self.group).iter().filter(|_| seeks).map(|it| it.node));
+        let listed = lane.possible_replicas(self.group, lane.keeps(Safeguard::AskSpares));
+        holders.extend(listed.iter().filter(|_| seeks).map(|it| it.node));
         // A peer whose file wants the group on yet another node may have the newer one.
         let counts = |it: &Answer| it.wanted.iter().all(|node| holders.contains(node)) || !seeks;
         let has_answered = |node| answers.clone().any(|it| it.node == node && counts(it));

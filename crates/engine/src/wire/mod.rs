@@ -149,9 +149,12 @@ pub enum Message {
     /// Asks for proof of which boot is alive at the other end.
     Hello {
         challenge: u64,
+        /// Whether the two will have enough to say for a direct link. The answer goes the same way.
+        is_urgent: bool,
     },
     Welcome {
         challenge: u64,
+        is_urgent: bool,
         /// The sender's [`Limits::wallets`](crate::Limits::wallets).
         wallets: u64,
     },
@@ -334,10 +337,15 @@ impl Message {
         !matches!(
             self,
             Self::Leading { .. }
+                | Self::Hello { is_urgent: false, .. }
+                | Self::Welcome { is_urgent: false, .. }
                 | Self::NotLeading { .. }
                 | Self::Answer { .. }
                 | Self::Ledger { .. }
-                | Self::Replica { message: ReplicaMessage::Saved { .. }, .. }
+                | Self::Replica {
+                    message: ReplicaMessage::Saved { .. } | ReplicaMessage::NoCopy(_),
+                    ..
+                }
                 | Self::Digests { .. }
                 | Self::Ping
                 | Self::Alive

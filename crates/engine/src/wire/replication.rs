@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
+use crate::ports::BookSize;
+
 /// Raft's id for a replica: the index of the entry that added it, and its node. So an id is
 /// never used twice, and a later replica on a node has a higher one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,6 +37,14 @@ pub struct Members {
     pub learners: Vec<ReplicaId>,
     /// The replicas that were ever written off, and how the group went on without each.
     pub written_off: Vec<(ReplicaId, Takeover)>,
+    pub stand_ins: Vec<StandIn>,
+}
+
+/// A member that was added on a spare, to take the place of a voter that had long been silent.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StandIn {
+    pub replica: ReplicaId,
+    pub relieves: ReplicaId,
 }
 
 /// Where a survivor's log took over from those that were written off.
@@ -109,6 +119,8 @@ pub struct Report {
     pub is_damaged: bool,
     /// Where its cluster file wants the group.
     pub wanted: Vec<NodeId>,
+    /// The nodes that its file lets stand in.
+    pub spares: Vec<NodeId>,
     /// The poll's.
     pub round: u64,
     /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
@@ -145,6 +157,9 @@ pub enum ReplicaMessage {
     },
     /// Answers a message from an old incarnation. The vector that comes with it says the rest.
     Superseded,
+    /// Asks a spare whether it takes a stand-in of this size now. Only a yes is answered.
+    SeekRoom(BookSize),
+    HasRoom,
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries.

@@ -136,6 +136,10 @@ impl Chaos<'_> {
     fn begin(&mut self, trouble: &Trouble) -> Result<()> {
         match trouble {
             Trouble::Kill(name) | Trouble::ForgetTime(name) => self.fleet.kill_process(name),
+            Trouble::Vanish(name) => {
+                self.fleet.kill(name)?;
+                Surveyor::new(self.fleet.cluster())?.wait_for(Goal::Healed, PATIENCE, |_| Ok(()))
+            }
             Trouble::Pause(name) => self.fleet.pause(name),
             Trouble::Partition { from, to, one_way } => {
                 self.fleet.cut(&self.ids(from)?, &self.ids(to)?, !one_way)
@@ -170,7 +174,7 @@ impl Chaos<'_> {
 
     fn end(&mut self, trouble: &Trouble) -> Result<()> {
         match trouble {
-            Trouble::Kill(name) => self.fleet.start(name),
+            Trouble::Kill(name) | Trouble::Vanish(name) => self.fleet.start(name),
             Trouble::Pause(name) => self.fleet.resume(name),
             Trouble::ForgetTime(name) => {
                 let cluster = self.fleet.cluster();

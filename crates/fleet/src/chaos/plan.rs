@@ -20,10 +20,14 @@ use crate::disk::DiskFault;
 
 /// Retired nodes keep their ports, and only so many are reserved.
 const ADDITIONS_MAX: usize = 16;
+/// A round does not wait longer for stand-ins to be due.
+const HEAL_AFTER_S_MAX: u32 = 10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Trouble {
     Kill(String),
+    /// It is killed, and stays away until others stand in for all its replicas, and through the round.
+    Vanish(String),
     Pause(String),
     /// What the first nodes send to the others is lost, and the reverse too unless `one_way`.
     Partition {
@@ -72,6 +76,8 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
     }
     // Links are cut through the nodes, so before any of them is stopped.
     round.sort_by_key(|trouble| !trouble.is_of_links());
+    // Healing needs the other nodes well.
+    round.sort_by_key(|trouble| !matches!(trouble, Trouble::Vanish(_)));
     round
 }
 
@@ -88,6 +94,7 @@ fn draw_one(
     let may_lie = cluster.masters_in(master.region).take(cluster.settings.liars as usize);
     let liar = may_lie.collect::<Vec<_>>().choose(rng).map(|it| it.name.clone());
     match (rng.random_range(0..29), liar) {
+        (0..=1, _) if can_heal(cluster, &victim) => Trouble::Vanish(victim),
         (0..=2, _) => Trouble::Kill(victim),
         (3..=4, _) => Trouble::Pause(victim),
         (5..=7, _) => partition(rng, cluster, victim),
@@ -117,6 +124,16 @@ fn draw_one(
         (28, _) => Trouble::SickDisk(victim, DiskFault::Slow(span(rng, 1e7, 1e9).to_duration())),
         _ => resize(cluster, victim),
     }
+}
+
+/// Whether each of the victim's groups has a spare in its region, and will soon turn to it.
+fn can_heal(cluster: &ClusterFile, victim: &str) -> bool {
+    let (id, node) = cluster.node(victim).expect("the victim is a node");
+    let is_near = |&spare: &u16| cluster.nodes[usize::from(spare)].region == node.region;
+    let groups = cluster.topology().placement;
+    (1..=HEAL_AFTER_S_MAX).contains(&cluster.settings.heal_after_s)
+        && cluster.replicas > 1
+        && groups.iter().all(|it| !it.wanted.contains(&id) || it.spares.iter().any(is_near))
 }
 
 /// Cuts off the victim, or its whole region.
@@ -196,7 +213,7 @@ impl Trouble {
     fn goes_with(&self, other: &Self) -> bool {
         use Trouble::*;
         match (self, other) {
-            (KillEverything, _) => false,
+            (KillEverything, _) | (Vanish(_), Vanish(_) | Partition { .. } | BadLink(..)) => false,
             (LoseDisk(..), Kill(_) | DiskFull(_) | LoseDisk(..) | AddNode | Drain(_)) => false,
             (BadClock(..), BadClock(..)) | (Partition { .. }, Partition { .. }) => false,
             (AddNode | Drain(_), AddNode | Drain(_)) => false,
@@ -216,7 +233,7 @@ impl Trouble {
                 Some(name)
             }
             BadClock(name, _) | BadMaster(name, _) | LoseDisk(name, _) => Some(name),
-            BadLink(name, _) | SickDisk(name, _) => Some(name),
+            BadLink(name, _) | SickDisk(name, _) | Vanish(name) => Some(name),
             Partition { .. } | KillEverything | AddNode => None,
         }
     }
@@ -225,6 +242,7 @@ impl Trouble {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Kill(_) => "kill",
+            Self::Vanish(_) => "gone-until-healed",
             Self::Pause(_) => "pause",
             Self::Partition { one_way: false, .. } => "partition",
             Self::Partition { one_way: true, .. } => "one-way-partition",
@@ -272,7 +290,8 @@ mod tests {
 
     #[test]
     fn every_kind_is_drawn_and_no_round_leaves_the_fault_model() {
-        let small = LocalLayout::default().found(".".as_ref(), 1000);
+        let mut small = LocalLayout::default().found(".".as_ref(), 1000);
+        small.settings.heal_after_s = 2;
         let add = vec![small.next_node(0, LOOPBACK)];
         let large = small.with(&Change { add, ..Change::default() }).unwrap();
         let (mut rng, mut kinds) = (SmallRng::seed_from_u64(1), BTreeSet::new());
@@ -294,6 +313,6 @@ mod tests {
                 kinds.insert(trouble.kind());
             }
         }
-        assert_eq!(kinds.len(), 18, "{kinds:?}");
+        assert_eq!(kinds.len(), 19, "{kinds:?}");
     }
 }

@@ -315,6 +315,8 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
             total_bytes,
         }),
         stalled,
+        stand_ins: widen(&group.stand_ins),
+        lost_voter: group.lost_voter.map(Into::into),
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }

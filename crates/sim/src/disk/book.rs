@@ -372,6 +372,10 @@ impl Book for MemoryBook {
         (pages.damage, pages.quarantined) = (Some(damage), Some(damage));
     }
 
+    fn saved_bytes(&self) -> u64 {
+        self.bytes()
+    }
+
     fn saved_history(&self) -> u64 {
         let Some(saved) = self.0.lock().saved.clone() else { return 0 };
         let Contents { postings, decisions, .. } = &saved.contents;

@@ -301,6 +301,10 @@ impl Disk for MemoryDisk {
         self.0.lock().copies.remove(&group);
     }
 
+    fn free_bytes(&self) -> u64 {
+        u64::MAX
+    }
+
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress> {
         self.0.lock().copies.get(&group).copied()
     }

@@ -164,6 +164,10 @@ impl Book for NodeBook {
         self.ask("the checkpoint", |it| it.saved())
     }
 
+    fn saved_bytes(&self) -> u64 {
+        self.real().map_or_else(|| self.model.saved_bytes(), |it| it.book.saved_bytes())
+    }
+
     fn saved_history(&self) -> u64 {
         self.ask("the digest", |it| it.saved_history())
     }
@@ -275,6 +279,10 @@ impl Disk for NodeDisk {
     }
 
     /// The model's, because it is there that a copy takes time.
+    fn free_bytes(&self) -> u64 {
+        self.running().map_or(u64::MAX, |(_, it)| it.disk.lock().free_bytes())
+    }
+
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress> {
         self.model.copy_progress(group)
     }

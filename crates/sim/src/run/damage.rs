@@ -7,6 +7,7 @@ use meridian_engine::Role;
 use meridian_engine::probe::{Members, ReplicaId};
 use meridian_model::{GroupId, NodeId};
 
+use super::membership::OUTAGE_MAX;
 use crate::World;
 
 #[derive(Default)]
@@ -29,6 +30,7 @@ impl Damaged {
             || world.has_own_file(node)
             || log.last_removal_from(node) > self.whole_at.get(&group).copied()
             || world.topology.placement[group as usize].wanted.contains(&node)
+            || world.has_twin(node) && may_stand_in(world, node, group)
     }
 
     fn counted(&self, world: &World) -> impl Iterator<Item = (NodeId, GroupId)> {
@@ -37,10 +39,19 @@ impl Damaged {
 
     /// Whether every group of `node` would still have a majority of sound replicas without it.
     pub fn allows(&self, world: &World, node: NodeId) -> bool {
-        (0..world.shape.groups).filter(|&it| self.would_count(world, node, it)).all(|group| {
-            let others = self.counted(world).filter(|&(other, of)| of == group && other != node);
-            others.count() < world.shape.replicas as usize / 2
-        })
+        let mut groups = (0..world.shape.groups).filter(|&it| self.would_count(world, node, it));
+        groups.all(|group| self.has_slack(world, node, group))
+    }
+
+    /// A spare's old disk is made up for before it votes, but its twin is not.
+    pub fn allows_twin(&self, world: &World, node: NodeId) -> bool {
+        let mut groups = (0..world.shape.groups).filter(|&it| may_stand_in(world, node, it));
+        self.allows(world, node) && groups.all(|group| self.has_slack(world, node, group))
+    }
+
+    fn has_slack(&self, world: &World, node: NodeId, group: GroupId) -> bool {
+        let others = self.counted(world).filter(|&(other, of)| of == group && other != node);
+        others.count() < world.shape.replicas as usize / 2
     }
 
     pub fn none_counts(&self, world: &World) -> bool {
@@ -58,13 +69,21 @@ impl Damaged {
             world.disk(node).is_unsound(group) || !has_caught_up(world, node, group, index)
         });
         for (group, log) in (0..).zip(&world.logs) {
-            let Members { voters, changed_at, .. } = &log.members;
+            let Members { voters, changed_at, stand_ins, .. } = &log.members;
             let has_it = |it: &ReplicaId| world.last_commit_on(it.node(), group) >= *changed_at;
-            if voters.len() >= world.shape.replicas as usize && voters.iter().all(has_it) {
+            // A voter that was relieved has missed the changes since, as `status --wait whole` knows.
+            let wanted = &world.topology.placement[group as usize].wanted;
+            let is_home = stand_ins.iter().all(|it| wanted.contains(&it.replica.node()));
+            if is_home && voters.len() >= wanted.len() && voters.iter().all(has_it) {
                 self.whole_at.insert(group, *changed_at);
             }
         }
     }
+}
+
+fn may_stand_in(world: &World, node: NodeId, group: GroupId) -> bool {
+    world.shape.limits.heal_after.is_some_and(|after| after < OUTAGE_MAX)
+        && world.topology.placement[group as usize].spares.contains(&node)
 }
 
 fn has_caught_up(world: &World, node: NodeId, group: GroupId, index: u64) -> bool {

@@ -13,6 +13,7 @@ use crate::{Cut, Fault, Loss, Weather, World};
 pub const OUTAGE_MAX: Span = secs(12);
 
 pub const MOVE: (&str, Plan) = ("fault: node replaced, its disk intact", Nemesis::retire);
+pub const ABSENCE: (&str, Plan) = ("fault: node gone until further notice", Nemesis::absence);
 pub const KINDS: [(&str, Plan); 12] = [
     MOVE,
     ("fault: retired node brought back", Nemesis::bring_back),
@@ -57,6 +58,39 @@ impl Nemesis {
         vec![Fault::BackUp { node }, node_in_its_place, Fault::Retire { node }]
     }
 
+    /// It is often a stand-in that goes. The absence may end before a stand-in comes, midway or after.
+    fn absence(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
+        let stand_ins = world.logs.iter().flat_map(|log| &log.members.stand_ins);
+        let stand_in =
+            self.dice.some(&stand_ins.map(|it| it.replica.node()).collect::<Vec<_>>(), 1);
+        let node = stand_in.first().copied().filter(|_| self.dice.percent(40)).unwrap_or(node);
+        if !world.is_up(node) {
+            return Vec::new();
+        }
+        let length = secs(1) + self.dice.up_to(OUTAGE_MAX - secs(1));
+        if self.dice.percent(25) {
+            return sever(&[node], &Vec::from_iter(world.node_ids()), false, length);
+        }
+        self.later.push(world.now() + length, Later::EndAbsence(node));
+        // The crash ends by itself a moment later, so that no operator takes the node for lost.
+        vec![Fault::Crash { node, loss: Loss::Unsynced, length: length + millis(1) }]
+    }
+
+    pub(super) fn end_absence(&mut self, world: &World, node: NodeId) -> Vec<Fault> {
+        if world.is_up(node) || world.is_gone(node) {
+            return Vec::new();
+        }
+        let backup = self.some_backup(world, node);
+        match self.dice.below(4) {
+            0 => self.retire(world, node, OUTAGE_MAX),
+            1 | 2 if self.damaged.allows(world, node) => {
+                self.damaged.add(world, node);
+                vec![Fault::Start { node, loss: self.dice.pick(&[backup, Loss::Everything]) }]
+            }
+            _ => Vec::new(),
+        }
+    }
+
     /// Half the time they all return, and meet `victim` on an old disk, out of the others' reach.
     fn bring_back(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
         let is_retired = |&node: &NodeId| {
@@ -99,7 +133,7 @@ impl Nemesis {
 
     /// The two take turns, at a pace from seconds to milliseconds, until one is killed.
     pub(super) fn twin(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
-        if !world.is_up(node) || world.has_twin(node) || !self.damaged.allows(world, node) {
+        if !world.is_up(node) || world.has_twin(node) || !self.damaged.allows_twin(world, node) {
             return Vec::new();
         }
         self.damaged.add(world, node);

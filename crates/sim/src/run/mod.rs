@@ -43,6 +43,8 @@ const ALARMS: [&str; 4] = ["flawed_ledgers", "disputes", "breaches", "wrong_copi
 const TIMEKEEPING_EVERY: u64 = 8;
 /// One seed in so many also runs a second cluster, whose membership is attacked.
 const MEMBERSHIP_EVERY: u64 = 3;
+/// Of the others, one in so many runs a second cluster whose nodes go missing, and get stand-ins.
+const HEALING_EVERY: u64 = 6;
 /// In one seed in so many, work takes time, frames take the relays, and the real client is used.
 /// The others do without, since every delay is slack in which a missing wait could hide.
 const HARDWARE_EVERY: u64 = 5;
@@ -69,8 +71,13 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
         return time;
     }
     let mut verdict = run_ledger(Run::new(seed, options));
-    if seed.is_multiple_of(MEMBERSHIP_EVERY) && verdict.violation.is_none() {
-        let second = run_ledger(Run::against_membership(seed, options));
+    let second: Option<fn(u64, Options) -> Run> = match seed {
+        _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
+        _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
+        _ => None,
+    };
+    if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
+        let second = run_ledger(second(seed, options));
         for (path, times) in second.coverage {
             let total = verdict.coverage.entry(path).or_default();
             *total = total.saturating_add(times);
@@ -111,7 +118,7 @@ impl Run {
         let mut dice = Dice::new(seed);
         let slowing = (seed % 3 == 1).then(|| Dice::new(!seed));
         let stepping = (seed % 8 == 4).then(|| Dice::new(seed.rotate_left(32)));
-        let mut shape = Shape::draw(&mut dice);
+        let mut shape = Shape::draw(&mut dice).quick_to_heal(&mut Dice::new(seed.rotate_left(8)));
         let mut whole = (seed % HARDWARE_EVERY == 2).then(|| Dice::new(seed.rotate_left(16)));
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
@@ -123,6 +130,16 @@ impl Run {
         let mut dice = Dice::new(!seed);
         let shape = Shape::draw(&mut dice).crowd(&mut dice);
         Self::with(shape, dice, Nemesis::against_membership, options)
+    }
+
+    /// Every region has nodes to spare.
+    fn against_healing(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed.rotate_left(24));
+        let mut shape = Shape::draw(&mut dice);
+        shape.nodes =
+            if shape.regions > 1 { 8 } else { shape.replicas as u16 + dice.pick(&[1, 2, 3]) };
+        shape.limits.heal_after = Some(dice.pick(&[secs(1), secs(1), secs(3)]));
+        Self::with(shape, dice, Nemesis::against_healing, options)
     }
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {

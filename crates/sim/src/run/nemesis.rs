@@ -82,11 +82,17 @@ pub struct Nemesis {
 /// What is to be done at a set time. Whether the limit on disks allows it is asked only then.
 pub enum Later {
     Inject(Fault),
-    Damage { node: NodeId, loss: Loss, length: Span },
+    Damage {
+        node: NodeId,
+        loss: Loss,
+        length: Span,
+    },
     SwapTwins(NodeId),
     KillTwin(NodeId),
     RestartUnheard(GroupId),
     Operate,
+    /// The node, which is down, comes back on any disk or is replaced.
+    EndAbsence(NodeId),
 }
 
 /// What was done: to whom, and for how long.
@@ -127,6 +133,14 @@ impl Nemesis {
         nemesis
     }
 
+    /// The same, but what brings on the moves is mostly that nodes go missing.
+    pub fn against_healing(dice: Dice) -> Self {
+        let mut nemesis = Self::against_membership(dice);
+        let count = nemesis.kinds.len();
+        nemesis.kinds.extend(std::iter::repeat_n(membership::ABSENCE, count));
+        nemesis
+    }
+
     pub fn strike(&mut self, world: &mut World) -> Strike {
         self.damaged.review(world);
         let anyone = self.any_node(world);
@@ -154,6 +168,7 @@ impl Nemesis {
             let faults = match later {
                 Later::Inject(fault) => vec![fault],
                 Later::Damage { node, loss, length } => self.damage(world, node, loss, length),
+                Later::EndAbsence(node) => self.end_absence(world, node),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],

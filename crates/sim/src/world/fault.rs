@@ -526,6 +526,7 @@ impl World {
         file.epoch += 1;
         file.nodes[usize::from(retire)].retired = Some(file.epoch);
         let topology = Arc::new(file.topology());
+        self.parted_files.push(topology.clone());
         for &node in nodes {
             self.nodes[usize::from(node)].own_file = Some(topology.clone());
             self.tell_of_file(node, topology.clone(), self.now);

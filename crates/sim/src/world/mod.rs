@@ -115,6 +115,8 @@ pub(crate) struct Traffic {
 pub struct World {
     pub(crate) shape: Shape,
     pub(crate) topology: Arc<Topology>,
+    /// Every file that has parted from it, mended or not.
+    parted_files: Vec<Arc<Topology>>,
     /// In percent: how often a fault strikes in a turn in which a replica's life takes a rare step,
     /// such as an election, a change of members or the swapping of a book.
     pub(crate) spite: u32,
@@ -177,6 +179,7 @@ impl World {
                 .map(|_| TimeMaster::for_region(&shape, &mut dice))
                 .collect(),
             topology: Arc::new(file.topology()),
+            parted_files: Vec::new(),
             shape,
             spite: 0,
             stops_at_moments: false,

@@ -6,6 +6,7 @@
 //! 3. A commit is on a majority of the configured number of replicas, however many vote just then.
 //! 4. Nothing destroys a sound copy until its group is whole without it.
 //! 5. A write-off excuses 1 and 3 only as far as the nodes that it names, and passes over no better copy.
+//! 6. Every member is on a node that a write-off would ask, and most voters are where a start would look.
 //!
 //! A disk that a fault has taken away still counts for what it held, since no replica can know.
 
@@ -247,6 +248,7 @@ impl Watch<'_> {
         let (is_written_off, before) = (!log.written_off.is_empty(), log.voters_left());
         if log.take_members(replica.members, configured) {
             self.note(group, Step::CommitsChange);
+            self.can_be_found(log, group)?;
             log.under_earlier_voters = (replica.log_end.index, before);
         }
         let (until, earlier) = log.under_earlier_voters;
@@ -258,6 +260,27 @@ impl Watch<'_> {
             Majority,
             "entry {} is committed on nodes {nodes:?} alone, of {configured} replicas",
             replica.applied.index
+        );
+        Ok(())
+    }
+
+    fn can_be_found(&self, log: &GroupLog, group: GroupId) -> Judgement {
+        let files = || self.world.parted_files.iter().chain([&self.world.topology]);
+        let places = || files().map(|file| &file.placement[group as usize]);
+        for node in log.members.all().map(ReplicaId::node) {
+            let is_listed = places().any(|it| it.holders().any(|holder| holder == node));
+            require!(is_listed, Majority, "no cluster file lists its member on node {node}");
+        }
+        let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
+        let is_home = |node: &&NodeId| places().any(|it| it.homes().any(|home| home == **node));
+        let (away, configured) = (
+            voters.len() - voters.iter().filter(is_home).count(),
+            self.world.shape.replicas as usize,
+        );
+        require!(
+            away <= configured / 2 + usize::from(voters.len() > configured),
+            Majority,
+            "{away} of its voters {voters:?} are where it was never wanted"
         );
         Ok(())
     }

@@ -310,6 +310,10 @@ impl meridian_engine::Book for Book {
         edition.archive.state.clone()
     }
 
+    fn saved_bytes(&self) -> u64 {
+        self.past.borrow().edition.archive.bytes()
+    }
+
     fn saved_history(&self) -> u64 {
         self.past.borrow().edition.archive.history()
     }

@@ -154,6 +154,10 @@ impl RunArchive {
         self.folder.note_interest();
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.summary.bytes).sum()
+    }
+
     pub fn history(&self) -> u64 {
         history_of(&self.runs)
     }

@@ -45,7 +45,7 @@ impl Scene {
             epoch: 1,
             sharding: Sharding { regions: 1, shards: 1, groups: 1 },
             nodes: (0..6).map(node).collect(),
-            placement: vec![GroupPlacement { founders, wanted, former: vec![] }],
+            placement: vec![GroupPlacement { founders, wanted, ..Default::default() }],
             stripe: 1,
         });
         let mut lane = Lane::new(Config {
@@ -74,7 +74,9 @@ impl Scene {
     fn meet(&mut self, node: NodeId) {
         let peer = Endpoint { node, lane: 0 };
         self.lane.links.greet(peer, self.lane.now);
-        let [wire::Message::Hello { challenge }] = self.sent()[..] else { panic!("no greeting") };
+        let [wire::Message::Hello { challenge, .. }] = self.sent()[..] else {
+            panic!("no greeting")
+        };
         let header = Header {
             vitals: Default::default(),
             echo: Default::default(),
@@ -124,6 +126,7 @@ impl Scene {
             has_rejoined: true,
             is_damaged: false,
             wanted,
+            spares: self.replica.spares(&self.lane).into(),
             round: self.replica.round,
             life: 0,
         }
@@ -247,7 +250,7 @@ fn members_at(entry: LogEnd, voters: &[ReplicaId], learners: &[ReplicaId]) -> Me
         changed_in: entry.term,
         voters,
         learners,
-        written_off: vec![],
+        ..Members::default()
     }
 }
 

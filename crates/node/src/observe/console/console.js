@@ -186,7 +186,7 @@ function drawLoad() {
 }
 
 function drawShards(overview, groups) {
-  const states = ["healthy", "degraded", "stopped"];
+  const states = ["healthy", "healed", "degraded", "stopped"];
   const region = (_, index) => {
     const own = groups.filter((group) => group.region === index);
     const tally = states.map((state) => [shardsThatAre(own, state), state]).filter(([shards]) => shards > 0);
@@ -226,6 +226,7 @@ function drawVerdict({ nodes, clocks, epoch, served_by }, groups) {
     ...some(stopped, "shard", "unable to commit"),
     ...some(nodes.filter((node) => node.trouble).length, "node", "not serving"),
     ...some(nodes.filter((node) => node.disk).length, "node", "with a sick disk"),
+    ...some(shardsThatAre(groups, "healed"), "shard", "healed by a stand-in"),
     ...some(shardsThatAre(groups, "degraded"), "shard", "degraded"),
     ...some(clocks.flatMap((clock) => clock.masters).filter((master) => master.doubt).length, "master", "doubted"),
     ...some(cuts.length, "link", `cut, ${cuts.length > 1 ? "such as " : ""}between ${cuts[0]}`),

@@ -44,6 +44,8 @@ struct Watch {
 enum Health {
     /// Led from its home region, and every wanted replica is in step.
     Healthy,
+    /// All its voters are in step, but one stands in for a node that is still missing.
+    Healed,
     /// Serving, but short of a replica or led from abroad.
     Degraded,
     /// It has no leader, or one that cannot commit.
@@ -173,7 +175,9 @@ fn health(topology: &Topology, statuses: &[Option<pb::NodeStatus>]) -> Vec<Healt
         let leaders = replicas.iter().filter(|(_, replica)| replica.role() == Role::Leader);
         let leader = leaders.max_by_key(|(_, replica)| replica.term);
         let pays = |it: &pb::GroupStatus| it.can_commit(has_hung_disk) && it.breach.is_empty();
-        let Some(&(leader, _)) = leader.filter(|it| pays(it.1)) else { return Health::Stopped };
+        let Some(&(leader, status)) = leader.filter(|it| pays(it.1)) else {
+            return Health::Stopped;
+        };
         let in_step = |wanted: &NodeId| {
             let follows = |replica: &pb::GroupStatus| {
                 replica.role() == Role::Follower && replica.leader == Some(leader.into())
@@ -185,7 +189,13 @@ fn health(topology: &Topology, statuses: &[Option<pb::NodeStatus>]) -> Vec<Healt
         let at_home =
             topology.nodes[usize::from(leader)].region == topology.sharding.home_region(group);
         let whole = topology.placement[group as usize].wanted.iter().all(in_step);
-        if at_home && whole { Health::Healthy } else { Health::Degraded }
+        let is_healed = !status.stand_ins.is_empty()
+            && status.voters.iter().all(|&voter| in_step(&(voter as NodeId)));
+        match () {
+            () if at_home && whole => Health::Healthy,
+            () if is_healed => Health::Healed,
+            () => Health::Degraded,
+        }
     };
     (0..).zip(replicas).map(judge).collect()
 }

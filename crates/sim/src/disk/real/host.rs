@@ -172,6 +172,11 @@ impl Host for SimulatedHost {
         self.0.lock().open_files_max
     }
 
+    fn free_bytes(&self, _: &Path) -> io::Result<u64> {
+        let machine = self.0.lock();
+        Ok(if machine.now < machine.full_until { 0 } else { u64::MAX })
+    }
+
     /// One page, so that even a small run has several.
     fn piece_bytes(&self) -> usize {
         PAGE_BYTES

@@ -1,0 +1,37 @@
+//! Whether this lane takes a stand-in. It fills one at a time, which limits the rate of healing, and
+//! lets it count each before it agrees to the next.
+
+use meridian_model::GroupId;
+
+use super::{Group, Groups};
+use crate::lane::Lane;
+use crate::ports::{Book, BookSize, Disk};
+use crate::timing;
+use crate::wire::Fitness;
+
+impl<D: Disk> Groups<D> {
+    /// If so, no other group is given room until this one has had time to come.
+    pub(super) fn offer_room(&mut self, lane: &mut Lane, id: GroupId, size: BookSize) -> bool {
+        let is_filling = |it: &Group<_>| !it.replica.has_rejoined() && !it.replica.is_unled(lane);
+        let is_free = self.offered.is_none_or(|(to, until)| to == id || lane.now > until)
+            && !self.iter().any(is_filling)
+            && lane.fitness() == Fitness::Fit;
+        if !is_free {
+            return false;
+        }
+        let (limits, me) = (&lane.config.limits, lane.config.me.node);
+        let lanes = u64::from(lane.config.topology.nodes[usize::from(me)].lanes);
+        let others = self.iter().filter(|it| it.id() != id);
+        let wallets: u64 = others.map(|it| u64::from(it.ledger.book.wallets())).sum();
+        // A full disk stops a node. Each of its lanes may be taking a copy, which merges write once more.
+        let bytes = size.bytes.saturating_mul(2).saturating_add(limits.unsaved_bytes);
+        let has_room = wallets + u64::from(size.wallets) <= limits.wallets / lanes
+            && bytes <= self.disk().free_bytes() / lanes;
+        if has_room {
+            self.offered = Some((id, lane.now + timing::ROLL_CALL * 2));
+        } else {
+            lane.counters.room_refused += 1;
+        }
+        has_room
+    }
+}
