@@ -6,6 +6,7 @@
 #
 # Cases (faults that come and go start a third of the way in):
 #   peak uniform hot-credit hot-debit merchant   that workload alone
+#   callers        uniform, by unary calls from --callers N connections (64); a closed loop without --rate
 #   trace          the file given with --trace FILE, in place of a workload, its rate and its length
 #   audit          peak, with one full audit
 #   wide           peak, with ten 1,000-leg transfers a second
@@ -36,14 +37,16 @@ name=$1; shift
 case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
     audit | wide | kill | gone | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
+    callers) workload=uniform callers=64 ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
 rate=10000 seconds=30 warmup=2 wallets=1000000 shards=2000 bench_flags=()
 [[ $name != trace ]] || warmup=0
+[[ $name != callers ]] || rate=null
 while [[ $# -gt 0 && $1 != -- ]]; do
     case $1 in
-        --rate | --seconds | --trace | --warmup | --wallets | --shards | --workload)
+        --callers | --rate | --seconds | --trace | --warmup | --wallets | --shards | --workload)
             printf -v "${1#--}" %s "${2:?$1 needs a value}"; shift ;;
         *) bench_flags+=("$1") ;;
     esac
@@ -153,8 +156,10 @@ if [[ $name == trace ]]; then
     bench_flags+=(--trace "$trace")
 else
     note rate "$rate"; note wallets "$wallets"
-    bench_flags+=(--workload "$workload" --wallets "$wallets" --rate "$rate" --seconds "$seconds")
+    bench_flags+=(--workload "$workload" --wallets "$wallets" --seconds "$seconds")
+    [[ $rate == null ]] || bench_flags+=(--rate "$rate")
 fi
+[[ -z ${callers:-} ]] || { note callers "$callers"; bench_flags+=(--callers "$callers"); }
 
 before_load
 "$MERIDIAN" bench --warmup "$warmup" --json "${bench_flags[@]}" >"$dir/report" \

@@ -12,7 +12,7 @@ mod run;
 
 pub use load::{Load, Mix, Surge, Workload};
 pub use measure::{PartReport, Report, Usage};
-pub use run::{Config, Run, Script, Sent, StartAt, open_only, run};
+pub use run::{Callers, Config, Run, Script, Sent, StartAt, open_only, run};
 
 use meridian_time::Monotonic;
 use rustix::time::{ClockId, clock_gettime};

@@ -1,10 +1,12 @@
 //! A run from start to end: prepare the wallets, send the load, resolve what is in doubt, and check.
 
+mod crowd;
 mod prepare;
 mod recorder;
 mod resolve;
 mod script;
 mod sender;
+mod unary;
 
 use std::num::ParseIntError;
 use std::ops::Range;
@@ -17,17 +19,23 @@ use meridian_client::{Client, Options};
 use meridian_cluster::ClusterFile;
 use meridian_history::{History, Part};
 use meridian_time::{Monotonic, Span, Timestamp};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::runtime::Runtime;
 
+pub use self::crowd::Callers;
+use self::crowd::Crowd;
 pub use self::recorder::Sent;
 use self::recorder::{Origin, Recorder, Touched};
 pub use self::script::Script;
+use self::unary::Dialer;
 use crate::load::{Load, Share};
 use crate::measure::{Measurements, Report, Tally, Usage, measure_usage};
 use crate::now;
 
 /// What one sender carries with time to spare.
 const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
+/// The same in unary calls.
+const CALLS_PER_SENDER_S: f64 = 30_000.0;
 /// Requests are held for this long an outage before any is shed, memory permitting.
 const BACKLOG_SECONDS: f64 = 10.0;
 const BACKLOG_MIN: usize = 1 << 16;
@@ -79,6 +87,8 @@ pub struct Config {
     pub start_at: Option<StartAt>,
     /// Sending threads. By default, as many as the rate needs. All parts must use the same number.
     pub senders: Option<u32>,
+    /// Send unary calls over a connection for each of these, and not batches. Each part has them all.
+    pub callers: Option<Callers>,
     /// See [`meridian_history::Setup::drift_ppm`].
     pub drift_ppm: Option<u32>,
 }
@@ -94,6 +104,7 @@ impl Config {
             region: None,
             start_at: None,
             senders: None,
+            callers: None,
             drift_ppm: None,
         }
     }
@@ -109,7 +120,12 @@ impl Config {
     /// For one of so many parts.
     fn senders_and_options(&self, parts: u32) -> (u32, Options) {
         let rate = self.load.requests_per_s() / f64::from(parts);
-        let senders = self.senders.unwrap_or((rate / REQUESTS_PER_SENDER_S).ceil() as u32).max(1);
+        let needed = match self.callers {
+            Some(_) => (rate / CALLS_PER_SENDER_S).ceil().min(cores().div_ceil(3) as f64),
+            None => (rate / REQUESTS_PER_SENDER_S).ceil(),
+        };
+        let most = self.callers.map_or(u32::MAX, |callers| callers.count);
+        let senders = self.senders.unwrap_or(needed as u32).clamp(1, most);
         let backlog = (rate * BACKLOG_SECONDS) as usize / senders as usize;
         let options = Options {
             region: self.region,
@@ -122,6 +138,10 @@ impl Config {
         };
         (senders, options)
     }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
 }
 
 pub struct Run {
@@ -139,6 +159,9 @@ pub fn open_only(cluster: &ClusterFile, config: &Config) -> anyhow::Result<()> {
 /// Blocks until the run is over, telling its progress on stderr. Nothing else may move money in the
 /// load's wallets meanwhile, or the check will object to it.
 pub fn run(cluster: &ClusterFile, config: &Config) -> anyhow::Result<Run> {
+    // Each caller takes a descriptor. If the limit stays too low, connecting will say so.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
     let bench = Bench::new(cluster, config)?;
     let mut history = History::new(config.load.setup());
     history.setup.part = config.part;
@@ -197,7 +220,16 @@ impl<'a> Bench<'a> {
             let (index, count) = (sender * part.count + part.index, senders * part.count);
             Share { index, count, regions, region: config.region, ids: None }
         });
-        let shares = config.load.requests(shares, window_us.end);
+        let is_closed_loop = config.callers.is_some_and(|callers| callers.is_closed_loop);
+        let shares =
+            config.load.requests(shares, if is_closed_loop { u64::MAX } else { window_us.end });
+        let dialer = config.callers.map(|_| Dialer::new(cluster, config.region, config.deadline));
+        let dialer = dialer.transpose()?;
+        let crowd = |sender| {
+            let (count, dialer) = ((config.callers?.count + sender) / senders, dialer.as_ref()?);
+            Some(Crowd::connect(count, dialer, client))
+        };
+        let mut crowds = (0..*senders).filter_map(crowd).collect::<Result<Vec<_>, _>>()?;
         let touched = Arc::new(Touched::new(config.load.setup().wallets));
         let origin = self.choose_origin()?;
         let recorder = |_| {
@@ -208,7 +240,15 @@ impl<'a> Bench<'a> {
 
         let usage = std::thread::scope(|scope| {
             let start = |(requests, recorder)| {
-                let send = move || sender::send(client, runtime.handle(), recorder, requests);
+                let crowd = crowds.pop();
+                let send = move || match crowd {
+                    None => sender::send(client, runtime.handle(), recorder, requests),
+                    Some(crowd) if is_closed_loop => {
+                        crowd.send_in_closed_loop(recorder, requests, window_us.end);
+                        Ok(())
+                    }
+                    Some(crowd) => crowd.send_on_schedule(recorder, requests),
+                };
                 std::thread::Builder::new().name("sender".into()).spawn_scoped(scope, send)
             };
             let threads: Vec<_> =

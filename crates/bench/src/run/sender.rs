@@ -111,19 +111,21 @@ impl Sender<'_> {
         };
         let (client, recorder) = (self.client.clone(), self.recorder.clone());
         self.runtime.spawn(async move {
-            let answer = match sent.0.op {
-                Op::Lookup(identity) => client.lookup(identity).await.map(answer_to_lookup),
-                _ => client.audit(ReadAt::Strong).await.map(|audit| {
-                    Answer::Total(
-                        audit.timestamp,
-                        audit.totals.iter().map(|total| total.balance).sum(),
-                    )
-                }),
-            };
-            recorder.record([(sent, answer.unwrap_or(Answer::Refused))]);
+            let answer = audit_or_look_up(&client, &sent.0.op).await;
+            recorder.record([(sent, answer)]);
             drop(permit);
         });
     }
+}
+
+pub(super) async fn audit_or_look_up(client: &Client, op: &Op) -> Answer {
+    let answer = match *op {
+        Op::Lookup(identity) => client.lookup(identity).await.map(answer_to_lookup),
+        _ => client.audit(ReadAt::Strong).await.map(|audit| {
+            Answer::Total(audit.timestamp, audit.totals.iter().map(|total| total.balance).sum())
+        }),
+    };
+    answer.unwrap_or(Answer::Refused)
 }
 
 fn answer_to_lookup(found: model::Found) -> Answer {

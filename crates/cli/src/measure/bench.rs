@@ -5,21 +5,26 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use meridian_bench::{Config, Load, Mix, PartReport, Report, Run, StartAt, Surge, Workload};
+use meridian_bench::{
+    Callers, Config, Load, Mix, PartReport, Report, Run, StartAt, Surge, Workload,
+};
 use meridian_history::{Part, Trace};
 
 use crate::common::{ClusterArg, Output, Usage};
 
 const EXTRAS: &str = "Additions to a workload (times are seconds from the start of the load)";
 const PARTS: &str = "Several processes";
+/// About what one caller achieves. It only sizes the threads, and spaces a workload's repeats.
+const CLOSED_LOOP_RATE: f64 = 500.0;
 
 #[derive(clap::Args)]
+#[command(group(clap::ArgGroup::new("pace").multiple(true).args(["rate", "callers"])))]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// peak, hot-credit, hot-debit, uniform, merchant (a fifth to one wallet) or contended (few
     /// wallets near zero, with conflicts, past reads, lookups and audits).
-    #[arg(long, required_unless_present = "trace", requires_all = ["wallets", "rate", "seconds"])]
+    #[arg(long, required_unless_present = "trace", requires_all = ["wallets", "pace", "seconds"])]
     workload: Option<Workload>,
     /// Wallets 1 to N are opened, unless they exist.
     #[arg(long, value_name = "N")]
@@ -27,6 +32,10 @@ pub struct Args {
     /// Distinct transfers a second, over all parts.
     #[arg(long)]
     rate: Option<f64>,
+    /// Make unary calls over N connections, each to a node picked at random. Without --rate, each
+    /// caller makes its next call when it has its answer.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    callers: Option<u32>,
     /// How long the measured load lasts.
     #[arg(long)]
     seconds: Option<f64>,
@@ -48,7 +57,7 @@ pub struct Args {
     /// Seconds to wait for a silent cluster, before and after the load.
     #[arg(long, value_parser = seconds, default_value = "120")]
     patience: Duration,
-    /// Sending threads [default: one for each 300,000 requests a second].
+    /// Sending threads [default: one for each 300,000 requests, or 30,000 unary calls, a second].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     senders: Option<u32>,
     /// Trust this host's counter to drift no more than this from the reference, and so also check
@@ -59,13 +68,13 @@ pub struct Args {
     output: Output,
 
     /// One audit of the whole ledger, timed.
-    #[arg(long, value_name = "S", help_heading = EXTRAS)]
+    #[arg(long, value_name = "S", requires = "rate", help_heading = EXTRAS)]
     audit_at: Option<f64>,
     /// A transfer of 1,000 legs this often, timed apart from the others.
-    #[arg(long, value_name = "S", help_heading = EXTRAS)]
+    #[arg(long, value_name = "S", requires = "rate", help_heading = EXTRAS)]
     wide_every: Option<f64>,
     /// Multiply the rate for a while.
-    #[arg(long, value_name = "AT,SECONDS,FACTOR", help_heading = EXTRAS)]
+    #[arg(long, value_name = "AT,SECONDS,FACTOR", requires = "rate", help_heading = EXTRAS)]
     surge: Option<Surge>,
 
     /// Send part I, from 0, of N. Part 0 opens the wallets. Merge the reports with `bench-merge`.
@@ -95,13 +104,14 @@ impl Args {
                 &Self {
                     workload: Some(workload),
                     wallets: Some(wallets),
-                    rate: Some(rate),
                     seconds: Some(seconds),
                     ..
                 },
                 _,
             ) => {
                 let &Self { seed, audit_at, wide_every, surge, .. } = self;
+                let guess = self.callers.map(|count| CLOSED_LOOP_RATE * f64::from(count));
+                let rate = self.rate.or(guess).expect("the parser requires one of them");
                 let mix =
                     Mix { workload, wallets, rate, seconds, seed, audit_at, wide_every, surge };
                 Ok(Load::Workload(mix))
@@ -117,9 +127,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         return Err(Usage(problem).into());
     }
     let Args { warmup, deadline, patience, part, region, senders, drift_ppm, .. } = args;
-    let start_at = args.start_at;
-    let config =
-        Config { load, warmup, deadline, patience, part, region, start_at, senders, drift_ppm };
+    let (start_at, is_closed_loop) = (args.start_at, args.rate.is_none() && args.trace.is_none());
+    let callers = args.callers.map(|count| Callers { count, is_closed_loop });
+    let config = Config {
+        load,
+        warmup,
+        deadline,
+        patience,
+        part,
+        region,
+        start_at,
+        senders,
+        callers,
+        drift_ppm,
+    };
     if args.open_only {
         return meridian_bench::open_only(&cluster, &config);
     }

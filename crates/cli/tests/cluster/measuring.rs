@@ -1,5 +1,8 @@
 //! `bench` and `check`, as acceptance runs use them.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use serde_json::Value;
 
 use crate::harness::{Cluster, meridian};
@@ -71,6 +74,26 @@ fn every_workload_checks_out_on_a_ledger_that_the_others_have_used() {
         assert_eq!(report["wide_ms"]["count"], u64::from(workload == "peak"));
     }
     cluster.run("bench --workload peak --wallets 2 --rate 1 --seconds 1").fails(2, "at least 4");
+}
+
+#[test]
+fn unary_callers_keep_a_schedule_or_a_closed_loop_and_outlive_their_node() {
+    let mut cluster = Cluster::start();
+    let load = format!("{BENCH} --workload contended --wallets 10");
+    cluster.run(&format!("{load} --seconds 1")).fails(2, "--callers");
+    let report = cluster.run(&format!("{load} --callers 7 --rate 100 --seconds 0.5")).json();
+    assert_eq!(report["transfer_ms"]["count"], 50, "{report}");
+    assert_eq!((&report["violations"], &report["missed"]), (&0.into(), &0.into()), "{report}");
+
+    let mut bench = cluster.fleet.command("bench");
+    bench.args(format!("{load} --callers 24 --seconds 2").split(' ').skip(1));
+    let mut bench = bench.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap() == "load started"));
+    cluster.fleet.kill("node1").unwrap();
+    let report: Value = serde_json::from_slice(&bench.wait_with_output().unwrap().stdout).unwrap();
+    assert!(report["transfer_ms"]["count"].as_u64() > Some(0), "{report}");
+    assert_eq!((&report["violations"], &report["missed"]), (&0.into(), &0.into()), "{report}");
 }
 
 #[test]

@@ -1,0 +1,235 @@
+//! One caller: a connection to a node picked at random, and unary calls on it, with their retries.
+//!
+//! It puts on the wire what a stock gRPC client does, but speaks straight to HTTP/2. A generated
+//! client costs more for each call than a node does, and would be what a run measured.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use bytes::{BufMut, Bytes, BytesMut};
+use h2::client::SendRequest;
+use http::{HeaderMap, HeaderValue, Method, Uri};
+use meridian_api::{failure_of, pb};
+use meridian_client::Item;
+use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
+use meridian_history::Answer;
+use meridian_model::{Failure, Outcome, Refusal, Verdict};
+use meridian_time::Timestamp;
+use prost::Message;
+use rand::seq::IndexedRandom;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_rustls::TlsConnector;
+use tonic::{Code, Status};
+
+/// After this a try is given up, and its node with it.
+const PATIENCE: Duration = Duration::from_secs(2);
+const BACKOFF_FIRST: Duration = Duration::from_millis(10);
+/// A flag, and the length of the message that follows.
+const PREFIX_BYTES: usize = 5;
+
+/// What all callers share.
+pub(super) struct Dialer {
+    addresses: Vec<String>,
+    tls: Option<TlsConnector>,
+    headers: HeaderMap,
+    now: Uri,
+    transfer: Uri,
+    balances: Uri,
+    /// For one request, over all its tries.
+    deadline: Duration,
+}
+
+impl Dialer {
+    pub fn new(
+        cluster: &ClusterFile,
+        region: Option<u16>,
+        deadline: Duration,
+    ) -> anyhow::Result<Self> {
+        let mut headers = HeaderMap::new();
+        headers.insert("content-type", HeaderValue::from_static("application/grpc"));
+        headers.insert("te", HeaderValue::from_static("trailers"));
+        headers.insert("user-agent", HeaderValue::from_static("meridian-bench"));
+        headers.insert("grpc-timeout", format!("{}m", PATIENCE.as_millis()).parse()?);
+        let mut tls = None;
+        if let Some(secrets) = cluster.secrets() {
+            let token = secrets.client_token(Role::Payer)?;
+            let mut token: HeaderValue = format!("Bearer {}", token.expose()).parse()?;
+            token.set_sensitive(true);
+            headers.insert("authorization", token);
+            tls = Some(Arc::new(secrets.api_client_tls()?).into());
+        }
+        let scheme = if tls.is_some() { "https" } else { "http" };
+        let uri = |name| format!("{scheme}://{API_SERVER_NAME}/meridian.v1.Ledger/{name}").parse();
+        let (now, transfer, balances) = (uri("Now")?, uri("Transfer")?, uri("Balances")?);
+        let near = cluster.active_nodes().filter(|(_, it)| region.is_none_or(|r| it.region == r));
+        let addresses = near.map(|(_, node)| node.api.to_string()).collect();
+        Ok(Self { addresses, tls, headers, now, transfer, balances, deadline })
+    }
+
+    async fn connect(&self) -> anyhow::Result<SendRequest<Bytes>> {
+        async fn speak(
+            socket: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        ) -> anyhow::Result<SendRequest<Bytes>> {
+            let (calls, connection) = h2::client::handshake(socket).await?;
+            tokio::spawn(connection);
+            Ok(calls)
+        }
+        let address = self.addresses.choose(&mut rand::rng()).context("there is no node")?;
+        let socket = TcpStream::connect(address).await?;
+        socket.set_nodelay(true)?;
+        match &self.tls {
+            Some(tls) => speak(tls.connect(API_SERVER_NAME.try_into()?, socket).await?).await,
+            None => speak(socket).await,
+        }
+    }
+}
+
+/// Why a try has no answer.
+enum Miss {
+    /// The call never left.
+    Unreachable,
+    /// What the node said.
+    Node(Failure),
+    Lost,
+}
+
+impl From<h2::Error> for Miss {
+    fn from(_: h2::Error) -> Self {
+        Self::Lost
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Caller {
+    /// With how many there have been before it, so that a late failure does not end the next.
+    connection: Mutex<(u64, Option<SendRequest<Bytes>>)>,
+}
+
+impl Caller {
+    /// Connects, and shows its token, for which a node waits only a few seconds.
+    pub async fn introduce(&self, dialer: &Dialer) -> bool {
+        self.call::<pb::Interval>(dialer, &dialer.now, pb::NowRequest {}).await.is_ok()
+    }
+
+    pub async fn ask(&self, dialer: &Dialer, item: Item) -> Answer {
+        match item {
+            Item::Transfer(transfer) => {
+                use pb::transfer_reply::Result::{Conflict, Outcome as Decided};
+                let reply = self.call(dialer, &dialer.transfer, pb::Transfer::from(&transfer));
+                match reply.await.map(|reply: pb::TransferReply| reply.result) {
+                    Ok(Some(Decided(outcome))) => match outcome.into() {
+                        Outcome { verdict: Verdict::Confirmed, timestamp } => {
+                            Answer::Confirmed(timestamp)
+                        }
+                        Outcome { timestamp, .. } => Answer::Declined(timestamp),
+                    },
+                    Ok(Some(Conflict(_))) => Answer::Conflict,
+                    Ok(None) => Answer::Unknown,
+                    Err(answer) => answer,
+                }
+            }
+            Item::Read { wallets, at } => {
+                let read = pb::BalancesRequest { wallets: wallets.to_vec(), at: Some(at.into()) };
+                match self.call(dialer, &dialer.balances, read).await {
+                    Ok(pb::BalancesReply { timestamp, balances }) => Answer::Balances(
+                        Timestamp::from_nanos(timestamp),
+                        balances.into_iter().collect(),
+                    ),
+                    Err(_) => Answer::Refused,
+                }
+            }
+        }
+    }
+
+    /// Sends the same message until it is answered. The error is `Refused` only if no try can have
+    /// had an effect.
+    async fn call<R: Message + Default>(
+        &self,
+        dialer: &Dialer,
+        method: &Uri,
+        message: impl Message,
+    ) -> Result<R, Answer> {
+        let mut body = BytesMut::with_capacity(PREFIX_BYTES + message.encoded_len());
+        body.put_u8(0);
+        body.put_u32(message.encoded_len() as u32);
+        message.encode(&mut body).expect("it grows");
+        let (body, deadline) = (body.freeze(), Instant::now() + dialer.deadline);
+        let (mut verdict, mut backoff) = (Answer::Refused, BACKOFF_FIRST);
+        loop {
+            let (mut used, patience) = (None, deadline.min(Instant::now() + PATIENCE));
+            let once = timeout_at(patience, self.try_once(dialer, method, body.clone(), &mut used));
+            let miss = match once.await {
+                Ok(Ok(reply)) => return Ok(reply),
+                Ok(Err(miss)) => miss,
+                Err(_) => used.map_or(Miss::Unreachable, |_| Miss::Lost),
+            };
+            if matches!(miss, Miss::Lost | Miss::Node(Failure::Unknown)) {
+                verdict = Answer::Unknown;
+            }
+            let mut wait = backoff;
+            match miss {
+                Miss::Node(Failure::Invalid(_)) => return Err(verdict),
+                Miss::Node(Failure::Refused(Refusal::Overloaded { retry_after, .. })) => {
+                    wait = wait.max(retry_after.to_duration());
+                }
+                Miss::Lost
+                | Miss::Node(Failure::Refused(Refusal::Clock(_) | Refusal::NoWitness)) => {
+                    // If it is locked, another call is already making a new one.
+                    if let Ok(mut held) = self.connection.try_lock()
+                        && Some(held.0) == used
+                    {
+                        *held = (held.0 + 1, None);
+                    }
+                }
+                Miss::Unreachable | Miss::Node(_) => {}
+            }
+            let wait = wait.mul_f64(rand::random_range(1.0..2.0));
+            if Instant::now() + wait >= deadline {
+                return Err(verdict);
+            }
+            sleep(wait).await;
+            backoff = (2 * backoff).min(32 * BACKOFF_FIRST);
+        }
+    }
+
+    /// Sets `used` to the connection's number before anything can leave on it.
+    async fn try_once<R: Message + Default>(
+        &self,
+        dialer: &Dialer,
+        method: &Uri,
+        body: Bytes,
+        used: &mut Option<u64>,
+    ) -> Result<R, Miss> {
+        let mut held = self.connection.lock().await;
+        if held.1.is_none() {
+            held.1 = Box::pin(dialer.connect()).await.ok();
+        }
+        let calls = held.1.clone().ok_or(Miss::Unreachable)?;
+        *used = Some(held.0);
+        drop(held);
+
+        let mut request = http::Request::new(());
+        *request.method_mut() = Method::POST;
+        *request.uri_mut() = method.clone();
+        *request.headers_mut() = dialer.headers.clone();
+        let (response, mut sending) = calls.ready().await?.send_request(request, false)?;
+        sending.send_data(body, true)?;
+        let (head, mut receiving) = response.await?.into_parts();
+        let mut reply = Vec::new();
+        while let Some(piece) = receiving.data().await.transpose()? {
+            receiving.flow_control().release_capacity(piece.len())?;
+            reply.extend_from_slice(&piece);
+        }
+        let trailers = receiving.trailers().await?.unwrap_or(head.headers);
+        match Status::from_header_map(&trailers).ok_or(Miss::Lost)? {
+            status if status.code() == Code::Ok => {
+                reply.get(PREFIX_BYTES..).and_then(|it| R::decode(it).ok()).ok_or(Miss::Lost)
+            }
+            status => Err(failure_of(&status).map_or(Miss::Lost, Miss::Node)),
+        }
+    }
+}
