@@ -85,6 +85,8 @@ With E, except where a D is shown. The rows whose first figure is 4.2 cores, and
 - **Large clusters were not measured on real machines.** With 18 nodes on one machine, an earlier form of E had 8.2, 21.3; 15.1 against the old 7.8, 17.4; 11.7.
 
 ## A second look
+Most of what this found has [since been mended](main-job.md).
+
 We logged every weighing of the crew: its plan, each lane's load and the period. "Shared" figures are from 12 cores of a machine that was busy with builds, and show causes better than sizes.
 
 **The planner undoes its own gathering.** It discounts the loads to decide that the lanes would fit one thread, but keeps them as they were. At 120,000/s and 3 ms they sum to 1.05 with hands

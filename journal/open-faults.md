@@ -26,7 +26,7 @@ last mends are in no model. The next step should be a design and not another pat
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
-- The highest rates are [slower and dearer](../docs/performance.md#the-present-version) than before. About 8% of CPU at 600,000/s came with the mends, before the new flow control.
+- The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s lasts only until [the merges begin](main-job.md#why-it-collapses-and-the-bad-seconds). A host that steals much makes a light load wait for batches.
 - Near capacity, machines of unequal speed are [much worse off](health.md#lending-for-load-did-gain-and-is-gone-all-the-same) than with lending by load. Its replacement is written but fails its test.
 - A mildly starved node [is not found](health.md#not-solved), and tripled the p99 in one run. Real packet loss has not been tried.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
