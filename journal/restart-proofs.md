@@ -49,6 +49,7 @@ We have not tried a real hypervisor's snapshots. The simulator and the model sta
 
 - A start that has a mark waits for its clock, for a second at most.
 - The two clocks may drift apart by 100 ms in eight minutes at the worst, so a process that was down for longer may have no proof. It then waits as before.
+  After 500 s it has none, because [a release on another machine](reviews-of-replication.md#eighth-round) must be able to wait a mark out.
 - A mark takes one page of memory. `meridian down` removes a local cluster's, and any start removes those that have not been written for a day.
 
 ## How it was checked

@@ -16,6 +16,7 @@ mod lane;
 mod leave;
 mod log_output;
 mod mark;
+mod moved;
 mod observe;
 mod pace;
 mod past;
@@ -75,6 +76,7 @@ struct Node {
     transport: Arc<peers::Transport>,
     clock: Clock,
     store: Store,
+    moved: Arc<moved::Moved>,
     disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,
     ports: port::Ports,

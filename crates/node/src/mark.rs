@@ -55,6 +55,10 @@ impl MarkFile {
         taken
     }
 
+    pub fn is_kept(&self) -> bool {
+        self.file.is_some()
+    }
+
     pub fn era(&self) -> u32 {
         self.mark.lock().era
     }
@@ -98,7 +102,7 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<u32, &'static str> 
     match now.map(|now| mark.has_kept_time(now)) {
         Some(true) => Ok(mark.era),
         Some(false) => {
-            Err("the machine has lost time, as one does that is restored from a snapshot")
+            Err("the mark has expired, or the machine has lost time as a restored snapshot does")
         }
         None => Err("the node cannot tell the time"),
     }

@@ -18,6 +18,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::crew::Crew;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
+use crate::moved::{self, Moved};
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
@@ -72,6 +73,8 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
     // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
     let mark = MarkFile::take(&cluster.mark_path(id), options.ignores_mark, &store, &clock);
+    let moved = Moved::open(&folder, mark.is_kept().then(moved::this_machine))
+        .with_context(|| format!("cannot write {}", folder.join(moved::FILE).display()))?;
     let [api, peer, http] = addresses.map(|address| {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
     });
@@ -111,6 +114,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         transport,
         clock,
         store,
+        moved,
         disk_watch: Arc::default(),
         access,
         ports,
@@ -131,6 +135,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
     tokio::spawn(reload::ask_peers(node.clone()));
     tokio::spawn(mark.keep_fresh());
+    tokio::spawn(node.moved.clone().wait_out());
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }

@@ -31,12 +31,37 @@ pub struct Moment {
 }
 
 impl Mark {
-    /// Whether the counter has run on with true time since the mark was made.
+    /// A release on another machine waits this out, so no mark may prove a start for longer.
+    pub const LIFE: Span = Span::from_secs(500);
+
+    /// Whether the mark is within its life, and the counter has run on with true time since it was made.
     pub fn has_kept_time(&self, now: Moment) -> bool {
         self.moment.is_some_and(|then| {
             let counted = now.counter - then.counter;
-            now.time.latest - then.time.earliest - counted <= LOST_TIME_MAX
+            counted <= Self::LIFE
+                && now.time.latest - then.time.earliest - counted <= LOST_TIME_MAX
                 && counted - (now.time.earliest - then.time.latest) <= LOST_TIME_MAX
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_time::Timestamp;
+
+    use super::*;
+
+    #[test]
+    fn a_mark_expires_although_the_counter_is_perfect() {
+        let after = |span| {
+            let time = Timestamp::ZERO + span;
+            Moment {
+                counter: Monotonic::ZERO + span,
+                time: Interval { earliest: time, latest: time },
+            }
+        };
+        let mark = Mark { era: 1, log: LogPosition::default(), moment: Some(after(Span::ZERO)) };
+        assert!(mark.has_kept_time(after(Span::from_secs(8 * 60))));
+        assert!(!mark.has_kept_time(after(Mark::LIFE + Span::from_secs(1))));
     }
 }

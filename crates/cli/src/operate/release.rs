@@ -12,6 +12,7 @@ use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
+use meridian_client::Error;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
 use serde_json::json;
@@ -104,6 +105,7 @@ pub fn run(args: Args) -> Result<()> {
     for (node, reply) in block_on(join_all(waiting.into_iter().map(tell))) {
         match reply {
             Ok(groups) => released.extend(groups),
+            Err(Error::Denied(why)) => eprintln!("{} refuses: {why}", survey.name(node)),
             Err(error) => {
                 eprintln!("{} has not said what it did: {error}", survey.name(node));
                 unsure.insert(node);

@@ -190,6 +190,38 @@ fn with_one_node_gone_and_another_rebooted_only_the_operator_brings_shards_back(
     assert_paid(&cluster, 2);
 }
 
+/// The first machine could start its own copy, proved, and outvote the release together with node2.
+#[test]
+fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
+    let mut cluster = whole_cluster();
+    cluster.fleet.kill("node2").unwrap();
+    pay_all(&cluster, 1);
+    cluster.fleet.kill_process("node1").unwrap();
+    // As on another machine, the next process cannot take that mark over.
+    let mark = std::fs::File::open(cluster.fleet.cluster().mark_path(1)).unwrap();
+    mark.lock().unwrap();
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    let all_wait = || {
+        let survey = surveyor.survey();
+        let awaits_node2 = |group| survey.replica(1, group).is_some_and(|it| it.waiting_for == [2]);
+        (0..groups).all(|group| awaits_node2(group) && survey.leader(group).is_none())
+    };
+    // A restart there does not hide the move.
+    for _ in 0..2 {
+        cluster.fleet.start("node1").unwrap();
+        eventually("every group waits for node2", all_wait);
+        cluster.run("release --accept-data-loss").fails(1, "node1 refuses: its data has moved");
+        assert!(all_wait());
+        cluster.fleet.kill_process("node1").unwrap();
+    }
+    // The runbook's way, once the first machine is off.
+    std::fs::remove_file(cluster.fleet.data_dir("node1").unwrap().join("mark-machine")).unwrap();
+    cluster.fleet.start("node1").unwrap();
+    eventually("every group waits for node2", all_wait);
+    cluster.run("release --accept-data-loss").succeeds();
+    assert_paid(&cluster, 1);
+}
+
 #[test]
 fn with_most_replicas_gone_the_survivor_serves_only_once_they_are_written_off() {
     let mut cluster = whole_cluster();

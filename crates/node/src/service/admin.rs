@@ -46,6 +46,13 @@ impl pb::admin_server::Admin for Admin {
         let lost = write_off.iter().map(|&node| NodeId::try_from(node));
         let lost = lost.collect::<Result<Vec<_>, _>>();
         let lost = lost.map_err(|_| Status::invalid_argument("no node has such a number"))?;
+        let seconds = self.0.moved.seconds_left();
+        if lost.is_empty() && seconds > 0 {
+            return Err(Status::permission_denied(format!(
+                "its data has moved, and the machine that it came from could still start its own copy \
+                 unchecked; repeat the command in {seconds} s, or see the runbook"
+            )));
+        }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         for group in self.0.survey().await.groups().map(|it| it.group) {

@@ -1,0 +1,109 @@
+//! Holds back a release while another machine may have a mark for this node's data.
+//!
+//! A released start is known to a bare majority. If the folder has moved, the machine that it came from
+//! could prove its own copy, and form another majority with the voter that the release excused. So the folder
+//! names the machine that has its mark, and elsewhere a release waits for that to expire. See `models/moved.pml`.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use meridian_store::Mark;
+
+pub const FILE: &str = "mark-machine";
+const SEVERAL: &str = "several\n";
+/// The margin is for the two counters' drift.
+const WAIT_SECONDS: u32 = (Mark::LIFE.as_nanos() / 1_000_000_000) as u32 + 10;
+
+pub struct Moved {
+    path: PathBuf,
+    /// None if this process has not got this machine's mark.
+    here: Option<String>,
+    seconds_left: AtomicU32,
+}
+
+/// It must outlast a reboot, which ends a mark and so calls for no wait.
+pub fn this_machine() -> String {
+    let read = |path| fs::read_to_string(path).unwrap_or_default();
+    format!("{} {}\n", read("/proc/sys/kernel/hostname").trim(), read("/etc/machine-id").trim())
+}
+
+impl Moved {
+    /// Must come before any replica starts. `here` names the machine whose mark this process has taken over.
+    pub fn open(folder: &Path, here: Option<String>) -> io::Result<Arc<Self>> {
+        let it = Self { path: folder.join(FILE), here, seconds_left: 0.into() };
+        match fs::read(&it.path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => it.name_here()?,
+            Ok(named) if it.here.as_ref().is_some_and(|here| here.as_bytes() == named) => {}
+            // If it moves back before the wait is over, our own mark is the one to wait for.
+            _ => {
+                it.write(SEVERAL)?;
+                it.seconds_left.store(WAIT_SECONDS, SeqCst);
+            }
+        }
+        Ok(it.into())
+    }
+
+    /// Until a release is safe.
+    pub fn seconds_left(&self) -> u32 {
+        self.seconds_left.load(SeqCst)
+    }
+
+    /// Second by second, so that a counter which jumps does not cut the wait short.
+    pub async fn wait_out(self: Arc<Self>) {
+        while self.seconds_left() > 0 {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let it = self.clone();
+            // The disk may hang.
+            tokio::task::spawn_blocking(move || it.count_a_second());
+        }
+    }
+
+    fn count_a_second(&self) {
+        if self.seconds_left.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)) == Ok(1) {
+            // A failure only makes the next start wait again.
+            let _ = self.name_here();
+        }
+    }
+
+    fn name_here(&self) -> io::Result<()> {
+        match &self.here {
+            Some(here) => self.write(here),
+            None => fs::remove_file(&self.path).or(Ok(())),
+        }
+    }
+
+    /// A torn write names no machine, and so costs only a wait.
+    fn write(&self, text: &str) -> io::Result<()> {
+        let mut file = File::create(&self.path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        File::open(self.path.parent().expect("it is in the folder"))?.sync_all()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_release_waits_until_the_folder_has_stayed_on_one_machine_for_longer_than_a_mark_lasts() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = |here: Option<&str>| Moved::open(folder.path(), here.map(Into::into)).unwrap();
+        for here in [None, None, Some("a"), Some("a")] {
+            assert_eq!(start(here).seconds_left(), 0);
+        }
+        for (stopover, here) in [(Some("b"), Some("a")), (None, Some("b")), (Some("a"), None)] {
+            assert!(start(stopover).seconds_left() > 0);
+            let moved = start(here);
+            (0..Mark::LIFE.to_duration().as_secs()).for_each(|_| moved.count_a_second());
+            assert!(moved.seconds_left() > 0);
+            (0..60).for_each(|_| moved.count_a_second());
+            assert_eq!((moved.seconds_left(), start(here).seconds_left()), (0, 0));
+        }
+    }
+}
