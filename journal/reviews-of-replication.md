@@ -396,3 +396,58 @@ or a minority came back on old disks: alone, beside a node that was killed with 
 | Its sizes | **Weaker, and mended.** A write-off that ends a recovery used to reach every replica, and now reached one. Those two sizes now have two words, and hold. |
 
 This round found lost data, so another is due.
+
+## Eighth round
+
+A reviewer who did not write the code read [the restart proofs](restart-proofs.md), 09461c0, and the seventh round's mends. One way to lose a confirmed transfer was found within the promises.
+
+### A release, and a mark on the machine that the folder had left
+
+1. C is down. B's process ends, and its folder is copied to another machine. It starts there with no mark, and is released. That is truthful, since its disk is just as it was.
+2. A and B confirm a transfer. A is then paused, and B's new process ends.
+3. B's first machine starts the folder that it still has, and its mark proves it. C returns, proved too. The two elect a leader, and a strong read misses the transfer.
+
+That was on real processes, in the one run that was made. With B's mark removed, the same run lost nothing. The proof is true of that disk: it has all that *its* incarnation promised.
+But a released start is known only to a bare majority, and [the first round](#restarts-twins-and-refills-first-round) relied on every later start asking a peer. A proved start asks nobody.
+
+B and C cannot tell this from a run in which A is down and B has merely restarted, and they are promised to serve in that one. So the release must give way.
+**The mend:** a mark expires after 500 s, which drift allowed it anyway. A folder names the machine that has its mark, in `mark-machine`, and on any other a release is refused until the node has run for 510 s.
+A reboot, or a move to another disk of the same machine, costs no wait. `models/moved.pml` fails without any one part. The test is `a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts`.
+The simulator has one mark for a node, whichever machine it runs on, so no seed can draw this.
+
+To forbid such a release in the promises would have been simpler, but narrows them. To wait after *every* start without a mark needs no file, but makes each reboot beside a dead node an outage of nine minutes.
+
+### Written-off nodes that are started again
+
+Two processes of three were killed and written off, and the survivor confirmed a transfer. It was paused, and the two were started with their data. They were proved, formed a second group, and a strong read missed the transfer.
+Without their marks they waited for the survivor. This is not counted, because the runbook and the command have always forbidden that start. But rule 4 used to forgive it, and now does so only once the marks have expired.
+The promises said only "a node that is alive", and now say what that means. They also repeat the runbook's rule against releasing a node that runs twice.
+
+### What held
+
+| attack, by reading | why it fails |
+|---|---|
+| A process runs on the folder without the mark, which goes stale | It draws an era of its own, and saves that or none for each replica before it promises anything. |
+| A replica has caught up only in memory when it is killed | Its era is saved in the same frame as the entries that reach the bar. |
+| A checkpoint or a copy is ahead of the saved log or term | The vote in the checkpoint's term counts as spent, and what is dropped was in conflict with a commit. |
+| A leader vouches, and forgets the new incarnation in a proved restart | The entry's majority saved it before acknowledging. |
+| A damaged replica is proved, or a sole survivor | The folder in quarantine withdraws the first at every start. The second saves no era. |
+| A vouch, an erasure or a search goes by evidence from different moments | A vouch rests on one commit. An erasure needs the removal saved by every voter, and whoever loses that must recover. Each round of a search takes only its own "no copy". |
+| Quick failover or a short lease answers wrongly | They move timers only. A lease is still a range in the log. |
+| Frames overtake each other on a detour | A replica's messages are taken only from a believed boot, and in order. How a detour is chosen was not read. |
+
+After the mend, real processes took 2,000 checked transfers and about as many reads a second for 100 s, in one run each on a busy shared VM: three replicas with `peak` and with `contended`, through 21 faults each, and five with `peak`, through 19.
+A minority was down while the others' processes were killed: on a slow or hung disk, all together, or twice in a row. Or it came back on old folders within the boot, and all were killed again.
+Every group was led again unaided. No request missed its deadline of 30 s, there was no violation, and every balance matched the journal.
+
+### The tests that were changed
+
+| change | verdict |
+|---|---|
+| Two sizes of `models/check` have `WORDS=2` | Stricter, by reading. Every run with one word is still among them. |
+| The old-disk test of `cluster/faults.rs` is three | Stricter. The first is the old one. The second fails if the log is not compared with the mark, and the third if the file's time is not checked. |
+| `Fleet::kill` removes the mark | As strict. The tests that use it still meet rule 4. |
+| `chaos` keeps the mark when it kills one node | As strict in its checks, and harder on old disks. A good disk now recovers there only after a full disk, or when everything is killed. |
+| A third of the seeds keep marks | As strict. A quarter of their crashes still lose the mark. No seed is expected to miss `mark-log` or `mark-time`, but stories do. |
+
+This round found lost data, so another is due.
