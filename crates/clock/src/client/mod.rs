@@ -327,20 +327,22 @@ impl Client {
     }
 
     /// Whether slow paths have made this agreement wider than the last, which still serves. Such
-    /// answers should cost no more than none. Masters that state a wider bound are believed at once,
-    /// and an answer that has left our line counts however slow it was, since it may show a step.
+    /// answers should cost no more than none. Masters that state a wider bound are believed at once.
+    /// So is any answer that has left our line, unless the agreement rules it out: it may show a step.
     fn is_only_slower(&self, agreed: Estimate) -> bool {
         let (Some(last), Some(line)) = (self.estimate, self.line) else { return false };
         let Ok(last) = last.read(agreed.at) else { return false };
         let width = |it: Interval| it.latest - it.earliest;
         let fits = |it| gap(line.project(agreed.at), it).is_none();
-        let is_telling = |it: &&Source| {
-            let is_quick = it.round_trip <= Some(width(last).max(SLOW_ROUND_TRIP));
-            it.interval(agreed.at).is_some_and(|said| is_quick || !fits(said))
+        let may_show_step = |said| !fits(said) && gap(agreed.interval, said).is_none();
+        let is_quick = |it: &&Source| {
+            it.interval(agreed.at).is_some()
+                && it.round_trip <= Some(width(last).max(SLOW_ROUND_TRIP))
         };
         width(agreed.interval) > width(last)
             && fits(agreed.interval)
-            && self.sources.iter().filter(is_telling).count() <= self.options.liars
+            && self.sources.iter().filter(is_quick).count() <= self.options.liars
+            && !self.sources.iter().filter_map(|it| it.interval(agreed.at)).any(may_show_step)
     }
 
     fn adopt(&mut self, agreed: Estimate) {

@@ -327,3 +327,36 @@ fn a_slow_answer_that_shows_a_step_counts_as_heard() {
         assert_eq!(world.run(SECOND * 5).served, 0, "{step}: it serves the old line");
     }
 }
+
+/// As above, but the slow master is the one that stays on the old line. Its answer does not fit the new.
+#[test]
+fn a_slow_liar_on_the_old_line_does_not_hide_a_step() {
+    for step in ["1s", "-1s"] {
+        let mut world = node_with_slow_masters(&[2], &[3, 4], Span::from_millis(3));
+        (0..2).for_each(|it| world.fault(it, "lie", step));
+        world.run(POLL * 2);
+        assert_eq!(world.run(SECOND * 5).served, 0, "{step}: it serves the old line");
+    }
+}
+
+/// The three that are slow rule out the liars' time, so nothing has stepped.
+#[test]
+fn liars_whom_slow_masters_outvote_cause_no_refusal() {
+    let mut world = node_with_slow_masters(&[2, 3, 4], &[], Span::from_millis(30));
+    (0..2).for_each(|it| world.fault(it, "lie", "1s"));
+    let seen = world.run(SECOND * 5);
+    assert_eq!((seen.refused, seen.missed), (0, 0));
+}
+
+fn node_with_slow_masters(slow: &[usize], dead: &[usize], each_way: Span) -> World {
+    let mut world = World::new(1, 5, 2);
+    let source = |_| SourceOptions { name: String::new(), key: Some(key()) };
+    let options = ClientOptions::new((0..5).map(source).collect(), 2, POLL, 1);
+    world.client = Client::new(ClientOptions { role: Role::Node, ..options }, world.now);
+    dead.iter().for_each(|&it| world.remotes[it].dead = true);
+    world.run(SECOND);
+    slow.iter().for_each(|&it| world.remotes[it].delay = [each_way; 2]);
+    world.run(SECOND);
+    assert!(world.read().is_ok());
+    world
+}
