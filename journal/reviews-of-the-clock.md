@@ -284,3 +284,43 @@ Three cases are left that the text at `9bf85c6` promised. In each, the node sees
 | Sleepers in stepping seeds wake 150 ms apart | Sound. That step is new, and the older promise also left out two that wake together. It never has two blind machines, so it could not find the second fault above. |
 | `step.pml` and its cases | Stricter than the old model. But it excused an outvoted lane by the rule's own variable, so the rule could not fail. That excuse now has a variable of its own. |
 | The deleted unit test of `past.rs` | **Weaker.** Nothing else judged a jump of under 900 ms. It is back, and passes. |
+
+## Round 7, at `9b0a8c5`: three wrong answers
+
+Each is a near neighbour of something that round 6 had mended or suspected, and each needs a step of all sources.
+
+### Found: a slow liar still hid a step of any size
+Round 6 counted a slow answer that had left the node's line. But the slow master can just as well be the one that stays on the old line. On real processes, one of two regions was cut off,
+had two masters dead, and had one that was 30 ms away and did not step. All others stepped forward by a second. Its `Now` was about 990 ms below the other region's in 3 runs of 3, and in 0 of 3 after the fix.
+Without the cut it showed nothing, since the other region's proofs made it refuse. A node now drops its last agreement if any answer has left its line and overlaps the new agreement.
+Liars whom the slow masters rule out still cost nothing. The test is `a_slow_liar_on_the_old_line_does_not_hide_a_step`.
+
+### Found: one blind vote made a node deaf to a newer proof
+This was round 6's suspicion. A node with no fault but cut links took a blind machine's vote, which stopped its wait at an old proof. A recent proof then came when it was already behind the node's clock.
+In the simulator `Now` was 298 ms below what had been said. After a vote the second bound may now rise by 1.4 s more, so any proof that comes within the wait counts in full.
+The price is a wait of up to 2.8 s, where it was 1.4 s, for a node that has jumped or been away and is heard by one machine only, if that one reaches a third.
+The scenario is `a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped`, and the model fails with `VOTE_STOPS_THE_BOUND`.
+
+Some limit must stay, and the promise now names it. The proofs of two blind machines rise without end, and so do those of two right ones beside a counter that ran fast. The node must serve in the second run.
+
+### Found: a node that saw the step late was outvoted again
+A node stopped waiting, and only then saw its clock 1.7 s below a recent proof. It took that for time that its counter had lost, so two blind machines outvoted it, and `Now` was 219 to 237 ms too low in the simulator.
+The promise covered the node that had lost its disk. It excused one that had restarted or slept, though that could know as much. A lane now remembers the reach that it gave up, and takes it back on seeing such a proof.
+A counter that did lose time shows it by a leap ahead of the clock. The scenario is `a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again`. The rule is in `step.pml`, but no case there fails without it, so the scenario is the guard.
+
+### What held
+- On three real nodes under `contended` at 1,000 requests a second, 19 times a counter jumped, froze or stalled, a node's frames were delayed, or all masters stepped back by 300 ms, also while a node was stopped.
+  With the mends there was no violation, nothing was missed, and the longest wait was 1,288 ms. Seeds 0 to 800 pass.
+- **By reading,** sickness only changes which witness is asked first, and no check on its answer. A counter from another boot is never believed. Nothing was found in the gate, the masters' answers or the references' checks of each other. Pledges and leases were not read again.
+
+### Suspicions that were not proved
+- A node that is cut off while all sources step forward and later back has never followed the higher line. It would take a proof from that line for time that its counter had lost, and two blind machines could outvote it.
+- A strong read whose group has a blind majority should be as low as a transfer there. The promise now says so.
+
+### The checks that round 6 changed
+
+| check | verdict |
+|---|---|
+| The excuse in `step.pml` has a variable of its own | Stricter. But a second excuse still read the rule's own `limit`, and hid the second fault above. The rule can now differ from it. |
+| `SEEN_STEP_IS_OUTVOTED` | Sound. It takes out the rule and leaves the excuse, and it is caught. |
+| The restored unit test of `past.rs` has one vote | As strict. A new lane now needs that vote to serve at all, and it comes before the jump, so it cannot end the wait that is judged. |

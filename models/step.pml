@@ -47,6 +47,7 @@ byte proved[N] = START - 1, line[N] = START, reach[N], limit[N] = UNKNOWN, kept[
 mtype word[N] = Firm;
 byte seconded_by[N] = NOBODY;
 bool adrift[N];
+byte given_up[N];     /* The reach that it has given up, if its clock has kept to one line since. */
 
 /* An answer is fresh while its asker's clock has run steadily. The second is the late one. */
 typedef Answer { byte from = NOBODY, to, reading, proof, bar, left_line_at; bool fresh, is_blind };
@@ -75,7 +76,12 @@ hidden byte i;
 #else
 #define cap(n) (proved[n] + UNPROVED)
 #endif
-#define bar(n) max(proved[n], min(reach[n], min(limit[n], cap(n))))
+#ifdef VOTE_STOPS_THE_BOUND
+#define stop(n) (limit[n] - UNPROVED)
+#else
+#define stop(n) limit[n]
+#endif
+#define bar(n) max(proved[n], min(reach[n], min(stop(n), cap(n))))
 #endif
 #define above(n) (reads(n) && time(n) >= bar(n))
 #ifdef ALL_WITNESS
@@ -111,13 +117,20 @@ inline watch(n) {
     fi;
     line[n] = (adrift[n] -> line[n] : time(n));
     reach[n] = (reach[n] < proved[n] -> 0 : reach[n]);  /* It is as good as none, which saves states. */
+    given_up[n] = (given_up[n] < proved[n] -> 0 : given_up[n]);
 #ifndef MISSED_TIME_IS_IGNORED
     if
     :: reads(n) && time(n) < proved[n] ->
         limit[n] = UNKNOWN;
         if
         :: reach[n] < proved[n] -> reach[n] = UNKNOWN; word[n] = Missed; seconded_by[n] = NOBODY
-        :: reach[n] >= proved[n] && (word[n] == Leapt || word[n] == Blank) ->
+        :: else
+        fi;
+        if
+        :: word[n] == Missed ->
+            kept[n] = max(kept[n], min(given_up[n], proved[n] + UNPROVED));
+            owed[n] = max(owed[n], min(given_up[n], proved[n] + UNPROVED))
+        :: word[n] == Leapt || word[n] == Blank ->
 #ifndef SEEN_STEP_IS_OUTVOTED
             kept[n] = proved[n] + UNPROVED;
 #endif
@@ -146,7 +159,7 @@ inline set_right(n, leapt) {
         :: leapt && (offset[n] + error[n] > step || step == 0) -> blames_itself[n] = true
         fi;
 #endif
-        adrift[n] = true; seconded_by[n] = NOBODY; unsettle(n);
+        adrift[n] = true; given_up[n] = 0; seconded_by[n] = NOBODY; unsettle(n);
         offset[n] = step; error[n] = 0
     :: else
     fi;
@@ -196,8 +209,11 @@ inline forget(it) {
     it.fresh = false; it.is_blind = false
 }
 
+#define lower_reach(n, bound) \
+    given_up[n] = (reach[n] > bound -> max(given_up[n], reach[n]) : given_up[n]); reach[n] = min(reach[n], bound)
+
 inline take_vote(it, n) {
-    limit[n] = min(limit[n], proved[n] + UNPROVED);
+    limit[n] = min(limit[n], proved[n] + 2 * UNPROVED);
 #ifdef ONE_VOTE_IS_ENOUGH
     seconded_by[n] = NOBODY + 1; blind_voter[n] = false;
 #endif
@@ -208,7 +224,7 @@ inline take_vote(it, n) {
             blind[n] = true; misled[n] = kept[n] > time(n)
         :: else
         fi;
-        reach[n] = min(reach[n], max(time(n), kept[n])); line[n] = time(n); adrift[n] = false
+        lower_reach(n, max(time(n), kept[n])); line[n] = time(n); adrift[n] = false
     :: yields(n) && seconded_by[n] == NOBODY ->
         seconded_by[n] = it.from; blind_voter[n] = it.is_blind
     :: else
@@ -232,7 +248,7 @@ inline hear(it, n) {
     watch(n);
     if
     :: it.fresh && it.reading != 0 && above(n) ->
-        reach[n] = min(reach[n], bar(n)); limit[n] = UNKNOWN;
+        lower_reach(n, bar(n)); limit[n] = UNKNOWN;
         if
         :: it.reading >= time(n) -> word[n] = Firm; seconded_by[n] = NOBODY; kept[n] = 0; owed[n] = 0; blind_voter[n] = false
         :: else

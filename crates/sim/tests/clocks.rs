@@ -638,3 +638,53 @@ fn blind_machines_do_not_outvote_one_that_has_seen_the_step() {
     ];
     assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
 }
+
+/// Node 3 takes the word of blind nodes 4 and 5, and only then sees its clock far below node 0's proof.
+#[test]
+fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
+    let rise = |away: Fault| {
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        for node in [4, 5] {
+            bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
+        }
+        bank.world.inject(away);
+        bank.part(&[0, 1, 2], &[4, 5], ms(60_000));
+        bank.part(&[0, 1], &[3], ms(60_000));
+        bank.part(&[2], &[3], ms(8_700));
+        for (from, to) in [(vec![3], vec![4, 5]), (vec![4, 5], vec![3])] {
+            let fault = Fault::Cut { cut: Cut { from, to, delays: false }, length: ms(1_950) };
+            bank.world.inject(Fault::Later { after: ms(8_650), fault: Box::new(fault) });
+        }
+        bank.world.run_for(ms(6_550))?;
+        bank.part(&[0, 1], &[2], ms(60_000));
+        bank.world.run_for(ms(350))?;
+        bank.rise_across_step(ms(-4_000), ms(3_500))
+    };
+    let crash = |loss| Fault::Crash { node: 3, loss, length: ms(7_500) };
+    let rises = [
+        rise(crash(Loss::Unsynced)),
+        rise(crash(Loss::Everything)),
+        rise(Fault::Pause { node: 3, length: ms(7_500) }),
+    ];
+    assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
+}
+
+/// Node 3 sees the step. Blind node 4 stops its wait at an old proof, and node 2 then brings a newer one.
+#[test]
+fn a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    for node in [4, 5] {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
+    }
+    bank.part(&[0, 1, 2], &[4, 5], ms(60_000));
+    bank.part(&[3], &[4, 5], ms(8_600));
+    bank.world.run_for(ms(5_500))?;
+    bank.part(&[0, 1], &[3], ms(60_000));
+    bank.part(&[2], &[3], ms(4_150));
+    bank.world.run_for(ms(1_100))?;
+    bank.part(&[0, 1], &[2], ms(60_000));
+    bank.world.run_for(ms(400))?;
+    let above = bank.rise_across_step(ms(-3_000), ms(2_700))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}

@@ -42,13 +42,18 @@ pub struct Past {
     /// From when our clock falls back or refuses until its pause has ended.
     is_adrift: bool,
     reach: Timestamp,
-    /// The second bound as it was when we first met a machine that serves. Its proofs go on rising.
+    /// The most that the second bound may become once we have met a machine that serves, whose proofs go on rising.
     wait_ends: Timestamp,
     outvoted: Outvoted,
     /// The second bound for a proof that we had saved, or have seen ahead of our clock. No vote lowers it.
     kept_bound: Timestamp,
     /// Our counter has fallen behind a proof, and no other machine has agreed with us since.
     has_missed_time: bool,
+    /// The reach that we have given up, if our clock has kept to one line since.
+    given_up: Timestamp,
+    /// As `kept_bound`, for a proof that shows that we gave it up too soon. If instead our counter
+    /// has lost time, our clock will soon leap ahead.
+    doubted_bound: Timestamp,
     /// The high water of our last refusal, without end until that is over.
     refused_below: Timestamp,
     /// The first frame whose answers count. Our clock has run steadily since it left.
@@ -75,6 +80,8 @@ impl Default for Past {
             outvoted: Outvoted::ByOne,
             kept_bound: Timestamp::ZERO,
             has_missed_time: false,
+            given_up: Timestamp::ZERO,
+            doubted_bound: Timestamp::ZERO,
             refused_below: Timestamp::ZERO,
             steady_since: 0,
             left_line_at: Timestamp::MAX,
@@ -173,6 +180,11 @@ impl Past {
         }
         self.is_adrift = was_adrift && !(own.is_some() && reading.may_witness);
         let Some(own) = own else { return };
+        if own.earliest > self.line {
+            (self.given_up, self.doubted_bound) = (Timestamp::ZERO, Timestamp::ZERO);
+        } else if self.line - own.latest > ERROR_BOUND_MAX * 2 {
+            self.given_up = Timestamp::ZERO;
+        }
         if !self.is_adrift {
             // A clock that leaps ahead of its counter is followed only once a proof bears it out.
             let is_borne_out = own.latest <= self.proved + timing::SLEEP_MAX;
@@ -202,6 +214,8 @@ impl Past {
         } else if self.outvoted != Outvoted::Never && !self.has_missed_time {
             self.kept_bound = self.proved + timing::UNPROVED_MAX;
         }
+        self.doubted_bound =
+            self.doubted_bound.max(self.given_up.min(self.proved + timing::UNPROVED_MAX));
     }
 
     /// Turns a reading into a refusal if the clock has stayed below the bar. Until then it may just
@@ -252,20 +266,29 @@ impl Past {
     /// Our clock is above the bar, so later proofs need not raise that.
     #[inline]
     pub fn end_wait(&mut self) {
-        (self.reach, self.wait_ends) = (self.high_water(), Timestamp::MAX);
+        self.lower_reach(self.high_water());
+        self.wait_ends = Timestamp::MAX;
         self.refused_below = self.refused_below.min(self.reach);
+    }
+
+    #[inline]
+    fn lower_reach(&mut self, to: Timestamp) {
+        if to < self.reach {
+            (self.given_up, self.reach) = (self.given_up.max(self.reach), to);
+        }
     }
 
     #[cold]
     fn take_vote(&mut self, machine: u32, own: Interval) {
-        self.wait_ends = self.high_water();
+        // The voter may be blind, so a proof that comes within the wait must still count in full.
+        self.wait_ends = self.wait_ends.min(self.proved + timing::UNPROVED_MAX * 2);
         let is_outvoted = match &mut self.outvoted {
             Outvoted::Never => false,
             Outvoted::ByTwo { first } => *first.get_or_insert(machine) != machine,
             Outvoted::ByOne => true,
         };
         if is_outvoted {
-            self.reach = self.reach.min(own.latest.max(self.kept_bound));
+            self.lower_reach(own.latest.max(self.kept_bound).max(self.doubted_bound));
             (self.line, self.is_adrift) = (own.latest, false);
         }
     }
