@@ -304,7 +304,7 @@ The scenario is `a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped`, a
 Some limit must stay, and the promise now names it. The proofs of two blind machines rise without end, and so do those of two right ones beside a counter that ran fast. The node must serve in the second run.
 
 ### Found: a node that saw the step late was outvoted again
-A node stopped waiting, and only then saw its clock 1.7 s below a recent proof. It took that for time that its counter had lost, so two blind machines outvoted it, and `Now` was 219 to 237 ms too low in the simulator.
+A node stopped waiting, and only then saw its clock far below a recent proof. It took that for time that its counter had lost, so two blind machines outvoted it, and `Now` was 219 to 237 ms too low in the simulator.
 The promise covered the node that had lost its disk. It excused one that had restarted or slept, though that could know as much. A lane now remembers the reach that it gave up, and takes it back on seeing such a proof.
 A counter that did lose time shows it by a leap ahead of the clock. The scenario is `a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again`. The rule is in `step.pml`, but no case there fails without it, so the scenario is the guard.
 
