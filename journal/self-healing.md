@@ -62,6 +62,7 @@ The argument has three parts.
 - A write-off must hear from the spares, or name them: two more nodes in one region, and six in three.
 - A healed group whose replicas all reboot gives the missing node 5 s to answer.
 - A stand-in stays on a node that is being drained, until the missing node is back or replaced. `drain` waits for that anyway.
+- A damaged replica of a healed group is repaired, but its old files and their alert stay until the group is whole.
 - Leaders limit new wallets by the memory of the wanted nodes, and do not count stand-ins. A node that dies also lowers what the rest can hold.
 
 ## How it was checked
@@ -72,6 +73,12 @@ The models came first, and [models/README.md](../models/README.md) has their siz
 Two seeds in three heal after 1 or 2.5 s, so ordinary outages bring on stand-ins. One in six also runs a cluster with nodes to spare, whose nodes and stand-ins go missing under the faults of the membership seeds,
 and come back on any disk or are replaced. After every change of members the simulator checks that a write-off would ask each, and that most voters are where a start looks. `membership/healing.rs` has the stories.
 
+At first the seeds could not fail for want of the new rules: 600 passed with `--without few-stand-ins`, and with `--without ask-spares`. Their faults came too thick for a group to heal, and seldom struck one that had.
+Now an absence is often followed by a lull, and then by a second death, an old disk, or a lost majority while the stand-in is away. Of seeds 0 to 899, 7 fail without the first rule and 3 without the second.
+
+`chaos` heals after 2 s, and has a trouble that keeps a node away until its groups are healed. Two runs of 200 s, on five nodes and on six in three regions, drew it 7 times in all, missed nothing and broke no promise.
+
 On 9 cores of a shared VM, five nodes took 120,000 transfers a second on 2 million wallets, and one was killed for good:
-`scripts/bench.sh gone --rate 120000 --wallets 2000000 --seconds 30 -- --nodes 5 --heal-after-s 5`. In that one run its 18 groups were healed 12.5 s after the kill, and nothing was missed.
-The longest wait, 242 ms, came with the kill. The p99 of single seconds was 13 to 38 ms before it, and 13 to 22 ms while the copies were made, but for 53 and 41 ms in the last two.
+`scripts/bench.sh gone --rate 120000 --wallets 2000000 --seconds 30 -- --nodes 5 --heal-after-s 5`. In two runs its 18 groups were healed 12.5 and 14.7 s after the kill, and nothing was missed.
+The longest wait, 242 ms in both, came before healing began. The p99 of single seconds was 13 to 38 ms before the kill and 13 to 53 ms while the copies were made. In the second run it was 9 to 33 ms and 9 to 43 ms.
+The books were under half a minute old, so each copy was short. Large books and separate machines have not been tried.

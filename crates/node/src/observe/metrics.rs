@@ -159,11 +159,8 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     let help =
         "The groups that it leads in which a stand-in takes the place of a node that is gone.";
     page.gauge("groups_with_stand_in", help, led().filter(|it| !it.stand_ins.is_empty()).count());
-    let help = "Those with a voter that is overdue for a stand-in, and has none yet.";
-    let unhealed = led().filter(|it| {
-        it.lost_voter.is_some() && !it.learners.iter().any(|node| it.stand_ins.contains(node))
-    });
-    page.gauge("groups_unhealed", help, unhealed.count());
+    let help = "Those with a voter that is overdue for a stand-in, and has none that votes yet.";
+    page.gauge("groups_unhealed", help, led().filter(|it| it.lost_voter.is_some()).count());
     let on_loan = led().filter(|group| group.on_loan).count();
     page.gauge("groups_borrowed", "The groups that it leads for a sick node.", on_loan);
     let sick_by = survey.sickness().map_or(0.0, |it| it.by.to_duration().as_secs_f64());

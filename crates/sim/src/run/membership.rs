@@ -68,12 +68,44 @@ impl Nemesis {
             return Vec::new();
         }
         let length = secs(1) + self.dice.up_to(OUTAGE_MAX - secs(1));
+        let length = self.dice.pick(&[length, OUTAGE_MAX - millis(1)]);
+        let at = world.now() + secs(3) + self.dice.up_to(secs(3));
+        self.later.push(at, Later::StrikeHealed(node));
+        self.lull = self.dice.pick(&[Span::ZERO, at - world.now(), length]);
         if self.dice.percent(25) {
             return sever(&[node], &Vec::from_iter(world.node_ids()), false, length);
         }
         self.later.push(world.now() + length, Later::EndAbsence(node));
         // The crash ends by itself a moment later, so that no operator takes the node for lost.
         vec![Fault::Crash { node, loss: Loss::Unsynced, length: length + millis(1) }]
+    }
+
+    /// The missing node may come back just then, knowing nothing of its stand-in, which is away.
+    pub(super) fn strike_healed(&mut self, world: &World, missing: NodeId) -> Vec<Fault> {
+        let healed = world.logs.iter().map(|log| &log.members).find_map(|members| {
+            let stand_in = members.stand_ins.iter().find(|it| it.relieves.node() == missing)?;
+            let others = members.voters.iter().filter(|&&it| it != stand_in.replica);
+            let others: Vec<_> = others.map(|it| it.node()).collect();
+            (!others.contains(&missing)).then_some((stand_in.replica.node(), others))
+        });
+        let Some((stand_in, others)) = healed.filter(|it| !it.1.is_empty()) else { return vec![] };
+        let (other, length) = (self.dice.pick(&others), secs(4) + self.dice.up_to(secs(8)));
+        let mut faults = match self.dice.below(5) {
+            0 | 1 => return vec![Fault::Crash { node: other, loss: Loss::Unsynced, length }],
+            2 => self.put_back(world, other, millis(1)),
+            _ => {
+                let lost = self.dice.some(&others, others.len() / 2 + 1);
+                self.later.push(world.now() + secs(3), Later::Operate);
+                self.later.push(world.now() + secs(6), Later::Operate);
+                self.lose_all_of(world, lost, millis(500))
+            }
+        };
+        faults.push(Fault::Pause { node: stand_in, length });
+        faults.extend(
+            (!world.is_gone(missing))
+                .then_some(Fault::Start { node: missing, loss: Loss::Unsynced }),
+        );
+        faults
     }
 
     pub(super) fn end_absence(&mut self, world: &World, node: NodeId) -> Vec<Fault> {
@@ -216,7 +248,10 @@ impl Nemesis {
     fn lose_majority(&mut self, world: &World, _: NodeId, length: Span) -> Vec<Fault> {
         let voters = &world.logs[self.dice.below(world.logs.len())].members.voters;
         let lost: Vec<_> = self.dice.some(voters, voters.len().div_ceil(2));
-        let lost: Vec<_> = lost.iter().map(|it| it.node()).collect();
+        self.lose_all_of(world, lost.iter().map(|it| it.node()).collect(), length)
+    }
+
+    fn lose_all_of(&mut self, world: &World, lost: Vec<NodeId>, length: Span) -> Vec<Fault> {
         let survives = |group: GroupId| {
             let log = &world.logs[group as usize];
             let mut others = log.members.all().map(|it| it.node()).filter(|it| !lost.contains(it));

@@ -138,6 +138,10 @@ impl Run {
         let mut shape = Shape::draw(&mut dice);
         shape.nodes =
             if shape.regions > 1 { 8 } else { shape.replicas as u16 + dice.pick(&[1, 2, 3]) };
+        // With many groups, some other one seldom survives the loss of a majority.
+        if shape.regions == 1 && dice.percent(60) {
+            shape.groups = 1;
+        }
         shape.limits.heal_after = Some(dice.pick(&[secs(1), secs(1), secs(3)]));
         Self::with(shape, dice, Nemesis::against_healing, options)
     }
@@ -199,7 +203,8 @@ impl Run {
             let spread = self.burst(meanwhile, None);
             self.burst(meanwhile + spread, Some(strike.victim));
             self.burst(now + strike.length, Some(strike.victim));
-            let gap = self.dice.scaled(millis(30), gap_max);
+            let lull = std::mem::take(&mut self.nemesis.lull);
+            let gap = self.dice.scaled(millis(30), gap_max).max(lull);
             self.run_for(gap)?;
         }
         // The moves that the storm has begun are yet to come to their moments.

@@ -75,6 +75,8 @@ pub struct Nemesis {
     /// Of any fault that ends.
     pub(super) length_max: Span,
     pub(super) later: Queue<Later>,
+    /// The least time until the next strike. Healing needs the other voters well.
+    pub(super) lull: Span,
     /// The leader, and the follower that is to forget, between the two strikes of [`TWO_STRIKES`].
     sequel: Option<(NodeId, NodeId)>,
 }
@@ -93,6 +95,8 @@ pub enum Later {
     Operate,
     /// The node, which is down, comes back on any disk or is replaced.
     EndAbsence(NodeId),
+    /// Strikes a group in which a stand-in has relieved this node, if there is one by then.
+    StrikeHealed(NodeId),
 }
 
 /// What was done: to whom, and for how long.
@@ -116,6 +120,7 @@ impl Nemesis {
             pursuit: None,
             length_max,
             later,
+            lull: Span::ZERO,
             sequel: None,
         }
     }
@@ -169,6 +174,7 @@ impl Nemesis {
                 Later::Inject(fault) => vec![fault],
                 Later::Damage { node, loss, length } => self.damage(world, node, loss, length),
                 Later::EndAbsence(node) => self.end_absence(world, node),
+                Later::StrikeHealed(node) => self.strike_healed(world, node),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
