@@ -285,7 +285,7 @@ Three cases are left that the text at `9bf85c6` promised. In each, the node sees
 | `step.pml` and its cases | Stricter than the old model. But it excused an outvoted lane by the rule's own variable, so the rule could not fail. That excuse now has a variable of its own. |
 | The deleted unit test of `past.rs` | **Weaker.** Nothing else judged a jump of under 900 ms. It is back, and passes. |
 
-## Round 7, at `9b0a8c5`: three wrong answers
+## Round 7, at `9b0a8c5`: four wrong answers
 
 Each is a near neighbour of something that round 6 had mended or suspected, and each needs a step of all sources.
 
@@ -308,13 +308,16 @@ A node stopped waiting, and only then saw its clock far below a recent proof. It
 The promise covered the node that had lost its disk. It excused one that had restarted or slept, though that could know as much. A lane now remembers the reach that it gave up, and takes it back on seeing such a proof.
 A counter that did lose time shows it by a leap ahead of the clock. The scenario is `a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again`. The rule is in `step.pml`, but no case there fails without it, so the scenario is the guard.
 
+### Found: the same after a step forward and back
+A node that was cut off through both steps had never followed the higher line, so it too took a proof from there for lost time. `Now` was 138 ms too low in the simulator. No vote now lowers the second bound
+for such a proof, unless the clock leaps ahead. The scenario is `a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted`. The model has only one step, and cannot show it.
+
 ### What held
 - On three real nodes under `contended` at 1,000 requests a second, 19 times a counter jumped, froze or stalled, a node's frames were delayed, or all masters stepped back by 300 ms, also while a node was stopped.
-  With the mends there was no violation, nothing was missed, and the longest wait was 1,288 ms. Seeds 0 to 800 pass.
+  With the mends there was no violation, nothing was missed, and the longest wait was 1,288 ms before the last mend and 1,192 ms after it. Seeds 0 to 600 pass.
 - **By reading,** sickness only changes which witness is asked first, and no check on its answer. A counter from another boot is never believed. Nothing was found in the gate, the masters' answers or the references' checks of each other. Pledges and leases were not read again.
 
 ### Suspicions that were not proved
-- A node that is cut off while all sources step forward and later back has never followed the higher line. It would take a proof from that line for time that its counter had lost, and two blind machines could outvote it.
 - A strong read whose group has a blind majority should be as low as a transfer there. The promise now says so.
 
 ### The checks that round 6 changed

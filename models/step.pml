@@ -102,6 +102,7 @@ hidden byte i;
 #else
 #define yields(n) is_unsteady(n)
 #endif
+#define taken_back(n) (given_up[n] < proved[n] -> proved[n] + UNPROVED : min(given_up[n], proved[n] + UNPROVED))
 #define noticed(n) (state[n] != Awake || offset[n] == step)
 #define is_right(n) (n != 0 || !is_wrong)
 
@@ -128,8 +129,8 @@ inline watch(n) {
         fi;
         if
         :: word[n] == Missed ->
-            kept[n] = max(kept[n], min(given_up[n], proved[n] + UNPROVED));
-            owed[n] = max(owed[n], min(given_up[n], proved[n] + UNPROVED))
+            kept[n] = max(kept[n], taken_back(n));
+            owed[n] = max(owed[n], taken_back(n))
         :: word[n] == Leapt || word[n] == Blank ->
 #ifndef SEEN_STEP_IS_OUTVOTED
             kept[n] = proved[n] + UNPROVED;

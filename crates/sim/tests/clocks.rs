@@ -688,3 +688,24 @@ fn a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped() -> Result<(), V
     assert!(above > ms(400), "{above}");
     Ok(())
 }
+
+/// Node 3 is cut off while all sources step forward and then back. It sees its clock below node 2's proof.
+#[test]
+fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    for node in [4, 5] {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
+    }
+    bank.part(&[0, 1, 2], &[4, 5], ms(60_000));
+    bank.part(&[0, 1], &[3], ms(60_000));
+    bank.part(&[2], &[3], ms(8_000));
+    bank.part(&[3], &[4, 5], ms(10_600));
+    bank.world.run_for(ms(2_000))?;
+    bank.world.inject(Fault::StepSources { offset: ms(4_000), within: Span::ZERO });
+    bank.world.run_for(ms(4_550))?;
+    bank.part(&[0, 1], &[2], ms(60_000));
+    bank.world.run_for(ms(350))?;
+    let above = bank.rise_across_step(Span::ZERO, ms(3_500))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}

@@ -51,7 +51,7 @@ pub struct Past {
     has_missed_time: bool,
     /// The reach that we have given up, if our clock has kept to one line since.
     given_up: Timestamp,
-    /// As `kept_bound`, for a proof that shows that we gave it up too soon. If instead our counter
+    /// As `kept_bound`, for a proof beyond both our clock and our reach. If our counter
     /// has lost time, our clock will soon leap ahead.
     doubted_bound: Timestamp,
     /// The high water of our last refusal, without end until that is over.
@@ -214,8 +214,12 @@ impl Past {
         } else if self.outvoted != Outvoted::Never && !self.has_missed_time {
             self.kept_bound = self.proved + timing::UNPROVED_MAX;
         }
-        self.doubted_bound =
-            self.doubted_bound.max(self.given_up.min(self.proved + timing::UNPROVED_MAX));
+        if self.has_missed_time {
+            // A proof beyond all that we counted may be from a higher line, which we never followed.
+            let counted = if self.given_up < self.proved { Timestamp::MAX } else { self.given_up };
+            let bound = counted.min(self.proved + timing::UNPROVED_MAX);
+            self.doubted_bound = self.doubted_bound.max(bound);
+        }
     }
 
     /// Turns a reading into a refusal if the clock has stayed below the bar. Until then it may just
