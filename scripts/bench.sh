@@ -19,6 +19,7 @@
 #   overload       peak, at three times the rate for the middle third
 #   restart        peak; then all nodes are killed, and their restart is timed
 #   idle           peak; then each node's CPU is measured with no load
+#   bytes          uniform, with what each replica keeps and writes for a transfer
 #   clock-1ms      hot-credit, with every interval 1 ms wider
 #   clock-18ms     hot-credit, with every interval 18 ms wider
 #   unlocked       hot-credit, with one master unlocked at 30 ms
@@ -38,6 +39,7 @@ case $name in
     peak | uniform | hot-credit | hot-debit | merchant | trace) workload=$name ;;
     audit | wide | kill | gone | stop | pause | delay | starved | overload | restart | idle) workload=peak ;;
     callers) workload=uniform callers=64 ;;
+    bytes) workload=uniform ;;
     clock-1ms | clock-18ms | unlocked | liar | clock-clients) workload=hot-credit ;;
     *) usage ;;
 esac
@@ -88,6 +90,18 @@ timed_restart() {
     note restart_ms $(((${EPOCHREALTIME/[.,]/} - began) / 1000))
 }
 
+# The nodes' counters added up, with the size of their books and what the kernel has written for them.
+store_totals() {
+    "$MERIDIAN" status --json | python3 -c '
+import collections, glob, json, os, sys
+totals = collections.Counter()
+for node in json.load(sys.stdin)["nodes"]:
+    totals.update(node["counters"])
+    totals.update({"kernel_" + line.split(":")[0]: int(line.split()[1]) for line in open("/proc/%d/io" % node["pid"])})
+totals["kept"] = sum(map(os.path.getsize, glob.glob(sys.argv[1] + "/**/*.run", recursive=True)))
+print(json.dumps(totals))' "$dir/cluster"
+}
+
 before_load() {
     local master
     case $name in
@@ -126,6 +140,7 @@ during_load() {
             sleep $((warmup + third)); taskset -apc "$core" "${node_pids[0]}" >/dev/null
             for _ in $(seq "${LOOPS:-3}"); do taskset -c "$core" sh -c 'while :; do :; done' & done
             note fault_at_s $((warmup + third)) ;;
+        bytes) store_totals >"$dir/before" ;;
         overload) note fault_at_s $((warmup + third)); note return_at_s $((warmup + 2 * third)) ;;
         clock-clients)
             note clock "$("$MERIDIAN" clock-bench --cluster "$MERIDIAN_CLUSTER" --clients 1000 \
@@ -136,6 +151,19 @@ during_load() {
 after_load() {
     case $name in
         restart) kill -KILL "${node_pids[@]}"; timed_restart ;;
+        bytes)
+            # Merges end first. The newest transfers are in the log alone, so the runs' bytes go by the others.
+            sleep 5; store_totals >"$dir/after"
+            note bytes_per_transfer "$(python3 -c '
+import json, sys
+before, after = (json.load(open(path)) for path in sys.argv[1:3])
+grown = lambda name: after[name] - before.get(name, 0)
+logged, saved = 3 * int(sys.argv[3]), max(1, grown("book_decisions_saved"))
+log, runs = grown("log_written_bytes") / logged, grown("book_written_bytes") / saved
+other = (grown("kernel_write_bytes") - grown("log_written_bytes") - grown("book_written_bytes")) / logged
+parts = dict(kept=grown("kept") / saved, written=log + runs, log=log, runs=runs, padding_and_zeros=other)
+print(json.dumps({name: round(part, 1) for name, part in parts.items()}))
+' "$dir/before" "$dir/after" $((rate * (warmup + seconds))))" ;;
         idle)
             # Leases run out and the last checkpoints are written first.
             sleep 15; listed nodes cpu_seconds >"$dir/before"

@@ -11,6 +11,8 @@ pub struct Stats {
     pub log_sync_nanos: u64,
     pub log_bytes_written: u64,
     pub checkpoints: u64,
+    /// Those that checkpoints have moved into runs.
+    pub decisions_saved: u64,
     pub merges: u64,
     /// How often every run has been read and checked.
     pub scrubs: u64,
@@ -47,6 +49,7 @@ pub(crate) struct Counters {
     pub log_sync_nanos: Counter,
     pub log_bytes_written: Counter,
     pub checkpoints: Counter,
+    pub decisions_saved: Counter,
     pub merges: Counter,
     pub scrubs: Counter,
     pub book_bytes_written: Counter,
@@ -63,6 +66,7 @@ impl Counters {
             log_sync_nanos: self.log_sync_nanos.get(),
             log_bytes_written: self.log_bytes_written.get(),
             checkpoints: self.checkpoints.get(),
+            decisions_saved: self.decisions_saved.get(),
             merges: self.merges.get(),
             scrubs: self.scrubs.get(),
             book_bytes_written: self.book_bytes_written.get(),

@@ -186,7 +186,7 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 23] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 24] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
@@ -206,6 +206,7 @@ impl Node {
             ("log_sync_nanos", store.log_sync_nanos),
             ("log_written_bytes", store.log_bytes_written),
             ("book_checkpoints", store.checkpoints),
+            ("book_decisions_saved", store.decisions_saved),
             ("copy_sent_bytes", store.copy_bytes_sent),
             ("copy_received_bytes", store.copy_bytes_received),
             ("copy_runs_refused", store.copy_runs_refused),

@@ -205,6 +205,7 @@ impl Shelf {
             edition.archive.append(run, state);
         })?;
         self.services.counters.checkpoints.add(1);
+        self.services.counters.decisions_saved.add(memtable.decisions.len().into());
         self.start_merges();
         Ok(())
     }
