@@ -6,7 +6,7 @@
 //! The zeros at the bottom of the first byte count the bytes that follow, each of which adds seven
 //! bits. A first byte of zero is followed by all 64. No input makes a reader panic.
 
-use crate::{Currency, Few, Identity, Leg, Transfer};
+use crate::{Currency, Few, Identity, Leg, Transfer, WalletId};
 
 #[inline(always)]
 pub fn put_unsigned(out: &mut Vec<u8>, value: u64) {
@@ -130,6 +130,13 @@ impl<'a> Unpacker<'a> {
     #[inline(always)]
     pub fn leg(&mut self) -> Option<Leg> {
         Some(Leg { wallet: self.unsigned()?, change: self.signed()? })
+    }
+
+    /// The change of this wallet's leg, in what [`put_content`] wrote.
+    #[inline]
+    pub fn change_of(mut self, wallet: WalletId) -> Option<i64> {
+        let mut legs = (0..self.leg_count()?).map_while(|_| self.leg());
+        legs.find(|leg| leg.wallet == wallet).map(|leg| leg.change)
     }
 
     /// Reads what [`put_content`] wrote.

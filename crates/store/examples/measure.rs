@@ -45,6 +45,9 @@ struct Args {
     /// Looks nothing up while it writes, like a node that only follows.
     #[arg(long)]
     follower: bool,
+    /// Two legs, and every wallet as likely as any other.
+    #[arg(long)]
+    uniform: bool,
     #[arg(long, default_value_t = 1_024)]
     filter_mib: u64,
 }
@@ -86,7 +89,9 @@ impl Group {
             let uniform =
                 u128::from(random.random::<u16>()) << 8 | u128::from(random.random::<u8>());
             let rank = (((uniform * uniform) >> 24).pow(2) * wallets) >> 48;
-            if random.random_ratio(1, 4) {
+            if args.uniform {
+                random.random_range(0..wallets as u32)
+            } else if random.random_ratio(1, 4) {
                 0
             } else {
                 (rank as u64 * 2_654_435_761 % wallets as u64) as u32
@@ -96,27 +101,28 @@ impl Group {
         slots.as_flattened().iter().for_each(|slot| self.book.prefetch(*slot));
         let mut postings = 0;
         for slots in &slots {
-            let slots = &slots[..if random.random_ratio(3, 10) { 3 } else { 2 }];
-            let identity = Identity { owner: slots[0].into(), id: random.random() };
+            let slots = &slots[..if !args.uniform && random.random_ratio(3, 10) { 3 } else { 2 }];
+            let identity = Identity { owner: u64::from(slots[0]) * 24, id: random.random() };
             let timestamp =
                 now - Span::from_nanos(random.random_range(0..args.late_ms * 1_000_000));
             assert!(args.follower || self.book.decision(identity).unwrap().is_none());
-            let legs =
-                slots.iter().map(|&slot| Leg { wallet: u64::from(slot) * 24, change: 1_234 });
-            let transfer =
-                Transfer { identity, legs: legs.collect(), currency: None, reference: "".into() };
-            slots
-                .iter()
-                .for_each(|&slot| self.book.post(slot, Position { timestamp, identity }, 1_234));
+            let (amount, fee) = (random.random_range(1..=1_000), slots.len() as i64 - 2);
+            let changes = slots.iter().zip([-amount - fee, amount, fee]);
+            let leg = |(&slot, change)| Leg { wallet: u64::from(slot) * 24, change };
+            let legs = changes.clone().map(leg).collect();
+            let transfer = Transfer { identity, legs, currency: None, reference: "".into() };
+            for (&slot, change) in changes {
+                self.book.post(slot, Position { timestamp, identity }, change);
+            }
             let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
             self.book.decide(&Decision {
                 transfer,
                 outcome,
-                attempt: Serial { term: 2, sequence: 1 << 24 },
+                attempt: Serial { term: 2, sequence: self.checkpoints << 20 | self.unsaved as u64 },
             });
             postings += slots.len() as u64;
+            self.unsaved += 1;
         }
-        self.unsaved += count;
         postings
     }
 }
@@ -266,6 +272,15 @@ fn measure_misses(name: &str, lane: &[Group], lasting: Duration) {
     spread("  their wait", waits);
 }
 
+/// With the runs of the first book.
+fn fill_page_cache(args: &Args) {
+    for file in std::fs::read_dir(args.dir.join("books")).unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("0-") {
+            let _ = std::fs::read(file.path());
+        }
+    }
+}
+
 fn empty_page_cache(args: &Args) {
     for file in std::fs::read_dir(args.dir.join("books")).unwrap() {
         if let Ok(file) = std::fs::File::open(file.unwrap().path()) {
@@ -294,6 +309,22 @@ fn measure_reads(lane: &[Group], end: Timestamp) {
         std::hint::black_box(page.map(|slot| book.balance_at(slot, at).unwrap()).sum::<i64>());
     }
     println!("an audit 30 s ago, per wallet: {:.1?}", start.elapsed() / book.wallets());
+    let early =
+        |random: &mut SmallRng| Timestamp::from_nanos(random.random_range(0..end.as_nanos() / 2));
+    let commits = book.journal(Position::end_of(Timestamp::ZERO), end, 100_000).unwrap().commits;
+    let identity =
+        |random: &mut SmallRng| commits[random.random_range(0..commits.len())].transfer.identity;
+    let slot = |random: &mut SmallRng| book.find(identity(random).owner).unwrap();
+    time_each("a payer's balance long ago", || {
+        book.balance_at(slot(&mut random), early(&mut random)).unwrap()
+    });
+    time_each("a lookup", || book.decision(identity(&mut random)).unwrap());
+    time_each("a payer's statement, up to 100 lines", || {
+        book.statement(slot(&mut random), Position::end_of(Timestamp::ZERO), end, 100).unwrap()
+    });
+    time_each("1,000 rows of the journal", || {
+        book.journal(Position::end_of(early(&mut random)), end, 1_000).unwrap()
+    });
 }
 
 fn measure_load(args: &Args, store: &Store, lanes: &mut [Vec<Group>]) {
@@ -342,6 +373,7 @@ fn main() {
     println!("opened and saved the wallets in {:.1?}; {} MiB", start.elapsed(), memory());
     spread("a call of open", calls);
     measure_load(&args, &store, &mut lanes);
+    fill_page_cache(&args);
     measure_reads(&lanes[0], Timestamp::ZERO + Span::from_secs(args.seconds as i64));
     measure_misses("a new transfer's check", &lanes[0], Duration::from_millis(500));
     empty_page_cache(&args);

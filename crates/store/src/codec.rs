@@ -64,7 +64,7 @@ pub fn decision_bytes_max(decision: &PackedDecision) -> usize {
     1 + 3 * 9 + decision.content.len()
 }
 
-/// Writes all of a decision but its position, which is in its key.
+/// Writes all of a decision but its position, as a memtable keeps it.
 #[inline]
 pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
     match decision.verdict {
@@ -92,7 +92,11 @@ pub fn packed_decision(position: Position, bytes: &[u8]) -> io::Result<PackedDec
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
-    let PackedDecision { verdict, attempt, content, .. } = packed_decision(position, bytes)?;
+    unpack(&packed_decision(position, bytes)?)
+}
+
+pub fn unpack(decision: &PackedDecision) -> io::Result<Decision> {
+    let PackedDecision { position, verdict, attempt, content } = *decision;
     let transfer = Unpacker(content).transfer(position.identity);
     Ok(Decision {
         transfer: transfer.ok_or_else(|| damaged("a decision's transfer is malformed"))?,
@@ -117,7 +121,9 @@ impl Opening {
         let mut out = [&timestamp_key(self.at)[..], &currency.0].concat();
         put_signed(&mut out, opening_balance);
         put_signed(&mut out, overdraft_limit);
-        self.wallets.iter().for_each(|wallet| put_unsigned(&mut out, *wallet));
+        for (wallet, previous) in self.wallets.iter().zip([&0].into_iter().chain(&self.wallets)) {
+            put_signed(&mut out, wallet.wrapping_sub(*previous) as i64);
+        }
         out
     }
 
@@ -126,9 +132,9 @@ impl Opening {
         let (at, currency) = (input.timestamp()?, Currency(input.array()?));
         let terms =
             Terms { currency, opening_balance: input.signed()?, overdraft_limit: input.signed()? };
-        let mut wallets = Vec::new();
+        let mut wallets: Vec<WalletId> = Vec::new();
         while !input.0.is_empty() {
-            wallets.push(input.unsigned()?);
+            wallets.push(wallets.last().unwrap_or(&0).wrapping_add_signed(input.signed()?));
         }
         ensure(!wallets.is_empty(), "an opening names no wallet")?;
         Ok(Self { first, at, terms, wallets })

@@ -1,8 +1,8 @@
 //! One page of an ordered read, gathered from sources that overlap in time.
 
 use std::collections::BTreeMap;
-use std::io;
 
+use meridian_engine::PackedDecision;
 use meridian_model::limits::journal_rows;
 use meridian_model::packing::Unpacker;
 use meridian_model::{LEGS_MAX, Position};
@@ -37,7 +37,7 @@ impl<T> Firsts<T> {
         self.until < position
     }
 
-    fn wants(&self, position: Position) -> bool {
+    pub fn wants(&self, position: Position) -> bool {
         self.after < position && position <= self.until
     }
 
@@ -63,18 +63,17 @@ impl<T> Firsts<T> {
     }
 }
 
-/// A decision as it is stored. Most that are offered are pushed out again, so none is decoded yet.
-pub type Encoded = Box<[u8]>;
+/// A decision as a memtable has it. Most that are offered are pushed out again, so none is decoded yet.
+pub type Encoded = Vec<u8>;
 
 impl Firsts<Encoded> {
-    pub fn offer_decision(&mut self, position: Position, encoded: &[u8]) -> io::Result<()> {
-        if self.wants(position) {
-            // If the count is malformed, decoding says so later.
-            let legs = Unpacker(codec::packed_decision(position, encoded)?.content).leg_count();
-            let counts_as = journal_rows(legs.map_or(0, |legs| LEGS_MAX.min(legs as usize)));
-            self.offer(position, encoded.into(), counts_as);
-        }
-        Ok(())
+    pub fn offer_decision(&mut self, decision: &PackedDecision) {
+        // If the count is malformed, decoding says so later.
+        let legs = Unpacker(decision.content).leg_count();
+        let counts_as = journal_rows(legs.map_or(0, |legs| LEGS_MAX.min(legs as usize)));
+        let mut encoded = Vec::with_capacity(codec::decision_bytes_max(decision));
+        codec::put_decision(&mut encoded, decision);
+        self.offer(decision.position, encoded, counts_as);
     }
 }
 

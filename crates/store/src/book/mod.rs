@@ -143,7 +143,8 @@ impl Book {
         let mut balance = self.wallets.get(slot).balance;
         if self.visit_memtables(slot, position.timestamp, &mut above) {
             let Past { edition, bookmarks, .. } = &mut *self.past.borrow_mut();
-            let archived = edition.archive.sum_above(slot, position, bookmarks, Wait);
+            let wallet = self.wallets.get(slot).id;
+            let archived = edition.archive.sum_after(slot, wallet, position, bookmarks);
             balance = balance.wrapping_sub(self.shelf.check(archived)?);
         }
         Ok(balance.wrapping_sub(above.sum))
@@ -246,7 +247,12 @@ impl meridian_engine::Book for Book {
         limit: usize,
     ) -> Result<Vec<StatementLine>, Unreadable> {
         let mut firsts = Firsts::new(after, until, limit);
-        self.shelf.check(self.past.borrow().edition.archive.statement(slot, &mut firsts))?;
+        let wallet = self.wallets.get(slot).id;
+        self.shelf.check(self.past.borrow().edition.archive.statement(
+            slot,
+            wallet,
+            &mut firsts,
+        ))?;
         self.visit_memtables(slot, after.timestamp, &mut firsts);
         let mut balance_after = self.balance_after(slot, after)?;
         let line = |(position, change)| {
@@ -259,7 +265,7 @@ impl meridian_engine::Book for Book {
     #[inline]
     fn decide_packed(&mut self, decision: &PackedDecision) {
         self.refresh();
-        self.active.decisions.push(decision);
+        self.active.decisions.push(decision, self.active.postings.latest_own.take());
     }
 
     fn decision(&self, identity: Identity) -> Result<Option<Decision>, Unreadable> {

@@ -9,7 +9,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
 use meridian_engine::{PagingIn, Read, Slot};
-use meridian_model::{Identity, PAGE_ROWS_MAX, Position, Scan};
+use meridian_model::{Identity, PAGE_ROWS_MAX, Position, Scan, WalletId};
 use meridian_time::Timestamp;
 
 use super::{Book, Encoded, Firsts, Past};
@@ -23,7 +23,7 @@ const DENSE_SLOTS: usize = 64;
 pub enum Missing {
     Decision(Identity),
     Balances(Vec<Slot>, Timestamp),
-    Statement(Slot, Firsts<i64>),
+    Statement(Slot, WalletId, Firsts<i64>),
     Journal(Firsts<Encoded>),
 }
 
@@ -38,7 +38,7 @@ impl Missing {
                     |slot| runs.sum_above(slot, Position::end_of(at), marks, patience).map(drop);
                 slots.into_iter().try_for_each(read)
             }
-            Self::Statement(slot, mut firsts) => runs.statement(slot, &mut firsts),
+            Self::Statement(slot, wallet, mut firsts) => runs.statement(slot, wallet, &mut firsts),
             Self::Journal(mut firsts) => runs.journal(&mut firsts),
         }
     }
@@ -97,7 +97,7 @@ impl Book {
             }
             Scan::Statement { wallet, after } if after.timestamp <= newest => {
                 let firsts = Firsts::new(after, at, limit as usize);
-                Some(Missing::Statement(self.wallets.find(wallet)?, firsts))
+                Some(Missing::Statement(self.wallets.find(wallet)?, wallet, firsts))
             }
             _ => None,
         }

@@ -1,16 +1,18 @@
-//! A memtable's decisions, in order of arrival and already in the form they take on disk.
+//! A memtable's decisions, in order of arrival and still packed.
 
 use std::hash::BuildHasher;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 use meridian_engine::{Decision, PackedDecision};
-use meridian_model::{Identity, Position};
+use meridian_model::packing::Unpacker;
+use meridian_model::{Identity, Position, Verdict};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
 use super::arena::Arena;
 use super::index::HashIndex;
+use super::postings::{Link, Postings};
 use super::sort;
 use crate::book::{Encoded, Firsts};
 use crate::codec;
@@ -19,6 +21,8 @@ use crate::host::Host;
 const PAGE_BYTES: usize = u16::MAX as usize;
 const ZONE_ROWS: u32 = 256;
 const PREFETCH_AHEAD: u32 = 12;
+/// Runs keep every hash. Even among 100 billion, only one new identity in 2,800 then finds its own.
+const HASH_BITS: u32 = 48;
 
 /// Clients choose identities, so their hash has a secret key. Runs are sorted by the hash, so the
 /// key stays with a book for life and travels with its copies.
@@ -35,7 +39,7 @@ impl IdentityHasher {
         let mut bytes = [0; 24];
         bytes[..8].copy_from_slice(&identity.owner.to_le_bytes());
         bytes[8..].copy_from_slice(&identity.id.to_le_bytes());
-        SipHasher13::new_with_keys(self.0[0], self.0[1]).hash(&bytes)
+        SipHasher13::new_with_keys(self.0[0], self.0[1]).hash(&bytes) << (u64::BITS - HASH_BITS)
     }
 }
 
@@ -64,6 +68,8 @@ impl Row {
 pub struct Decisions {
     rows: Arena<Row>,
     pages: Vec<Vec<u8>>,
+    /// For each row, what is probably its owner's posting.
+    own_postings: Arena<Link>,
     /// The oldest and newest timestamp of every [`ZONE_ROWS`] rows. Arrival is nearly in order, so
     /// a page of the journal looks into few zones.
     zones: Vec<(Timestamp, Timestamp)>,
@@ -75,7 +81,8 @@ impl Decisions {
     }
 
     #[inline]
-    pub fn push(&mut self, decision: &PackedDecision) {
+    pub fn push(&mut self, decision: &PackedDecision, own_posting: Option<Link>) {
+        self.own_postings.push(own_posting.unwrap_or(Link::MAX));
         let room = codec::decision_bytes_max(decision);
         assert!(room <= PAGE_BYTES, "a checked transfer is not this large");
         if self.pages.last().is_none_or(|page| page.len() + room > PAGE_BYTES) {
@@ -102,8 +109,10 @@ impl Decisions {
         }
     }
 
-    fn encoded(&self, row: &Row) -> &[u8] {
-        &self.pages[row.page as usize][row.start.into()..row.end.into()]
+    #[inline]
+    fn packed(&self, row: &Row) -> PackedDecision<'_> {
+        let encoded = &self.pages[row.page as usize][row.start.into()..row.end.into()];
+        codec::packed_decision(row.position(), encoded).expect("we encoded it")
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) {
@@ -111,20 +120,32 @@ impl Decisions {
             if firsts.overlaps(oldest, newest) {
                 for row in zone * ZONE_ROWS..self.len().min((zone + 1) * ZONE_ROWS) {
                     let row = &self.rows[row];
-                    firsts
-                        .offer_decision(row.position(), self.encoded(row))
-                        .expect("we encoded it");
+                    if firsts.wants(row.position()) {
+                        firsts.offer_decision(&self.packed(row));
+                    }
                 }
             }
         }
     }
 
-    /// Every encoded decision, in the order of positions.
-    pub fn by_position(&self) -> impl Iterator<Item = (Position, &[u8])> {
+    /// For each row its owner's posting, if that is among these and says just what the decision does.
+    pub fn own_postings(&self, postings: &Postings) -> Vec<Option<Link>> {
+        let checked = |row| {
+            let link = Some(self.own_postings[row]).filter(|link| *link < postings.len())?;
+            let (posting, decision) = (postings.get(link), self.packed(&self.rows[row]));
+            let change = Unpacker(decision.content).change_of(decision.position.identity.owner)?;
+            let is_same = (posting.position(), posting.change) == (decision.position, change);
+            (is_same && decision.verdict == Verdict::Confirmed).then_some(link)
+        };
+        (0..self.len()).map(checked).collect()
+    }
+
+    /// Every decision with the number of its row, in the order of positions.
+    pub fn by_position(&self) -> impl Iterator<Item = (usize, PackedDecision<'_>)> {
         let mut order: Vec<_> =
             (0..self.len()).map(|row| (self.rows[row].timestamp, row)).collect();
         sort(&mut order, |(timestamp, _)| *timestamp, |(_, row)| self.rows[*row].position());
-        order.into_iter().map(|(_, row)| (self.rows[row].position(), self.encoded(&self.rows[row])))
+        order.into_iter().map(|(_, row)| (row as usize, self.packed(&self.rows[row])))
     }
 
     /// Every identity's hash with its decision's timestamp, in order.
@@ -181,6 +202,6 @@ impl DecisionIndex {
         }
         let is_wanted = |row| decisions.rows[row].position().identity == identity;
         let row = &decisions.rows[self.index.find(self.hash(identity), is_wanted)?];
-        Some(codec::decision(row.position(), decisions.encoded(row)).expect("we encoded it"))
+        Some(codec::unpack(&decisions.packed(row)).expect("we encoded it"))
     }
 }

@@ -12,7 +12,7 @@ mod wallets;
 use crate::codec::Opening;
 pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher};
-pub use postings::Postings;
+pub use postings::{Posting, Postings};
 pub use summaries::{Summaries, Visitor};
 pub use wallets::Wallets;
 

@@ -46,6 +46,8 @@ pub struct Postings {
     pub(super) rows: Arena<Posting>,
     /// Every [`BLOCK`]th posting of each wallet.
     pub(super) block_ends: Vec<Link>,
+    /// The latest that went to the wallet which owns its transfer.
+    pub latest_own: Option<Link>,
 }
 
 impl Postings {
@@ -67,6 +69,11 @@ impl Postings {
         self.rows.push(Posting { timestamp, change, ceiling, slot, previous, owner, id })
     }
 
+    #[inline]
+    pub fn get(&self, link: Link) -> &Posting {
+        &self.rows[link]
+    }
+
     /// The posting that `link` leads to, if it is the wallet's and came before `below`.
     #[inline]
     pub fn follow(&self, slot: Slot, link: Link, below: Link) -> Option<&Posting> {
@@ -76,7 +83,7 @@ impl Postings {
     /// Gives each wallet's postings in the order of their positions, by rising slot.
     pub fn by_wallet<E>(
         &self,
-        mut take: impl FnMut(Slot, &[(Position, i64)]) -> Result<(), E>,
+        mut take: impl FnMut(Slot, &[(Position, i64, Link)]) -> Result<(), E>,
     ) -> Result<(), E> {
         let key = |link| u64::from(self.rows[link].slot) << 32 | u64::from(link);
         let mut order: Vec<u64> = (0..self.rows.len()).map(key).collect();
@@ -92,10 +99,10 @@ impl Postings {
                     meridian_model::prefetch(&later.id[1]);
                 }
                 let posting = &self.rows[*key as Link];
-                postings.push((posting.position(), posting.change));
+                postings.push((posting.position(), posting.change, *key as Link));
             }
-            if !postings.is_sorted_by_key(|(position, _)| position) {
-                let order = |(at, (position, _)): (u32, &(Position, _))| (position.timestamp, at);
+            if !postings.is_sorted_by_key(|(position, ..)| position) {
+                let order = |(at, it): (u32, &(Position, _, _))| (it.0.timestamp, at);
                 by_time.clear();
                 by_time.extend((0..).zip(&postings).map(order));
                 sort(&mut by_time, |it| it.0.as_nanos(), |it| postings[it.1 as usize].0);

@@ -2,6 +2,7 @@
 //! that one cache line and nothing else.
 
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
 use std::io;
 use std::ops::Range;
 
@@ -22,7 +23,7 @@ const PREFETCH_AHEAD: usize = 8;
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Wallet {
-    id: WalletId,
+    pub id: WalletId,
     pub balance: i64,
     /// The newest posting's timestamp, but for the low bits, which count postings modulo a block.
     newest_and_count: i64,
@@ -150,6 +151,8 @@ impl Wallets {
         let wallet = &mut self.rows[slot];
         let completes_block = wallet.add(position.timestamp, change);
         wallet.last = postings.push(slot, position, change, wallet.ceiling(), wallet.last);
+        let is_own = wallet.id == position.identity.owner;
+        postings.latest_own = select_unpredictable(is_own, Some(wallet.last), postings.latest_own);
         if completes_block {
             postings.block_ends.push(wallet.last);
         }

@@ -1,14 +1,17 @@
 //! One block of a table. A row is `N` numbers, by which the rows are sorted, and a tail of bytes.
 //!
 //! Neighbours in a table differ in few of their bits. So each number is a column: the block's lowest
-//! value, and then each row's distance from it in as many bytes as the largest needs. Any row can
-//! be read where it lies, so neither a search nor a merge unpacks a block.
+//! value, and then each row's distance from it in as many bits as the largest needs, less the low
+//! bits that all share. Any row can be read where it lies, so neither a search nor a merge unpacks a block.
+//!
+//! A table may call some columns *optional*. A row that has zeros in all of those takes no room in them.
 //!
 //! ```text
-//! rows: u16, N + 1 columns (lowest: u64, width: u8, distances), the tails
+//! rows: u16, optional columns: u16, a bit for each row that has them (if there are any),
+//! N + 1 columns (lowest: u64, width: u8, shift: u8, distances), the tails
 //! ```
 //!
-//! The last column tells where each tail ends. It has no width in a table that has no tails.
+//! The last column tells where each tail ends. It has no width in a block that has no tails.
 
 use std::io;
 
@@ -17,18 +20,26 @@ use crate::failure::ensure;
 
 /// Every distance is moved as a whole word, which may reach this far past the last.
 const SLACK: usize = 8;
+/// A wider distance might not lie within the word at its first byte, unless it is a whole word.
+const NARROW_BITS_MAX: u32 = 56;
+
+/// A bit for each column.
+pub type Columns = u16;
 
 /// A block that is being filled.
 pub struct Draft<const N: usize> {
+    optional: Columns,
     rows: Vec<[u64; N]>,
     tails: Vec<u8>,
     /// It stops at the last row that has a tail.
     ends: Vec<u64>,
+    /// Scratch space, for the rows that have the optional columns.
+    full_rows: Vec<u16>,
 }
 
 impl<const N: usize> Draft<N> {
-    pub fn new() -> Self {
-        Self { rows: Vec::new(), tails: Vec::new(), ends: Vec::new() }
+    pub fn new(optional: Columns) -> Self {
+        Self { optional, rows: vec![], tails: vec![], ends: vec![], full_rows: vec![] }
     }
 
     #[inline(always)]
@@ -41,10 +52,10 @@ impl<const N: usize> Draft<N> {
         self.rows.push(numbers);
     }
 
-    /// Before packing.
+    /// Before packing, which leaves under half of the numbers and all of the tails.
     #[inline]
-    pub fn bytes(&self) -> usize {
-        size_of_val(&self.rows[..]) + self.tails.len()
+    pub fn weight(&self) -> usize {
+        size_of_val(&self.rows[..]) + 2 * self.tails.len()
     }
 
     pub fn last(&self) -> Option<[u64; N]> {
@@ -53,47 +64,75 @@ impl<const N: usize> Draft<N> {
 
     /// Replaces the contents of `packed`, and leaves the draft empty.
     pub fn pack(&mut self, packed: &mut Vec<u8>) {
-        let Self { rows, tails, ends } = self;
         packed.clear();
-        packed.extend(u16::try_from(rows.len()).expect("a block is small").to_le_bytes());
-        let (mut lowest, mut highest) = ([u64::MAX; N], [0; N]);
-        for row in rows.iter() {
-            lowest = std::array::from_fn(|column| lowest[column].min(row[column]));
-            highest = std::array::from_fn(|column| highest[column].max(row[column]));
+        packed.extend(u16::try_from(self.rows.len()).expect("a block is small").to_le_bytes());
+        packed.extend(self.optional.to_le_bytes());
+        if self.optional != 0 {
+            self.mark_full_rows(packed);
         }
+        let Self { optional, rows, tails, ends, full_rows } = self;
         for column in 0..N {
-            let numbers = rows.iter().map(|row| row[column]);
-            pack_column(numbers, lowest[column], highest[column], packed);
+            match *optional >> column & 1 {
+                0 => pack_column(rows.iter().map(|row| row[column]), packed),
+                _ => pack_column(full_rows.iter().map(|&at| rows[at as usize][column]), packed),
+            }
         }
-        let end = tails.len() as u64;
-        if end > 0 {
-            ends.resize(rows.len(), end);
+        if !tails.is_empty() {
+            ends.resize(rows.len(), tails.len() as u64);
         }
-        pack_column(ends.drain(..), 0, end, packed);
+        pack_column(ends.iter().copied(), packed);
         packed.append(tails);
         rows.clear();
+        ends.clear();
+    }
+
+    /// Without a branch, since the two kinds of row come at random.
+    fn mark_full_rows(&mut self, packed: &mut Vec<u8>) {
+        let masks: [u64; N] =
+            std::array::from_fn(|column| u64::from(self.optional >> column & 1).wrapping_neg());
+        self.full_rows.resize(self.rows.len(), 0);
+        let mut count = 0;
+        for (first, rows) in (0..).step_by(8).zip(self.rows.chunks(8)) {
+            let mut bits = 0;
+            for (bit, row) in (0..).zip(rows) {
+                let is_full = (0..N).fold(0, |any, column| any | row[column] & masks[column]) != 0;
+                self.full_rows[count] = first + bit;
+                count += usize::from(is_full);
+                bits |= u8::from(is_full) << bit;
+            }
+            packed.push(bits);
+        }
+        self.full_rows.truncate(count);
     }
 }
 
-#[inline]
-fn pack_column(
-    numbers: impl ExactSizeIterator<Item = u64>,
-    lowest: u64,
-    highest: u64,
-    packed: &mut Vec<u8>,
-) {
-    let width = (u64::BITS - (highest - lowest).leading_zeros()).div_ceil(8) as usize;
+#[inline(always)]
+fn pack_column(numbers: impl ExactSizeIterator<Item = u64> + Clone, packed: &mut Vec<u8>) {
+    let first = numbers.clone().next().unwrap_or(0);
+    let widen = |(lowest, highest, varying): (u64, u64, u64), number: u64| {
+        (lowest.min(number), highest.max(number), varying | number ^ first)
+    };
+    let (lowest, highest, varying) = numbers.clone().fold((first, first, 0), widen);
+    let shift = varying.trailing_zeros() % u64::BITS;
+    let width = u64::BITS - ((highest - lowest) >> shift).leading_zeros();
+    let width = if width > NARROW_BITS_MAX { u64::BITS } else { width };
     packed.extend(lowest.to_le_bytes());
-    packed.push(width as u8);
-    if width > 0 {
-        let (start, end) = (packed.len(), packed.len() + numbers.len() * width);
-        packed.resize(end + SLACK, 0);
-        let distances = &mut packed[start..];
-        for (row, number) in numbers.enumerate() {
-            distances[row * width..][..8].copy_from_slice(&(number - lowest).to_le_bytes());
+    packed.extend([width as u8, shift as u8]);
+    let (start, bytes) = (packed.len(), (numbers.len() * width as usize).div_ceil(8));
+    packed.resize(start + bytes + SLACK, 0);
+    let (out, distances) = (&mut packed[start..], numbers.map(|it| (it - lowest) >> shift));
+    if width == u64::BITS {
+        let words = out.as_chunks_mut().0.iter_mut();
+        words.zip(distances).for_each(|(word, distance)| *word = distance.to_le_bytes());
+    } else if width > 0 {
+        let (mut at, mut word, mut bits) = (0, 0, 0);
+        for distance in distances {
+            (word, bits) = (word | distance << bits, bits + width);
+            out[at..at + 8].copy_from_slice(&word.to_le_bytes());
+            (at, word, bits) = (at + bits as usize / 8, word >> (bits & 56), bits % 8);
         }
-        packed.truncate(end);
     }
+    packed.truncate(start + bytes);
 }
 
 #[derive(Clone, Copy, Default)]
@@ -101,24 +140,29 @@ struct Column {
     lowest: u64,
     mask: u64,
     width: usize,
-    start: usize,
+    first_bit: usize,
+    shift: u8,
+    is_optional: bool,
 }
 
 impl Column {
     /// `input` is what is left of a block of `block_bytes`.
     fn parse(input: &mut Input, rows: usize, block_bytes: usize) -> io::Result<Self> {
-        let (lowest, [width]) = (u64::from_le_bytes(input.array()?), input.array()?);
-        ensure(width <= 8, "a column is too wide")?;
-        let mask = u64::MAX.unbounded_shr(64 - 8 * u32::from(width));
-        let column = Self { lowest, mask, width: width.into(), start: block_bytes - input.0.len() };
-        input.bytes(rows * column.width).map(|_| column)
+        let (lowest, [width, shift]) = (u64::from_le_bytes(input.array()?), input.array()?);
+        let is_possible = (u32::from(width) <= NARROW_BITS_MAX || width == 64) && shift < 64;
+        ensure(is_possible, "a column is too wide")?;
+        let (mask, width) = (u64::MAX.unbounded_shr(64 - u32::from(width)), usize::from(width));
+        let first_bit = 8 * (block_bytes - input.0.len());
+        input.bytes((rows * width).div_ceil(8))?;
+        Ok(Self { lowest, mask, width, first_bit, shift, is_optional: false })
     }
 
     #[inline(always)]
-    fn get(self, bytes: &[u8], row: usize) -> u64 {
-        let at = self.start + row * self.width;
-        let word = bytes[at..at + 8].try_into().expect("it is a word");
-        self.lowest.wrapping_add(u64::from_le_bytes(word) & self.mask)
+    fn get(&self, bytes: &[u8], place: usize) -> u64 {
+        let bit = self.first_bit + place * self.width;
+        let word = bytes[bit / 8..bit / 8 + 8].try_into().expect("it is a word");
+        let distance = u64::from_le_bytes(word) >> (bit % 8) & self.mask;
+        self.lowest.wrapping_add(distance.wrapping_shl(self.shift.into()))
     }
 }
 
@@ -128,6 +172,8 @@ pub struct Block<const N: usize> {
     bytes: Vec<u8>,
     rows: usize,
     columns: [Column; N],
+    /// For each row its place in the optional columns, and in the lowest bit whether it has one.
+    places: Vec<u32>,
     ends: Column,
     tails_start: usize,
 }
@@ -135,7 +181,7 @@ pub struct Block<const N: usize> {
 impl<const N: usize> Block<N> {
     pub fn empty() -> Self {
         let (columns, ends) = ([Column::default(); N], Column::default());
-        Self { bytes: Vec::new(), rows: 0, columns, ends, tails_start: 0 }
+        Self { bytes: vec![], rows: 0, columns, places: vec![], ends, tails_start: 0 }
     }
 
     /// Where to read a block of this length to. It has no rows until [`Block::parse`] has passed it.
@@ -150,9 +196,22 @@ impl<const N: usize> Block<N> {
         let mut input = Input(&self.bytes[..length]);
         let rows = usize::from(u16::from_le_bytes(input.array()?));
         ensure(rows > 0, "a block has no rows")?;
-        for column in self.columns.iter_mut().chain([&mut self.ends]) {
-            *column = Column::parse(&mut input, rows, length)?;
+        let (optional, mut full_rows) = (Columns::from_le_bytes(input.array()?), 0);
+        self.places.clear();
+        if optional != 0 {
+            let bits = input.bytes(rows.div_ceil(8))?;
+            self.places.extend((0..rows).map(|row| {
+                let is_full = u32::from(bits[row / 8] >> (row % 8) & 1);
+                full_rows += is_full;
+                (full_rows - is_full) << 1 | is_full
+            }));
         }
+        for (number, column) in self.columns.iter_mut().enumerate() {
+            let is_optional = optional >> number & 1 == 1;
+            let rows = if is_optional { full_rows as usize } else { rows };
+            *column = Column { is_optional, ..Column::parse(&mut input, rows, length)? };
+        }
+        self.ends = Column::parse(&mut input, rows, length)?;
         self.tails_start = length - input.0.len();
         let end = |row| self.ends.get(&self.bytes, row);
         let rise = self.ends.width == 0 || (0..rows).map(end).is_sorted();
@@ -166,15 +225,31 @@ impl<const N: usize> Block<N> {
         self.rows
     }
 
+    /// Gives the row's number in a column.
     #[inline(always)]
-    pub fn numbers(&self, row: usize) -> [u64; N] {
-        std::array::from_fn(|column| self.columns[column].get(&self.bytes, row))
+    fn reader(&self, row: usize) -> impl Fn(&Column) -> u64 {
+        let place = self.places.get(row).map_or(0, |place| *place as usize);
+        let kept = (place as u64 & 1).wrapping_neg();
+        move |column| match column.is_optional {
+            true => column.get(&self.bytes, place >> 1) & kept,
+            false => column.get(&self.bytes, row),
+        }
+    }
+
+    #[inline(always)]
+    pub fn read_row(&self, row: usize, numbers: &mut [u64; N]) {
+        let read = self.reader(row);
+        numbers.iter_mut().zip(&self.columns).for_each(|(number, column)| *number = read(column));
     }
 
     #[inline]
     pub fn tail(&self, row: usize) -> &[u8] {
+        let tails = &self.bytes[self.tails_start..self.bytes.len() - SLACK];
+        if tails.is_empty() {
+            return tails;
+        }
         let end = |row| self.ends.get(&self.bytes, row) as usize;
-        &self.bytes[self.tails_start..][row.checked_sub(1).map_or(0, end)..end(row)]
+        &tails[row.checked_sub(1).map_or(0, end)..end(row)]
     }
 
     /// The first row at or above `key`, or the number of rows.
@@ -182,7 +257,7 @@ impl<const N: usize> Block<N> {
         let (mut low, mut high) = (0, self.rows);
         while low < high {
             let middle = low.midpoint(high);
-            let numbers = self.columns.iter().map(|column| column.get(&self.bytes, middle));
+            let numbers = self.columns.iter().map(self.reader(middle));
             if numbers.lt(key.iter().copied()) { low = middle + 1 } else { high = middle }
         }
         low

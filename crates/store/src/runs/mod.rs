@@ -11,6 +11,7 @@
 mod block;
 mod file;
 mod filter;
+mod rows;
 mod run;
 mod send;
 mod sieve;
@@ -27,7 +28,7 @@ use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
-use meridian_model::{GroupId, Identity, Position, TransferId};
+use meridian_model::{GroupId, Identity, Position, TransferId, WalletId};
 use meridian_time::Timestamp;
 
 use crate::book::{Encoded, Firsts};
@@ -59,7 +60,7 @@ struct Manifest {
 pub struct Bookmarks {
     /// Its place in the postings of each run. An audit goes through the slots in order, and so
     /// reads each block once.
-    cursors: Vec<Cursor<6>>,
+    cursors: Vec<Cursor<7>>,
     /// Each run's ids and sieve, side by side and under no lock, as of so many narrowings.
     sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
     narrowings: u64,
@@ -167,6 +168,7 @@ impl RunArchive {
         self.runs.iter().map(|run| run.summary.newest).max()
     }
 
+    /// It leaves out nameless postings at `after`'s own timestamp.
     pub fn sum_above(
         &self,
         slot: Slot,
@@ -187,8 +189,31 @@ impl RunArchive {
         })
     }
 
-    pub fn statement(&self, slot: Slot, firsts: &mut Firsts<i64>) -> io::Result<()> {
-        self.reaching(firsts.after).try_for_each(|(_, run)| run.statement(slot, firsts))
+    /// The same with those. `wallet` is the one in `slot`.
+    pub fn sum_after(
+        &self,
+        slot: Slot,
+        wallet: WalletId,
+        after: Position,
+        marks: &mut Bookmarks,
+    ) -> io::Result<i64> {
+        let mut sum = self.sum_above(slot, after, marks, Patience::Wait)?;
+        if after != Position::end_of(after.timestamp) {
+            for (number, run) in self.reaching(after) {
+                let nameless = run.nameless_above(&mut marks.cursors[number], slot, wallet, after);
+                sum = sum.wrapping_add(nameless?);
+            }
+        }
+        Ok(sum)
+    }
+
+    pub fn statement(
+        &self,
+        slot: Slot,
+        wallet: WalletId,
+        firsts: &mut Firsts<i64>,
+    ) -> io::Result<()> {
+        self.reaching(firsts.after).try_for_each(|(_, run)| run.statement(slot, wallet, firsts))
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {

@@ -1,16 +1,17 @@
 //! One run: what a stretch of checkpoints added to a book, sorted into five tables and a filter.
 
-use std::hint::select_unpredictable;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{Decision, Slot};
-use meridian_model::{Identity, Position, TransferId};
+use meridian_model::{Identity, Position, TransferId, WalletId};
 use meridian_time::Timestamp;
 
+use super::block::Columns;
 use super::file::{Prefix, RunFile, Source};
 use super::filter::Filter;
+use super::rows::{DecisionRow, Periods, PostingRow};
 use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Root};
 use crate::book::{Encoded, Firsts};
@@ -19,22 +20,23 @@ use crate::codec::{self, Input, Opening};
 use crate::failure::{Outcome, damaged, ensure};
 use crate::memory::Wallets;
 
-/// Its place among a run's roots. Each of its rows has `N` numbers, and perhaps a tail.
+/// Its place among a run's roots, and its optional columns. Each of its rows has `N` numbers, and
+/// perhaps a tail.
 #[derive(Clone, Copy)]
-pub struct Table<const N: usize>(pub usize);
+pub struct Table<const N: usize>(pub usize, pub Columns);
 
 /// First slot → [`Opening`].
-pub const OPENINGS: Table<1> = Table(0);
-/// Slot, position, and the sum of this posting and the wallet's later ones in the run. So one seek
-/// gives the sum above any position, and a posting's change is a difference of two rows.
-pub const POSTINGS: Table<6> = Table(1);
+pub const OPENINGS: Table<1> = Table(0, 0);
+/// Of [`PostingRow`]s. One seek gives the sum above any timestamp, and a posting's change is a
+/// difference of two rows.
+pub const POSTINGS: Table<7> = Table(1, PostingRow::OPTIONAL);
 /// First slot → for many wallets, the step to the slot and the sum of its postings. It is a few
 /// bytes a wallet, and all that a start has to read besides the openings.
-pub const TOTALS: Table<1> = Table(2);
-/// Position → decision.
-pub const DECISIONS: Table<4> = Table(3);
-/// An identity's hash and its decision's timestamp, which with the identity is its position.
-pub const IDENTITIES: Table<2> = Table(4);
+pub const TOTALS: Table<1> = Table(2, 0);
+/// Of [`DecisionRow`]s.
+pub const DECISIONS: Table<9> = Table(3, DecisionRow::OPTIONAL);
+/// An identity's hash, and the [period](Periods) of its decision.
+pub const IDENTITIES: Table<2> = Table(4, 0);
 
 /// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -49,6 +51,8 @@ pub struct Summary {
     pub decisions: u64,
     /// The digest of its postings and decisions, from the rows as they were written.
     pub history: u64,
+    /// What the identities of its nameless postings add to that.
+    pub names: u64,
     /// Clients whose ids rise with time never reach the filters of old runs.
     pub lowest_id: TransferId,
     pub highest_id: TransferId,
@@ -62,41 +66,6 @@ pub struct Run {
     pub filter: Filter,
     pub share: Arc<Share>,
     pub file: RunFile,
-}
-
-/// It keeps the order, and numbers that are near each other stay so on either side of zero.
-#[inline]
-pub fn unsign(number: i64) -> u64 {
-    (number ^ i64::MIN) as u64
-}
-
-#[inline]
-fn sign(number: u64) -> i64 {
-    number as i64 ^ i64::MIN
-}
-
-#[inline]
-pub fn position_row(Position { timestamp, identity }: Position) -> [u64; 4] {
-    [unsign(timestamp.as_nanos()), identity.owner, (identity.id >> 64) as u64, identity.id as u64]
-}
-
-#[inline]
-pub fn position_of([timestamp, owner, high, low]: [u64; 4]) -> Position {
-    let identity = Identity { owner, id: u128::from(high) << 64 | u128::from(low) };
-    Position { timestamp: Timestamp::from_nanos(sign(timestamp)), identity }
-}
-
-#[inline]
-pub fn posting_row(slot: Slot, position: Position, sum: i64) -> [u64; 6] {
-    let [timestamp, owner, high, low] = position_row(position);
-    [slot.into(), timestamp, owner, high, low, unsign(sum)]
-}
-
-/// The sum in the cursor's row, or nothing if the wallet has no more postings.
-#[inline]
-pub fn remaining(postings: &Cursor<6>, slot: u64) -> i64 {
-    let own = |&[found, .., sum]: &[u64; 6]| select_unpredictable(found == slot, sign(sum), 0);
-    postings.numbers().map_or(0, own)
 }
 
 fn slot_of(number: u64) -> io::Result<Slot> {
@@ -146,33 +115,95 @@ impl Run {
         Ok(())
     }
 
-    /// Leaves `postings` at the wallet's first posting above `after`, if it has one.
+    /// It leaves out nameless postings at `after`'s own timestamp.
     pub fn sum_above(
         &self,
-        postings: &mut Cursor<6>,
+        postings: &mut Cursor<7>,
         slot: Slot,
         after: Position,
         patience: Patience,
     ) -> io::Result<i64> {
-        let (key, source) = (posting_row(slot, after, i64::MIN), self.file.source(patience));
+        let key = PostingRow::new(slot, after, true, i64::MIN).0;
+        let source = self.file.source(patience);
         postings.seek(source, &key)?;
-        if postings.numbers().is_some_and(|found| found[..5] == key[..5]) {
+        if postings.numbers().is_some_and(|found| found[..6] == key[..6]) {
             postings.advance(source)?;
         }
-        Ok(remaining(postings, slot.into()))
+        Ok(PostingRow::remaining(postings.numbers(), slot.into()))
     }
 
-    pub fn statement(&self, slot: Slot, firsts: &mut Firsts<i64>) -> io::Result<()> {
-        let mut postings = self.cursor(POSTINGS);
-        let mut sum = self.sum_above(&mut postings, slot, firsts.after, Patience::Wait)?;
-        while let Some(&[found, position @ .., _]) = postings.numbers()
-            && found == u64::from(slot)
-            && !firsts.ends_before(position_of(position))
-        {
+    /// The sum of those.
+    pub fn nameless_above(
+        &self,
+        postings: &mut Cursor<7>,
+        slot: Slot,
+        wallet: WalletId,
+        after: Position,
+    ) -> io::Result<i64> {
+        let (key, mut sum) = (PostingRow::new(slot, after, false, i64::MIN).0, 0i64);
+        postings.seek(self.file.source(Patience::Wait), &key)?;
+        if postings.numbers().is_some_and(|found| found[..3] == key[..3]) {
+            self.name(postings, &mut self.cursor(DECISIONS), wallet, |position, change| {
+                sum = sum.wrapping_add(if position > after { change } else { 0 });
+            })?;
+        }
+        Ok(sum)
+    }
+
+    /// Passes the wallet's nameless postings of one timestamp, and gives each as its decision has it.
+    fn name(
+        &self,
+        postings: &mut Cursor<7>,
+        decisions: &mut Cursor<9>,
+        wallet: WalletId,
+        mut take: impl FnMut(Position, i64),
+    ) -> io::Result<()> {
+        let first = PostingRow(*postings.numbers().expect("it is at a nameless posting"));
+        let remaining =
+            |postings: &Cursor<7>| PostingRow::remaining(postings.numbers(), first.slot());
+        let (mut count, before) = (0, remaining(postings));
+        while postings.numbers().is_some_and(|found| found[..3] == first.0[..3]) {
             postings.advance(self.source())?;
-            let rest = remaining(&postings, found);
-            firsts.offer(position_of(position), sum.wrapping_sub(rest), 1);
-            sum = rest;
+            count += 1;
+        }
+        let mut sum = before.wrapping_sub(remaining(postings));
+        let identity = Identity { owner: wallet, id: 0 };
+        let key = DecisionRow::key(Position { identity, ..first.position() });
+        decisions.seek(self.source().sparsely(), &key)?;
+        while let Some((row, tail)) = decisions.row().filter(|(row, _)| row[..2] == key[..2]) {
+            let row = DecisionRow(row);
+            if let Some(change) = row.own_change(tail).filter(|_| row.has_nameless_posting()) {
+                take(row.position(), change);
+                (count, sum) = (count - 1, sum.wrapping_sub(change));
+            }
+            decisions.advance(self.source().sparsely())?;
+        }
+        ensure((count, sum) == (0, 0), "a posting differs from its decision")
+            .in_file(&self.file.path)
+    }
+
+    pub fn statement(
+        &self,
+        slot: Slot,
+        wallet: WalletId,
+        firsts: &mut Firsts<i64>,
+    ) -> io::Result<()> {
+        let (mut postings, mut decisions) = (self.cursor(POSTINGS), self.cursor(DECISIONS));
+        let key = PostingRow::new(slot, firsts.after, false, i64::MIN).0;
+        postings.seek(self.source().sparsely(), &key)?;
+        while let Some(row) = postings.numbers().copied().map(PostingRow)
+            && row.slot() == u64::from(slot)
+            && !firsts.ends_before(row.position())
+        {
+            if row.is_named() {
+                let sum = PostingRow::remaining(Some(&row.0), row.slot());
+                postings.advance(self.source())?;
+                let rest = PostingRow::remaining(postings.numbers(), row.slot());
+                firsts.offer(row.position(), sum.wrapping_sub(rest), 1);
+            } else {
+                let offer = |position, change| firsts.offer(position, change, 1);
+                self.name(&mut postings, &mut decisions, wallet, offer)?;
+            }
         }
         Ok(())
     }
@@ -186,12 +217,17 @@ impl Run {
         let source = self.file.source(patience);
         let (mut hashes, mut decisions) = (self.cursor(IDENTITIES), self.cursor(DECISIONS));
         hashes.seek(source, &[hash, 0])?;
-        while let Some(&[_, timestamp]) = hashes.numbers().filter(|found| found[0] == hash) {
-            let position = Position { timestamp: Timestamp::from_nanos(sign(timestamp)), identity };
-            let key = position_row(position);
-            decisions.seek(source, &key)?;
-            if let Some((_, encoded)) = decisions.row().filter(|(found, _)| *found == key) {
-                return codec::decision(position, encoded).map(Some);
+        while let Some(&[_, period]) = hashes.numbers().filter(|found| found[0] == hash) {
+            let period = Periods::timestamps(period);
+            let first = Position { timestamp: *period.start(), identity };
+            decisions.seek(source, &DecisionRow::key(first))?;
+            while let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
+                && period.contains(&row.position().timestamp)
+            {
+                if row.position().identity == identity {
+                    return codec::unpack(&row.decision(tail, &mut vec![])?).map(Some);
+                }
+                decisions.advance(source)?;
             }
             hashes.advance(source)?;
         }
@@ -199,12 +235,12 @@ impl Run {
     }
 
     pub fn journal(&self, firsts: &mut Firsts<Encoded>) -> io::Result<()> {
-        let mut decisions = self.cursor(DECISIONS);
-        decisions.seek(self.source(), &position_row(firsts.after))?;
-        while let Some((position, encoded)) = decisions.row()
-            && !firsts.ends_before(position_of(position))
+        let (mut decisions, mut scratch) = (self.cursor(DECISIONS), vec![]);
+        decisions.seek(self.source(), &DecisionRow::key(firsts.after))?;
+        while let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
+            && !firsts.ends_before(row.position())
         {
-            firsts.offer_decision(position_of(position), encoded)?;
+            firsts.offer_decision(&row.decision(tail, &mut scratch)?);
             decisions.advance(self.source())?;
         }
         Ok(())

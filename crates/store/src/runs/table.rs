@@ -8,12 +8,13 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::block::{Block, Draft};
+use super::block::{Block, Columns, Draft};
 use super::file::{FileWriter, RunFile, Source, Stream};
 use crate::failure::{Outcome, ensure};
 
-/// A block is closed once it has this much. Smaller ones make a lookup cheaper and a scan dearer.
-const BLOCK_BYTES: usize = 5 << 10;
+/// A block is closed at this weight, which packs to about 3 KiB. Smaller ones make a lookup cheaper,
+/// and a scan and the table's size dearer.
+const BLOCK_WEIGHT: usize = 9 << 10;
 /// Well above a block that ends in the largest row.
 const BLOCK_BYTES_MAX: u32 = 256 << 10;
 const POINTER_BYTES: usize = 16;
@@ -37,12 +38,13 @@ pub struct Root {
 pub struct TableWriter<const N: usize> {
     /// The open block of each level, leaves first.
     drafts: Vec<Draft<N>>,
+    optional: Columns,
     packed: Vec<u8>,
 }
 
 impl<const N: usize> TableWriter<N> {
-    pub fn new() -> Self {
-        Self { drafts: vec![Draft::new()], packed: Vec::new() }
+    pub fn new(optional: Columns) -> Self {
+        Self { drafts: vec![Draft::new(optional)], optional, packed: Vec::new() }
     }
 
     /// The numbers must not fall.
@@ -55,7 +57,7 @@ impl<const N: usize> TableWriter<N> {
     ) -> io::Result<()> {
         let leaf = &mut self.drafts[0];
         leaf.push(numbers, tail);
-        if leaf.bytes() >= BLOCK_BYTES { self.close(file, 0) } else { Ok(()) }
+        if leaf.weight() >= BLOCK_WEIGHT { self.close(file, 0) } else { Ok(()) }
     }
 
     fn close(&mut self, file: &mut FileWriter, level: usize) -> io::Result<()> {
@@ -63,11 +65,11 @@ impl<const N: usize> TableWriter<N> {
         let mut tail = [0; POINTER_BYTES];
         borsh::to_writer(&mut tail[..], &self.write(file, level)?)?;
         if self.drafts.len() == level + 1 {
-            self.drafts.push(Draft::new());
+            self.drafts.push(Draft::new(self.optional));
         }
         let parent = &mut self.drafts[level + 1];
         parent.push(last, &tail);
-        if parent.bytes() >= BLOCK_BYTES { self.close(file, level + 1) } else { Ok(()) }
+        if parent.weight() >= BLOCK_WEIGHT { self.close(file, level + 1) } else { Ok(()) }
     }
 
     fn write(&mut self, file: &mut FileWriter, level: usize) -> io::Result<Pointer> {
@@ -168,7 +170,7 @@ impl<const N: usize> Cursor<N> {
             let leaf = &mut self.levels[0];
             leaf.at = leaf.block.search(key);
             if 0 < leaf.at && leaf.at < leaf.block.rows() {
-                self.numbers = Some(leaf.block.numbers(leaf.at));
+                leaf.block.read_row(leaf.at, self.numbers.insert([0; N]));
                 return Ok(());
             }
         }
@@ -196,7 +198,7 @@ impl<const N: usize> Cursor<N> {
             if level.at == level.block.rows() {
                 break;
             } else if number == 0 {
-                self.numbers = Some(level.block.numbers(level.at));
+                level.block.read_row(level.at, self.numbers.insert([0; N]));
             } else {
                 pointer = level.child()?;
             }
@@ -212,7 +214,7 @@ impl<const N: usize> Cursor<N> {
         if leaf.at == leaf.block.rows() {
             return self.next_leaf(source);
         }
-        *numbers = leaf.block.numbers(leaf.at);
+        leaf.block.read_row(leaf.at, numbers);
         Ok(())
     }
 
@@ -258,14 +260,15 @@ mod tests {
         (temporary, folder)
     }
 
-    /// The first numbers are the even ones, and the second take every width.
+    /// The first numbers are the even ones. The second are optional, and take every width and shift.
     fn row_of(row: u32, tails: Tails) -> ([u64; 2], Vec<u8>) {
-        let second = meridian_model::scatter(row.into()) >> (row / 320 * 8 % 64);
+        let (random, block) = (meridian_model::scatter(row.into()), row / 115);
+        let second = (random >> (block % 64) << (block % 5)) * u64::from(random % 7 >= 3);
         ([2 * u64::from(row), second], vec![row as u8; tails(row)])
     }
 
     fn write_table(file: &mut FileWriter, tails: Tails, rows: u32) -> Option<Root> {
-        let mut table = TableWriter::new();
+        let mut table = TableWriter::new(0b10);
         for (numbers, tail) in (0..rows).map(|row| row_of(row, tails)) {
             table.push(file, numbers, &tail).unwrap();
         }
@@ -275,8 +278,8 @@ mod tests {
     #[test]
     fn seeks_and_scans_agree_with_the_rows_at_every_shape_of_tree() {
         let (_temporary, folder) = folder();
-        // A leaf holds 24 rows with the long tails or 320 with none, and an inner block 160 children.
-        for rows in [0, 1, 23, 24, 25, 48, 320, 321, 3_839, 3_840, 3_841, 3_864, 3_865, 9_000] {
+        // A leaf holds 23 rows with the long tails or 576 with none, and an inner block 192 children.
+        for rows in [0, 1, 22, 23, 24, 46, 576, 577, 4_415, 4_416, 4_417, 4_439, 4_440, 9_000] {
             for tails in TAILS {
                 let mut file = folder.create(0).unwrap();
                 let mut cursor = Cursor::new(write_table(&mut file, tails, rows));

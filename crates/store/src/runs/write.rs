@@ -4,27 +4,28 @@ use std::io;
 use std::sync::Arc;
 
 use meridian_engine::{Slot, posting_digest};
-use meridian_model::{Position, TransferId};
+use meridian_model::{TransferId, scatter};
 use meridian_time::Timestamp;
 
 use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter::FilterWriter;
-use super::run::{
-    DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table, position_of,
-    position_row, posting_row, remaining, unsign,
-};
+use super::rows::{DecisionRow, Periods, PostingRow};
+use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
 use crate::codec;
 use crate::failure::ensure;
-use crate::memory::{IdentityHasher, Memtable};
+use crate::memory::{IdentityHasher, Memtable, Posting};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
+/// A wallet with more postings than this in one checkpoint has no nameless ones.
+const FEW_POSTINGS: usize = 4;
 
 struct RunWriter {
     file: FileWriter,
     summary: Summary,
+    digests: Digests,
 }
 
 /// Gathers the wallets' totals into rows.
@@ -37,7 +38,7 @@ struct Totals {
 
 impl Totals {
     fn new() -> Self {
-        Self { table: TableWriter::new(), row: Vec::new(), slots: (0, 0) }
+        Self { table: TableWriter::new(TOTALS.1), row: Vec::new(), slots: (0, 0) }
     }
 
     #[inline]
@@ -59,17 +60,36 @@ impl Totals {
     }
 }
 
-impl Summary {
+/// Of the rows that have been written.
+#[derive(Default)]
+struct Digests {
+    /// A nameless posting counts here with an identity of zeros.
+    history: u64,
+    /// The nameless postings, less the decisions that say they have one. It must end at zero.
+    unpaired: u64,
+}
+
+#[inline]
+fn pair_digest(timestamp: Timestamp, change: i64) -> u64 {
+    scatter(timestamp.as_nanos() as u64 ^ scatter(change as u64))
+}
+
+impl Digests {
     #[inline]
-    fn add_posting(&mut self, slot: Slot, position: Position, change: i64) {
-        self.history = self.history.wrapping_add(posting_digest(slot, position, change));
+    fn add_posting(&mut self, row: PostingRow, change: i64) {
+        let digest = posting_digest(row.slot() as Slot, row.position(), change);
+        self.history = self.history.wrapping_add(digest);
+        let pair = pair_digest(row.position().timestamp, change) * u64::from(!row.is_named());
+        self.unpaired = self.unpaired.wrapping_add(pair);
     }
 
     #[inline]
-    fn add_decision(&mut self, position: Position, encoded: &[u8]) -> io::Result<()> {
-        let digest = codec::packed_decision(position, encoded)?.digest();
+    fn add_decision(&mut self, row: DecisionRow, tail: &[u8], digest: u64) {
         self.history = self.history.wrapping_add(digest);
-        Ok(())
+        if row.has_nameless_posting() {
+            let pair = pair_digest(row.position().timestamp, row.own_change(tail).unwrap_or(0));
+            self.unpaired = self.unpaired.wrapping_sub(pair);
+        }
     }
 }
 
@@ -82,12 +102,13 @@ impl RunWriter {
             newest: Timestamp::from_nanos(i64::MIN),
             decisions: 0,
             history: 0,
+            names: 0,
             lowest_id: TransferId::MAX,
             highest_id: 0,
             filter_offset: 0,
             roots: [None; 5],
         };
-        Self { file, summary }
+        Self { file, summary, digests: Digests::default() }
     }
 
     fn table<const N: usize>(
@@ -97,7 +118,7 @@ impl RunWriter {
     ) -> io::Result<()> {
         // Any new transfer may look among the identities, whether or not clients read the past.
         self.file.is_cached |= table.0 == IDENTITIES.0;
-        let mut writer = TableWriter::new();
+        let mut writer = TableWriter::new(table.1);
         fill(&mut writer, self)?;
         self.summary.roots[table.0] = writer.finish(&mut self.file)?;
         Ok(())
@@ -106,7 +127,7 @@ impl RunWriter {
     /// The totals are written along with the postings.
     fn postings(
         &mut self,
-        fill: impl FnOnce(&mut TableWriter<6>, &mut Totals, &mut Self) -> io::Result<()>,
+        fill: impl FnOnce(&mut TableWriter<7>, &mut Totals, &mut Self) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut totals = Totals::new();
         self.table(POSTINGS, |postings, run| fill(postings, &mut totals, run))?;
@@ -119,12 +140,12 @@ impl RunWriter {
         &mut self,
         table: Table<N>,
         runs: &[Arc<Run>],
-        mut each: impl FnMut(&mut Summary, [u64; N], &[u8]) -> io::Result<()>,
+        mut each: impl FnMut(&mut Digests, [u64; N], &[u8]) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut inputs = Inputs::new(runs, table)?;
         self.table(table, |merged, run| {
             while let Some((numbers, tail)) = inputs.lowest().row() {
-                each(&mut run.summary, numbers, tail)?;
+                each(&mut run.digests, numbers, tail)?;
                 merged.push(&mut run.file, numbers, tail)?;
                 inputs.advance()?;
             }
@@ -133,7 +154,9 @@ impl RunWriter {
     }
 
     fn finish(self) -> io::Result<Run> {
-        let Self { mut file, mut summary } = self;
+        let Self { mut file, mut summary, digests } = self;
+        ensure(digests.unpaired == 0, "nameless postings differ from their decisions")?;
+        summary.history = digests.history.wrapping_add(summary.names);
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;
         let written = written.source(Patience::Wait);
@@ -162,34 +185,53 @@ pub fn from_memtable(
         let mut openings = memtable.openings.iter();
         openings.try_for_each(|it| table.push(&mut run.file, [it.first.into()], &it.encode()))
     })?;
-    run.postings(|table, totals, RunWriter { file, summary }| {
+    let own_postings = memtable.decisions.own_postings(&memtable.postings);
+    let mut is_nameless = vec![false; memtable.postings.len() as usize];
+    own_postings.iter().flatten().for_each(|link| is_nameless[*link as usize] = true);
+    run.postings(|table, totals, RunWriter { file, summary, digests }| {
         memtable.postings.by_wallet(|slot, postings| {
-            let mut sum = postings.iter().fold(0i64, |sum, (_, change)| sum.wrapping_add(*change));
+            let mut sum = postings.iter().fold(0i64, |sum, posting| sum.wrapping_add(posting.1));
             totals.push(file, slot.into(), sum)?;
-            for &(position, change) in postings {
-                table.push(file, posting_row(slot, position, sum), &[])?;
+            let mut previous = None;
+            for &(position, change, link) in postings {
+                let is_first = previous.replace(position.timestamp) != Some(position.timestamp);
+                let is_nameless = &mut is_nameless[link as usize];
+                *is_nameless &= is_first && postings.len() <= FEW_POSTINGS;
+                let row = PostingRow::new(slot, position, !*is_nameless, sum);
+                table.push(file, row.0, &[])?;
                 summary.newest = summary.newest.max(position.timestamp);
-                summary.add_posting(slot, position, change);
+                digests.add_posting(row, change);
                 sum = sum.wrapping_sub(change);
             }
             Ok(())
         })
     })?;
-    run.table(DECISIONS, |table, RunWriter { file, summary }| {
-        memtable.decisions.by_position().try_for_each(|(position, encoded)| {
+    let (mut timestamps, mut tail) = (Vec::with_capacity(own_postings.len()), vec![]);
+    run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
+        memtable.decisions.by_position().try_for_each(|(number, decision)| {
+            let nameless = own_postings[number].filter(|link| is_nameless[*link as usize]);
+            let (row, position) =
+                (DecisionRow::new(&decision, nameless.is_some(), &mut tail), decision.position);
+            if let Some(&Posting { slot, change, .. }) =
+                nameless.map(|it| memtable.postings.get(it))
+            {
+                let blank = PostingRow::new(slot, position, false, 0).position();
+                let [with, without] = [position, blank].map(|it| posting_digest(slot, it, change));
+                summary.names = summary.names.wrapping_add(with.wrapping_sub(without));
+            }
+            digests.add_decision(row, &tail, decision.digest());
+            timestamps.push(position.timestamp);
             summary.decisions += 1;
-            summary.add_decision(position, encoded)?;
             summary.newest = summary.newest.max(position.timestamp);
             summary.lowest_id = summary.lowest_id.min(position.identity.id);
             summary.highest_id = summary.highest_id.max(position.identity.id);
-            table.push(file, position_row(position), encoded)
+            table.push(file, row.0, &tail)
         })
     })?;
     run.table(IDENTITIES, |table, run| {
-        let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
-        pairs.try_for_each(|(hash, at)| {
-            table.push(&mut run.file, [hash, unsign(at.as_nanos())], &[])
-        })
+        let (periods, pairs) = (Periods::suiting(&timestamps), memtable.decisions.by_hash(hasher));
+        let mut pairs = pairs.into_iter();
+        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, periods.of(at)], &[]))
     })?;
     run.finish()
 }
@@ -265,6 +307,7 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
     for input in runs.iter().map(|input| &input.summary) {
         let summary = &mut run.summary;
         summary.decisions += input.decisions;
+        summary.names = summary.names.wrapping_add(input.names);
         summary.newest = summary.newest.max(input.newest);
         summary.lowest_id = summary.lowest_id.min(input.lowest_id);
         summary.highest_id = summary.highest_id.max(input.highest_id);
@@ -272,29 +315,35 @@ pub fn from_runs(file: FileWriter, runs: &[Arc<Run>]) -> io::Result<Run> {
     let inputs = Inputs::new(runs, POSTINGS)?;
     run.postings(|table, totals, run| merge_postings(inputs, table, totals, run))?;
     run.merge(OPENINGS, runs, |_, _, _| Ok(()))?;
-    run.merge(DECISIONS, runs, |summary, row, tail| summary.add_decision(position_of(row), tail))?;
+    let mut scratch = vec![];
+    run.merge(DECISIONS, runs, |digests, row, tail| {
+        let digest = DecisionRow(row).decision(tail, &mut scratch)?.digest();
+        digests.add_decision(DecisionRow(row), tail, digest);
+        Ok(())
+    })?;
     run.merge(IDENTITIES, runs, |_, _, _| Ok(()))?;
-    ensure(run.summary.history == super::history_of(runs), "a merge changed the history")?;
+    let history = run.digests.history.wrapping_add(run.summary.names);
+    ensure(history == super::history_of(runs), "a merge changed the history")?;
     run.finish()
 }
 
 /// What remains of a wallet in the merged run is the sum of what remains of it in each input.
 fn merge_postings(
-    mut inputs: Inputs<6>,
-    table: &mut TableWriter<6>,
+    mut inputs: Inputs<7>,
+    table: &mut TableWriter<7>,
     totals: &mut Totals,
-    RunWriter { file, summary }: &mut RunWriter,
+    RunWriter { file, digests, .. }: &mut RunWriter,
 ) -> io::Result<()> {
     let (mut wallet, mut sum) = (None, 0i64);
-    while let Some(&[slot, timestamp, owner, high, low, _]) = inputs.lowest().numbers() {
-        if wallet.replace(slot) != Some(slot) {
-            sum = inputs.cursors.iter().map(|it| remaining(it, slot)).fold(0, i64::wrapping_add);
-            totals.push(file, slot, sum)?;
+    while let Some(row) = inputs.lowest().numbers().copied().map(PostingRow) {
+        let remaining = |cursor: &Cursor<7>| PostingRow::remaining(cursor.numbers(), row.slot());
+        if wallet.replace(row.slot()) != Some(row.slot()) {
+            sum = inputs.cursors.iter().map(remaining).fold(0, i64::wrapping_add);
+            totals.push(file, row.slot(), sum)?;
         }
-        table.push(file, [slot, timestamp, owner, high, low, unsign(sum)], &[])?;
-        let before = remaining(inputs.lowest(), slot);
-        let change = before.wrapping_sub(remaining(inputs.advance()?, slot));
-        summary.add_posting(slot as Slot, position_of([timestamp, owner, high, low]), change);
+        table.push(file, row.with_sum(sum).0, &[])?;
+        let change = remaining(inputs.lowest()).wrapping_sub(remaining(inputs.advance()?));
+        digests.add_posting(row, change);
         sum = sum.wrapping_sub(change);
     }
     Ok(())

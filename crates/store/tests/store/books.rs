@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::{Book as _, Disk as _, LogWrite, Read};
-use meridian_model::{Identity, Position, Scan};
+use meridian_engine::{Book as _, Decision, Disk as _, LogWrite, Read, Serial, Slot};
+use meridian_model::*;
+use meridian_store::Book;
 use meridian_time::Timestamp;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -104,6 +105,79 @@ fn merges_leave_a_run_for_each_unit_of_the_checkpoint_count_in_base_eight() {
     assert_eq!(book.saved_history(), model.history());
     drop((book, node));
     model.check_all(&Node::open(folder.path()).1);
+}
+
+/// A confirmed payment between the wallets in two slots, whose ids are 24 times those.
+fn pay(book: &mut Book, slots: [Slot; 2], amount: i64, nanos: i64, id: u128) -> Position {
+    let legs = [(slots[0], -amount), (slots[1], amount)];
+    let leg = |(slot, change)| Leg { wallet: 24 * u64::from(slot), change };
+    let transfer = Transfer::new(id, None, legs.into_iter().map(leg).collect(), None, "".into());
+    let (transfer, timestamp) = (transfer.unwrap(), Timestamp::from_nanos(nanos));
+    let position = Position { timestamp, identity: transfer.identity };
+    legs.into_iter().for_each(|(slot, change)| book.post(slot, position, change));
+    let outcome = Outcome { verdict: Verdict::Confirmed, timestamp };
+    book.decide(&Decision {
+        transfer,
+        outcome,
+        attempt: Serial { term: 2, sequence: nanos as u64 >> 17 },
+    });
+    position
+}
+
+fn open_slots(book: &mut Book, count: u64) {
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    book.open(Timestamp::ZERO, terms, &(0..count).map(|slot| 24 * slot).collect::<Vec<_>>());
+}
+
+/// A merge brings together postings that were each the only one of their timestamp, and so have no name.
+#[test]
+fn a_quiet_wallets_postings_of_one_timestamp_are_told_apart_after_a_merge() {
+    let folder = create();
+    let (node, mut book) = Node::open(folder.path());
+    let (mut random, mut lines) = (SmallRng::seed_from_u64(9), BTreeMap::new());
+    open_slots(&mut book, 3);
+    for number in 0..9 {
+        for slots in [[1, 0], [1, 2], [0, 1], [2, 1]] {
+            // The lowest identity of all is a name too.
+            let id = if number == 3 && slots[0] == 0 { 0 } else { random.random() };
+            let (amount, nanos) = (random.random_range(1..99), random.random_range(1..4));
+            let change = if slots[0] == 1 { -amount } else { amount };
+            lines.insert(pay(&mut book, slots, amount, nanos, id), change);
+        }
+        save(&mut book, number);
+    }
+    wait_until("they are merged", || node.store.stats().merges == 1 && saved(&book).is_some());
+    let mut balance_after = 0;
+    let line = |(position, change)| {
+        balance_after += change;
+        StatementLine { position, change, balance_after }
+    };
+    let lines: Vec<_> = lines.into_iter().map(line).collect();
+    for (first, after) in (1..).zip(&lines) {
+        let page = book.statement(1, after.position, Timestamp::MAX, 5).unwrap();
+        assert_eq!(page, lines[first..lines.len().min(first + 5)]);
+    }
+}
+
+/// One checkpoint's worth of `uniform`, in one of 24 groups that share 40 million wallets.
+#[test]
+fn a_payment_with_a_random_id_takes_at_most_80_bytes() {
+    const PAYMENTS: i64 = 80_000;
+    const WALLETS: Slot = 1_666_666;
+    let folder = create();
+    let (node, mut book) = Node::open(folder.path());
+    let mut random = SmallRng::seed_from_u64(10);
+    open_slots(&mut book, WALLETS.into());
+    save(&mut book, 0);
+    let before = node.store.stats().book_bytes_written;
+    for number in 0..PAYMENTS {
+        let slots = [0, 1].map(|parity| random.random_range(0..WALLETS / 2) * 2 + parity);
+        let nanos = number * 200_000 + random.random_range(0..200_000);
+        pay(&mut book, slots, random.random_range(1..=1_000), nanos, random.random());
+    }
+    save(&mut book, 1);
+    let each = (node.store.stats().book_bytes_written - before) as f64 / PAYMENTS as f64;
+    assert!(each <= 80.0, "{each} bytes");
 }
 
 /// Every width of sieve is passed on the way, down to none.

@@ -1,0 +1,288 @@
+//! How postings, decisions and identities are spelled as the rows of a run's tables.
+//!
+//! A random id is 16 bytes that nothing can pack, so a run has it as seldom as it can. The owner's
+//! posting of a transfer lies in the same run as its decision. If the wallet has few postings there,
+//! that one is *nameless*: it has no identity, and a statement finds it in the decision with that
+//! timestamp and owner. A busy wallet's postings all have names, so its statements read nothing else.
+
+use std::hint::select_unpredictable;
+use std::io;
+use std::ops::RangeInclusive;
+
+use meridian_engine::{PackedDecision, Serial, Slot};
+use meridian_model::packing::Unpacker;
+use meridian_model::{Identity, Leg, Position, Verdict, WalletId};
+use meridian_time::Timestamp;
+
+use super::block::Columns;
+use crate::codec::{Input, put_signed, put_unsigned};
+
+/// It keeps the order, and numbers that are near each other stay so on either side of zero.
+#[inline]
+pub fn unsign(number: i64) -> u64 {
+    (number ^ i64::MIN) as u64
+}
+
+#[inline]
+pub fn sign(number: u64) -> i64 {
+    number as i64 ^ i64::MIN
+}
+
+#[inline]
+fn position_row(Position { timestamp, identity }: Position) -> [u64; 4] {
+    [unsign(timestamp.as_nanos()), identity.owner, (identity.id >> 64) as u64, identity.id as u64]
+}
+
+#[inline]
+fn position_of([timestamp, owner, high, low]: [u64; 4]) -> Position {
+    let identity = Identity { owner, id: u128::from(high) << 64 | u128::from(low) };
+    Position { timestamp: Timestamp::from_nanos(sign(timestamp)), identity }
+}
+
+/// Slot, timestamp, whether it has a name, that identity, and the sum of this posting and the
+/// wallet's later ones in the run. The nameless come first among those of one timestamp.
+#[derive(Clone, Copy)]
+pub struct PostingRow(pub [u64; 7]);
+
+impl PostingRow {
+    pub const OPTIONAL: Columns = 0b0111100;
+
+    #[inline]
+    pub fn new(slot: Slot, position: Position, is_named: bool, sum: i64) -> Self {
+        let [timestamp, owner, high, low] = position_row(position);
+        let kept = u64::from(is_named).wrapping_neg();
+        Self([slot.into(), timestamp, 1 & kept, owner & kept, high & kept, low & kept, unsign(sum)])
+    }
+
+    #[inline]
+    pub fn slot(self) -> u64 {
+        self.0[0]
+    }
+
+    #[inline]
+    pub fn is_named(self) -> bool {
+        self.0[2] != 0
+    }
+
+    /// Without a name it is the lowest of its timestamp.
+    #[inline]
+    pub fn position(self) -> Position {
+        let [_, timestamp, _, owner, high, low, _] = self.0;
+        position_of([timestamp, owner, high, low])
+    }
+
+    #[inline]
+    pub fn with_sum(mut self, sum: i64) -> Self {
+        self.0[6] = unsign(sum);
+        self
+    }
+
+    /// The sum in a cursor's row, or nothing if the wallet has no more postings.
+    #[inline]
+    pub fn remaining(row: Option<&[u64; 7]>, slot: u64) -> i64 {
+        row.map_or(0, |&[found, .., sum]| select_unpredictable(found == slot, sign(sum), 0))
+    }
+}
+
+/// Position, attempt, form, and if it is a *payment*, of two legs of which one is the owner's, the
+/// other wallet and its change. The tail has the wallet that a decline names, and the rest of the content.
+#[derive(Clone, Copy)]
+pub struct DecisionRow(pub [u64; 9]);
+
+/// The bits of a form. Those that vary most are lowest, which keeps the column narrow.
+const OWNER_IS_SECOND: u64 = 1;
+const HAS_NAMELESS_POSTING: u64 = 2;
+const IS_DECLINED: u64 = 4;
+const IS_NO_PAYMENT: u64 = 8;
+const HAS_CURRENCY: u64 = 16;
+
+/// The bits of the form that a payment's content sets, the other leg, and what follows the legs.
+#[inline(always)]
+fn as_payment(owner: WalletId, content: &[u8]) -> Option<(u64, Leg, &[u8])> {
+    let mut input = Unpacker(content);
+    let shape = input.unsigned().filter(|shape| shape >> 1 == 2)?;
+    let (first, second) = (input.leg()?, input.leg()?);
+    let is_second = second.wallet == owner;
+    let (own, other) = select_unpredictable(is_second, (second, first), (first, second));
+    let form = u64::from(is_second) * OWNER_IS_SECOND + (shape & 1) * HAS_CURRENCY;
+    let is_payment = own == Leg { wallet: owner, change: other.change.wrapping_neg() };
+    is_payment.then_some((form, other, input.0))
+}
+
+impl DecisionRow {
+    pub const OPTIONAL: Columns = 0b110000000;
+
+    /// Replaces the contents of `tail`.
+    #[inline]
+    pub fn new(decision: &PackedDecision, has_nameless_posting: bool, tail: &mut Vec<u8>) -> Self {
+        let [timestamp, owner, high, low] = position_row(decision.position);
+        let whole = (IS_NO_PAYMENT, Leg { wallet: 0, change: 0 }, decision.content);
+        let (mut form, other, rest) = as_payment(owner, decision.content).unwrap_or(whole);
+        form |= u64::from(has_nameless_posting) * HAS_NAMELESS_POSTING;
+        tail.clear();
+        if let Verdict::Declined { wallet } = decision.verdict {
+            form |= IS_DECLINED;
+            put_unsigned(tail, wallet);
+        }
+        if !rest.is_empty() {
+            tail.extend_from_slice(rest);
+        }
+        let (Serial { term, sequence }, change) = (decision.attempt, other.change as u64);
+        Self([timestamp, owner, high, low, term, sequence, form, other.wallet, change])
+    }
+
+    /// Not above the row of the decision at this position, and above all earlier ones.
+    pub fn key(position: Position) -> [u64; 9] {
+        let [timestamp, owner, high, low] = position_row(position);
+        [timestamp, owner, high, low, 0, 0, 0, 0, 0]
+    }
+
+    #[inline]
+    pub fn position(self) -> Position {
+        let [timestamp, owner, high, low, ..] = self.0;
+        position_of([timestamp, owner, high, low])
+    }
+
+    #[inline]
+    pub fn has_nameless_posting(self) -> bool {
+        self.0[6] & HAS_NAMELESS_POSTING != 0
+    }
+
+    /// `scratch` takes the content of a payment.
+    #[inline]
+    pub fn decision<'a>(
+        self,
+        tail: &'a [u8],
+        scratch: &'a mut Vec<u8>,
+    ) -> io::Result<PackedDecision<'a>> {
+        let ([_, owner, _, _, term, sequence, form, wallet, change], mut rest) =
+            (self.0, Input(tail));
+        let verdict = match form & IS_DECLINED {
+            0 => Verdict::Confirmed,
+            _ => Verdict::Declined { wallet: rest.unsigned()? },
+        };
+        let mut content = rest.0;
+        if form & IS_NO_PAYMENT == 0 {
+            let (own, other) = ((owner, change.wrapping_neg()), (wallet, change));
+            scratch.clear();
+            put_unsigned(scratch, 2 << 1 | u64::from(form & HAS_CURRENCY != 0));
+            for (wallet, change) in
+                select_unpredictable(form & OWNER_IS_SECOND != 0, [other, own], [own, other])
+            {
+                put_unsigned(scratch, wallet);
+                put_signed(scratch, change as i64);
+            }
+            if !content.is_empty() {
+                scratch.extend_from_slice(content);
+            }
+            content = scratch;
+        }
+        let attempt = Serial { term, sequence };
+        Ok(PackedDecision { position: self.position(), verdict, attempt, content })
+    }
+
+    /// What it posted to its owner's wallet.
+    #[inline]
+    pub fn own_change(self, tail: &[u8]) -> Option<i64> {
+        let [_, owner, _, _, _, _, form, _, change] = self.0;
+        match form & (IS_DECLINED | IS_NO_PAYMENT) {
+            0 => Some(change.wrapping_neg() as i64),
+            IS_NO_PAYMENT => Unpacker(tail).change_of(owner),
+            _ => None,
+        }
+    }
+}
+
+/// The table of identities tells roughly when a decision was made: in which *period*, of a power of
+/// two of nanoseconds. That is written as its middle, whose trailing zeros give its length and take no room.
+#[derive(Clone, Copy)]
+pub struct Periods {
+    half: u64,
+}
+
+impl Periods {
+    /// A lookup goes through a period's decisions, which should lie in a block or two.
+    const DECISIONS_MAX: usize = 64;
+
+    /// The longest that suit decisions at these timestamps, which are in order.
+    pub fn suiting(timestamps: &[Timestamp]) -> Self {
+        let spans = timestamps.iter().zip(timestamps.iter().skip(Self::DECISIONS_MAX));
+        let span = |(first, last): (&Timestamp, &Timestamp)| {
+            last.as_nanos().wrapping_sub(first.as_nanos()) as u64
+        };
+        // Merges bring in the decisions of other runs, so even a few get no more than a millisecond.
+        let shortest = spans.map(span).min().unwrap_or(1 << 20);
+        Self { half: 1 << (shortest.max(2).ilog2() - 1) }
+    }
+
+    #[inline]
+    pub fn of(self, timestamp: Timestamp) -> u64 {
+        unsign(timestamp.as_nanos()) & self.half.wrapping_neg() | self.half
+    }
+
+    pub fn timestamps(period: u64) -> RangeInclusive<Timestamp> {
+        let below = period.wrapping_sub(1);
+        let timestamp = |number| Timestamp::from_nanos(sign(number));
+        timestamp(period & below)..=timestamp(period | below)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_engine::Decision;
+    use meridian_model::{Currency, Outcome, Transfer, scatter};
+
+    use super::*;
+    use crate::codec;
+    use crate::testing::mutations;
+
+    #[test]
+    fn decisions_of_every_form_round_trip_and_their_mutations_never_panic() {
+        let shapes: [&[(u64, i64)]; _] = [
+            &[(1, -i64::MAX), (u64::MAX, i64::MAX)],
+            &[(0, 1), (7, -1)],
+            &[(0, 3), (7, -5), (9, 2)],
+        ];
+        let extras = [(None, ""), (Some(Currency(*b"EUR")), ""), (None, "café")];
+        let verdicts = [Verdict::Confirmed, Verdict::Declined { wallet: 7 }];
+        for (shape, (currency, reference), verdict, owner) in (0..3 * 3 * 2 * 3)
+            .map(|n| (shapes[n % 3], extras[n / 3 % 3], verdicts[n / 9 % 2], [0, 7, 1][n / 18]))
+        {
+            let legs = shape.iter().map(|&(wallet, change)| Leg { wallet, change }).collect();
+            let identity = Identity { owner, id: u128::MAX - 1 };
+            let original = Decision {
+                transfer: Transfer { identity, legs, currency, reference: reference.into() },
+                outcome: Outcome { verdict, timestamp: Timestamp::MAX },
+                attempt: Serial { term: u64::MAX, sequence: 3 },
+            };
+            let (mut tail, mut scratch) = (vec![], vec![]);
+            let row = DecisionRow::new(&original.pack(&mut scratch), false, &mut tail);
+            let read = |row: DecisionRow, tail: &[u8]| {
+                let decision = codec::unpack(&row.decision(tail, &mut vec![])?);
+                io::Result::Ok((row.own_change(tail), decision?))
+            };
+            let own = shape.iter().find(|leg| leg.0 == owner && verdict == Verdict::Confirmed);
+            assert_eq!(read(row, &tail).unwrap(), (own.map(|leg| leg.1), original));
+            tail.push(0);
+            for (number, mutant) in (0..).zip(mutations(&tail, 500)) {
+                let mut row = row;
+                row.0[6 + number as usize % 3] ^= scatter(number);
+                let _ = read(row, &mutant);
+            }
+        }
+    }
+
+    #[test]
+    fn a_period_has_its_timestamps_and_few_others() {
+        for (first, step) in [(i64::MIN, 0), (-700, 1), (-9_000, 37), (0, i64::MAX / 999)] {
+            let all: Vec<_> = (0..999).map(|n| Timestamp::from_nanos(first + n * step)).collect();
+            let periods = Periods::suiting(&all);
+            for timestamp in &all {
+                let period = Periods::timestamps(periods.of(*timestamp));
+                let count = all.iter().filter(|it| period.contains(it)).count();
+                assert!(period.contains(timestamp));
+                assert!(step == 0 || count <= Periods::DECISIONS_MAX);
+            }
+        }
+    }
+}
