@@ -158,12 +158,13 @@ after_load() {
 import json, sys
 before, after = (json.load(open(path)) for path in sys.argv[1:3])
 grown = lambda name: after[name] - before.get(name, 0)
-logged, saved = 3 * int(sys.argv[3]), max(1, grown("book_decisions_saved"))
+logged = 3 * sum(second["confirmed"] for second in json.load(open(sys.argv[3]))["timeline"])
+saved = max(1, grown("book_decisions_saved"))
 log, runs = grown("log_written_bytes") / logged, grown("book_written_bytes") / saved
 other = (grown("kernel_write_bytes") - grown("log_written_bytes") - grown("book_written_bytes")) / logged
 parts = dict(kept=grown("kept") / saved, written=log + runs, log=log, runs=runs, padding_and_zeros=other)
 print(json.dumps({name: round(part, 1) for name, part in parts.items()}))
-' "$dir/before" "$dir/after" $((rate * (warmup + seconds))))" ;;
+' "$dir/before" "$dir/after" "$dir/report")" ;;
         idle)
             # Leases run out and the last checkpoints are written first.
             sleep 15; listed nodes cpu_seconds >"$dir/before"

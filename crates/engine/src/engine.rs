@@ -96,7 +96,10 @@ impl<D: Disk> Engine<D> {
         self.lane.begin_turn(reading);
         self.take_all(inputs);
         let bulk = self.bulk.begin_turn(&mut self.lane);
-        for Letter { from, group, message } in self.paging.take_ready().into_iter().chain(bulk) {
+        let mut bulk = bulk.into_iter();
+        self.paging.begin_turn();
+        while let Some(letter) = self.paging.take_ready().or_else(|| bulk.next()) {
+            let Letter { from, group, message } = letter;
             self.hand_to_group(from, group, &message);
         }
         self.run_timers();

@@ -3,6 +3,8 @@
 //! A message that would read history which is not in memory is set aside until the book has read
 //! it in. To all the rest of the engine that is a slow network, so no promise depends on it.
 
+use std::collections::VecDeque;
+
 use meridian_model::{Endpoint, GroupId};
 use meridian_time::Span;
 
@@ -22,7 +24,8 @@ pub struct Letter {
 
 #[derive(Default)]
 pub struct Paging {
-    waiting: Vec<(PagingIn, Letter)>,
+    waiting: VecDeque<(PagingIn, Letter)>,
+    unpolled: usize,
 }
 
 #[inline]
@@ -70,7 +73,7 @@ impl Paging {
         match (deferral, &letter.message) {
             (Deferral::Until(paging_in), _) => {
                 lane.counters.paged_in += 1;
-                self.waiting.push((paging_in, letter));
+                self.waiting.push_back((paging_in, letter));
             }
             (Deferral::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
                 lane.answer(
@@ -85,9 +88,23 @@ impl Paging {
         }
     }
 
-    /// These are not deferred a second time, so each gets through however little the cache keeps.
-    pub fn take_ready(&mut self) -> Vec<Letter> {
-        self.waiting.extract_if(.., |(is_done, _)| is_done()).map(|(_, letter)| letter).collect()
+    /// Each is to be delivered before the next is taken, since a book keeps only what it last found.
+    /// They are not deferred a second time, so each gets through however little the cache keeps.
+    pub fn take_ready(&mut self) -> Option<Letter> {
+        while self.unpolled > 0 {
+            self.unpolled -= 1;
+            let (mut is_done, letter) = self.waiting.pop_front().expect("it is counted");
+            if is_done() {
+                return Some(letter);
+            }
+            self.waiting.push_back((is_done, letter));
+        }
+        None
+    }
+
+    /// Starts a pass of [`Paging::take_ready`] over all that wait.
+    pub fn begin_turn(&mut self) {
+        self.unpolled = self.waiting.len();
     }
 
     /// How long the lane may sleep.

@@ -29,6 +29,7 @@ const RARE_PATHS: [&str; 33] = [
     "starts_proved",
     "machines restored from a snapshot",
     "store: merges",
+    "store: unions of filters",
     "store: log files prepared or given up",
     "store: writes torn",
     "store: names undone",

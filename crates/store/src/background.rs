@@ -149,6 +149,10 @@ impl Background {
         })
     }
 
+    pub fn merges(&self, is_long: bool) -> &Workers {
+        if is_long { &self.long_merges } else { &self.short_merges }
+    }
+
     pub fn dispose(&self, garbage: impl Send + 'static) {
         self.disposal.run(move || drop(garbage));
     }

@@ -14,6 +14,10 @@ pub struct Stats {
     /// Those that checkpoints have moved into runs.
     pub decisions_saved: u64,
     pub merges: u64,
+    /// Filters that were made for all of a book's runs.
+    pub unions: u64,
+    /// Lines of filters that new transfers needed from their files.
+    pub filter_reads: u64,
     /// How often every run has been read and checked.
     pub scrubs: u64,
     /// Written to runs.
@@ -51,6 +55,8 @@ pub(crate) struct Counters {
     pub checkpoints: Counter,
     pub decisions_saved: Counter,
     pub merges: Counter,
+    pub unions: Counter,
+    pub filter_reads: Counter,
     pub scrubs: Counter,
     pub book_bytes_written: Counter,
     pub copy_bytes_sent: Counter,
@@ -68,6 +74,8 @@ impl Counters {
             checkpoints: self.checkpoints.get(),
             decisions_saved: self.decisions_saved.get(),
             merges: self.merges.get(),
+            unions: self.unions.get(),
+            filter_reads: self.filter_reads.get(),
             scrubs: self.scrubs.get(),
             book_bytes_written: self.book_bytes_written.get(),
             copy_bytes_sent: self.copy_bytes_sent.get(),

@@ -87,6 +87,7 @@ impl Drop for Open {
     fn drop(&mut self) {
         self.services.closing.begin();
         self.services.background.close();
+        self.services.searches.close();
         self.services.log.close();
     }
 }
@@ -173,6 +174,7 @@ impl Store {
             runs,
             quarantine: Quarantine::open(host, &folder.path)?,
             background: Background::start(&**host)?,
+            searches: Default::default(),
             closing,
             counters,
         });

@@ -150,7 +150,8 @@ impl JournalPage {
     }
 }
 
-/// Tells whether the book has finished what [`Book::page_in`] started.
+/// Tells whether the book has finished what [`Book::page_in`] started. Once it has, the read should
+/// follow before another is asked, or it may wait for the disk after all.
 pub type PagingIn = Box<dyn FnMut() -> bool + Send>;
 
 /// One group's wallets and history. Writes show at once, and are durable from the next checkpoint.

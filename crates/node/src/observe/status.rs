@@ -186,7 +186,7 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 24] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 26] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
@@ -211,6 +211,8 @@ impl Node {
             ("copy_received_bytes", store.copy_bytes_received),
             ("copy_runs_refused", store.copy_runs_refused),
             ("book_merges", store.merges),
+            ("book_unions", store.unions),
+            ("book_filter_reads", store.filter_reads),
             ("book_scrubs", store.scrubs),
             ("book_written_bytes", store.book_bytes_written),
         ]

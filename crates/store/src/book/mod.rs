@@ -9,6 +9,7 @@
 mod firsts;
 mod paging;
 mod scrub;
+mod searches;
 mod shelf;
 
 use std::cell::RefCell;
@@ -29,6 +30,7 @@ use crate::memory::{Guide, Memtable, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub(crate) use firsts::{Encoded, Firsts};
 pub(crate) use scrub::Scrub;
+pub(crate) use searches::Searches;
 use shelf::Edition;
 pub(crate) use shelf::{Services, Shelf};
 
@@ -183,12 +185,17 @@ impl meridian_engine::Book for Book {
         let Past { frozen, edition, bookmarks, .. } = &mut *self.past.borrow_mut();
         self.guide.borrow().decisions.prefetch(identity);
         frozen.as_ref().inspect(|(_, guide)| guide.decisions.prefetch(identity));
-        edition.archive.prefetch_decision(identity, bookmarks);
+        edition.archive.prefetch_decision(identity, &mut bookmarks.sifter);
     }
 
     #[inline]
     fn page_in(&self, read: Read) -> Option<PagingIn> {
-        self.missing(read).map(|missing| self.start_paging(missing))
+        match read {
+            Read::Decision(identity) => {
+                self.is_in_doubt(identity).then(|| Searches::start(&self.shelf, identity))
+            }
+            _ => self.missing(read).map(|missing| self.start_paging(missing)),
+        }
     }
 
     fn open(&mut self, at: Timestamp, terms: Terms, wallets: &[WalletId]) {
@@ -275,7 +282,12 @@ impl meridian_engine::Book for Book {
         };
         let in_active = self.guide.borrow_mut().decisions.find(&self.active.decisions, identity);
         match in_active.or_else(|| frozen.as_mut().and_then(in_frozen)) {
-            None => self.shelf.check(edition.archive.decision(identity, bookmarks, Wait)),
+            None => {
+                let earlier = || self.shelf.finding.lock().take().map(|finding| *finding);
+                let found =
+                    edition.archive.decision(identity, &mut bookmarks.sifter, Wait, earlier);
+                self.shelf.check(found)
+            }
             found => Ok(found),
         }
     }
@@ -310,8 +322,8 @@ impl meridian_engine::Book for Book {
     fn saved(&self) -> Option<Arc<[u8]>> {
         self.refresh();
         let Past { edition, bookmarks, .. } = &mut *self.past.borrow_mut();
-        if edition.archive.has_outgrown(bookmarks) {
-            self.shelf.services.background.dispose(std::mem::take(bookmarks));
+        if edition.archive.has_outgrown(&bookmarks.sifter) {
+            self.shelf.services.background.dispose(std::mem::take(&mut bookmarks.sifter));
         }
         edition.archive.state.clone()
     }

@@ -1,7 +1,8 @@
 //! Keeping a lane from waiting for the disk. A read of history that is not in the page cache is
 //! first made by another thread, which throws the answer away. The lane then finds it cached.
 //!
-//! So nothing here can change an answer: at worst the lane waits after all.
+//! So nothing here can change an answer: at worst the lane waits after all. Decisions are the
+//! exception, and have a way of their own (`searches.rs`).
 
 use std::io;
 use std::sync::Arc;
@@ -21,7 +22,6 @@ const DENSE_SLOTS: usize = 64;
 
 /// The part of a read that may need the disk.
 pub enum Missing {
-    Decision(Identity),
     Balances(Vec<Slot>, Timestamp),
     Statement(Slot, WalletId, Firsts<i64>),
     Journal(Firsts<Encoded>),
@@ -31,7 +31,6 @@ impl Missing {
     fn read(self, runs: &RunArchive) -> io::Result<()> {
         let marks = &mut Bookmarks::default();
         match self {
-            Self::Decision(identity) => runs.decision(identity, marks, Wait).map(drop),
             Self::Balances(slots, at) => {
                 let patience = if slots.len() >= DENSE_SLOTS { ReadAhead } else { Wait };
                 let read =
@@ -45,6 +44,13 @@ impl Missing {
 }
 
 impl Book {
+    /// Whether memory and the page cache cannot tell what the runs have of it.
+    #[inline]
+    pub(super) fn is_in_doubt(&self, identity: Identity) -> bool {
+        let Past { edition, bookmarks, .. } = &mut *self.past.borrow_mut();
+        edition.archive.decision(identity, &mut bookmarks.sifter, CacheOnly, || None).is_err()
+    }
+
     /// A small read is tried at once, from the cache. A page is too much work to do twice on a
     /// lane, so it counts as missing whenever it reaches the runs.
     #[inline]
@@ -52,10 +58,7 @@ impl Book {
         let Past { edition, bookmarks, newest, .. } = &mut *self.past.borrow_mut();
         let (runs, newest) = (&edition.archive, (*newest)?);
         match read {
-            Read::Decision(identity) => {
-                let is_cold = runs.decision(identity, bookmarks, CacheOnly).is_err();
-                is_cold.then_some(Missing::Decision(identity))
-            }
+            Read::Decision(_) => None,
             Read::Balances(_, at) if newest <= at => None,
             Read::Balances(wallets, at) => {
                 runs.note_interest();

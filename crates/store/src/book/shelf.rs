@@ -13,14 +13,20 @@ use meridian_engine::{Damage, Unreadable};
 use meridian_model::GroupId;
 use parking_lot::Mutex;
 
+use super::Searches;
 use crate::background::{Background, Closing};
 use crate::failure::is_damage;
 use crate::host::Host;
 use crate::log::Writer;
 use crate::memory::Memtable;
 use crate::quarantine::Quarantine;
-use crate::runs::{RunArchive, RunFolder};
+use crate::runs::{Finding, RunArchive, RunFolder};
 use crate::stats::Counters;
+
+/// A union is made once the debt is this share of the book's decisions, which is when the reads have
+/// cost about as much as making it.
+const UNION_DEBT_DIVISOR: u64 = 8;
+const UNION_DEBT_MIN: u64 = 256;
 
 /// What all the books of a node share.
 pub struct Services {
@@ -30,6 +36,7 @@ pub struct Services {
     pub runs: Arc<RunFolder>,
     pub quarantine: Quarantine,
     pub background: Background,
+    pub searches: Searches,
     pub closing: Arc<Closing>,
     pub counters: Arc<Counters>,
 }
@@ -51,7 +58,7 @@ impl Services {
 
 #[derive(Clone)]
 pub struct Edition {
-    /// Rises with every checkpoint and every merge since the book was loaded.
+    /// Rises with every checkpoint, merge and union since the book was loaded.
     pub number: u64,
     pub checkpoints: u64,
     pub archive: RunArchive,
@@ -76,6 +83,10 @@ pub struct Shelf {
     edition_number: AtomicU64,
     /// The levels at which a merge is under way.
     merging: Mutex<Vec<u8>>,
+    /// For the reads of filters since the last union. None while the next is being made.
+    debt: Mutex<Option<u64>>,
+    /// Of the search that the lane last took up.
+    pub finding: Mutex<Option<Box<Finding>>>,
     /// The first thing that was found wrong with the replica, and the words for it.
     damage: OnceLock<(Damage, String)>,
     /// Set when a peer has been sent a whole edition.
@@ -91,6 +102,8 @@ impl Shelf {
             edition: Mutex::new(Edition { number: 0, checkpoints: 0, archive }),
             edition_number: AtomicU64::new(0),
             merging: Mutex::default(),
+            debt: Mutex::new(Some(0)),
+            finding: Mutex::default(),
             damage: OnceLock::new(),
             is_copied: AtomicBool::new(false),
         })
@@ -210,6 +223,33 @@ impl Shelf {
         Ok(())
     }
 
+    /// Adds to the debt, and starts on a union when that is due.
+    pub fn note_reads(self: &Arc<Self>, cost: u64, archive: &RunArchive) {
+        if cost > 0 {
+            self.services.runs.sieves.note_reads(self.group);
+        }
+        let is_due = |debt: &mut u64| {
+            *debt += cost;
+            *debt >= UNION_DEBT_MIN.max(archive.decisions() / UNION_DEBT_DIVISOR)
+        };
+        if self.debt.lock().take_if(is_due).is_some() {
+            let shelf = self.clone();
+            self.services.background.merges(archive.is_union_long()).run(move || shelf.unite());
+        }
+    }
+
+    fn unite(&self) {
+        self.finish(self.edition().archive.unite(|union| {
+            // No manifest changes, but `amend` must not put back the edition that it started from.
+            let _standing = self.standing.lock();
+            let mut edition = self.edition.lock();
+            (edition.archive.union, edition.number) = (Some(union), edition.number + 1);
+            self.edition_number.store(edition.number, Ordering::Release);
+        }));
+        self.services.counters.unions.add(1);
+        *self.debt.lock() = Some(0);
+    }
+
     fn start_merges(self: &Arc<Self>) {
         if *self.standing.lock() != Standing::Own {
             return;
@@ -218,11 +258,8 @@ impl Shelf {
         let archive = self.edition().archive;
         while let Some(merge) = archive.next_merge(&merging) {
             merging.push(merge.level());
-            let background = &self.services.background;
-            let workers =
-                if merge.is_long() { &background.long_merges } else { &background.short_merges };
             let shelf = self.clone();
-            workers.run(move || {
+            self.services.background.merges(merge.is_long()).run(move || {
                 shelf.finish(merge.write().and_then(|merged| {
                     shelf.amend(|edition| edition.archive.substitute(&merge, merged))?;
                     shelf.services.counters.merges.add(1);

@@ -26,6 +26,9 @@ const INTEREST: Duration = Duration::from_secs(60);
 /// Reading a smaller file past the cache would save nothing.
 const BYPASSED_PIECES_MIN: u64 = 4;
 
+/// How the name of a union's file ends. No manifest names one, and a start deletes them all.
+const UNION: &str = "union";
+
 /// Open runs of every store in the process. They may take a quarter of its descriptors.
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
 
@@ -74,6 +77,11 @@ impl RunFolder {
         let path = data_folder.join(BOOKS);
         let found: BTreeSet<_> =
             run_files(&**host, &path)?.into_iter().map(|it| (it.0, it.1)).collect();
+        for (file, _) in host.list(&path).in_file(&path)? {
+            if file.extension().is_some_and(|ending| ending == UNION) {
+                host.remove_file(&file).in_file(&file)?;
+            }
+        }
         let last = found.iter().map(|(_, number)| *number).max().unwrap_or(0);
         let (next_number, unclaimed) = (AtomicU64::new(last + 1), Mutex::new(found));
         Ok(Arc::new(Self {
@@ -82,7 +90,7 @@ impl RunFolder {
             next_number,
             unclaimed,
             unwanted: Unwanted::default(),
-            sieves: Arc::new(Sieves::new(filter_bytes, counters.clone())),
+            sieves: Arc::new(Sieves::new(host.clone(), filter_bytes, counters.clone())),
             asked: AtomicBool::new(false),
             asked_at: Mutex::default(),
             counters,
@@ -96,6 +104,7 @@ impl RunFolder {
         RunFile {
             host: self.host.clone(),
             path,
+            group,
             number,
             bytes: 0,
             descriptor: None,
@@ -160,6 +169,13 @@ impl RunFolder {
         Ok(self.writer(file, descriptor, 0))
     }
 
+    pub fn create_union(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
+        let mut file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
+        file.path.set_extension(UNION);
+        let descriptor = self.host.open(&file.path, Access::Create).in_file(&file.path)?;
+        Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, 0) })
+    }
+
     /// Carries on from [`FileWriter::suspend`].
     pub fn reopen(self: &Arc<Self>, file: RunFile, checksum: u32) -> io::Result<FileWriter> {
         let descriptor = self.host.open(&file.path, Access::Write).in_file(&file.path)?;
@@ -204,6 +220,7 @@ impl RunFolder {
 pub struct RunFile {
     host: Arc<dyn Host>,
     pub path: PathBuf,
+    pub group: GroupId,
     pub number: u64,
     pub bytes: u64,
     /// `None` when descriptors ran short, as they may with 2,000 books. Each read then opens one.
@@ -396,10 +413,11 @@ impl FileWriter {
     /// A second way into the file, to read what has been appended so far.
     pub fn reader(&mut self) -> io::Result<RunFile> {
         self.write_out()?;
-        let RunFile { number, bytes, .. } = self.file;
+        let RunFile { group, number, bytes, .. } = self.file;
         let (path, kept) = (self.file.path.clone(), AtomicBool::new(true));
         let (host, unwanted) = (self.file.host.clone(), self.file.unwanted.clone());
-        let mut reader = RunFile { host, path, number, bytes, descriptor: None, kept, unwanted };
+        let mut reader =
+            RunFile { host, path, group, number, bytes, descriptor: None, kept, unwanted };
         reader.keep_open(self.descriptor.clone());
         Ok(reader)
     }
@@ -407,6 +425,13 @@ impl FileWriter {
     /// Returns the whole pieces that are written, and their checksum.
     pub fn suspend(self) -> (RunFile, u32) {
         (self.file, self.checksum.finalize())
+    }
+
+    /// For a file that need not outlast the process.
+    pub fn finish_unsynced(mut self) -> io::Result<RunFile> {
+        self.write_out()?;
+        self.file.keep_open(self.descriptor);
+        Ok(self.file)
     }
 
     /// Makes the file durable, and returns it with its checksum.

@@ -1,4 +1,4 @@
-//! A Bloom filter over a run's identities, which answers "not here" from one cache line.
+//! A Bloom filter over the identities of one run or of several, which answers "not here" from one cache line.
 //!
 //! A damaged filter could pay a transfer twice, so each line has its own check word, tested
 //! whenever the line is read. Lines are in the order of hashes, so a filter of any size is built as
@@ -9,11 +9,14 @@ use std::io;
 use meridian_model::scatter;
 
 use super::file::{FileWriter, RunFile, Source};
+use super::table::Cursor;
 use crate::failure::{Outcome, ensure};
 
 /// With seven words of bits a line, under one in a thousand absent identities gets through.
 const IDENTITIES_PER_LINE: u64 = 24;
 const LINE_BYTES: u64 = 64;
+/// A filter is built so many lines at a time.
+const WINDOW_LINES: u64 = 1_024;
 
 pub const LINE_WORDS: usize = 8;
 
@@ -52,45 +55,37 @@ fn check_word(line: &Line, number: u64, lines: u64) -> u64 {
     line[..7].iter().fold(!number ^ lines << 32, mix)
 }
 
-pub struct FilterWriter {
-    pub offset: u64,
-    lines: u64,
-    number: u64,
-    line: Line,
-}
-
-impl FilterWriter {
-    /// Nothing else may be appended to `file` until [`FilterWriter::finish`].
-    pub fn new(file: &mut FileWriter, identities: u64) -> io::Result<Self> {
-        let offset = file.offset().next_multiple_of(LINE_BYTES);
-        file.append(&[0; LINE_BYTES as usize][..(offset - file.offset()) as usize])?;
-        Ok(Self { offset, lines: lines_for(identities), number: 0, line: [0; 8] })
-    }
-
-    fn move_to(&mut self, file: &mut FileWriter, number: u64) -> io::Result<()> {
-        assert!(self.number <= number, "hashes come in order");
-        while self.number < number {
-            self.line[7] = check_word(&self.line, self.number, self.lines).to_le();
-            file.append(bytemuck::bytes_of(&self.line))?;
-            (self.number, self.line) = (self.number + 1, [0; 8]);
+/// Appends the filter of all the hashes that these cursors have yet to pass, and returns its offset.
+pub fn write(
+    file: &mut FileWriter,
+    identities: u64,
+    inputs: &mut [(Cursor<2>, Source)],
+) -> io::Result<u64> {
+    let (offset, lines) = (file.offset().next_multiple_of(LINE_BYTES), lines_for(identities));
+    file.append(&[0; LINE_BYTES as usize][..(offset - file.offset()) as usize])?;
+    let mut window = Vec::new();
+    for first in (0..lines).step_by(WINDOW_LINES as usize) {
+        window.clear();
+        window.resize(WINDOW_LINES.min(lines - first) as usize, [0; LINE_WORDS]);
+        for (hashes, source) in &mut *inputs {
+            while let Some(&[hash, _]) = hashes.numbers()
+                && let Some(line) =
+                    window.get_mut(line_of(hash, lines).wrapping_sub(first) as usize)
+            {
+                line.iter_mut().zip(bits_of(hash)).for_each(|(word, bit)| *word |= bit.to_le());
+                hashes.advance(*source)?;
+            }
         }
-        Ok(())
+        for (number, line) in (first..).zip(&mut window) {
+            line[7] = check_word(line, number, lines).to_le();
+        }
+        file.append(bytemuck::cast_slice(&window))?;
     }
-
-    #[inline]
-    pub fn push(&mut self, file: &mut FileWriter, hash: u64) -> io::Result<()> {
-        self.move_to(file, line_of(hash, self.lines))?;
-        self.line.iter_mut().zip(bits_of(hash)).for_each(|(word, bit)| *word |= bit.to_le());
-        Ok(())
-    }
-
-    pub fn finish(mut self, file: &mut FileWriter) -> io::Result<u64> {
-        self.move_to(file, self.lines)?;
-        Ok(self.offset)
-    }
+    ensure(inputs.iter().all(|it| it.0.numbers().is_none()), "hashes are out of order")?;
+    Ok(offset)
 }
 
-/// Where a filter is in its run's file.
+/// Where a filter is in its file.
 #[derive(Clone, Copy)]
 pub struct Filter {
     offset: u64,

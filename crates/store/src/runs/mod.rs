@@ -6,29 +6,30 @@
 //! have written each row O(log n) times. Runs stay in order of age, so a read of the recent past
 //! skips all the old ones.
 //!
-//! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that.
+//! With random ids, every new transfer asks every run's filter. `sieve.rs` bounds the memory for that,
+//! and `union.rs` the reads.
 
 mod block;
 mod file;
 mod filter;
+mod identities;
 mod rows;
 mod run;
 mod send;
 mod sieve;
 mod staging;
 mod table;
+mod union;
 mod write;
 
-use std::cell::LazyCell;
 use std::io;
-use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{Decision, Slot};
-use meridian_model::{GroupId, Identity, Position, TransferId, WalletId};
+use meridian_engine::Slot;
+use meridian_model::{GroupId, Position, WalletId};
 use meridian_time::Timestamp;
 
 use crate::book::{Encoded, Firsts};
@@ -36,11 +37,12 @@ use crate::cache::Patience;
 use crate::memory::{IdentityHasher, Memtable, Wallets};
 use file::RunFile;
 pub use file::{RunFolder, run_files};
+pub use identities::{Finding, Probe, Sifter};
 use run::{POSTINGS, Run, Summary};
 pub use send::Offer;
-use sieve::Sieve;
 pub use staging::Staging;
 use table::Cursor;
+pub use union::Union;
 
 const FAN_IN: usize = 8;
 const _: () = assert!(FAN_IN.is_power_of_two(), "a merge is a knockout tournament");
@@ -61,11 +63,7 @@ pub struct Bookmarks {
     /// Its place in the postings of each run. An audit goes through the slots in order, and so
     /// reads each block once.
     cursors: Vec<Cursor<7>>,
-    /// Each run's ids and sieve, side by side and under no lock, as of so many narrowings.
-    sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
-    narrowings: u64,
-    /// The identity that was last found absent.
-    absent: Option<Identity>,
+    pub sifter: Sifter,
 }
 
 /// One book at one checkpoint. It is a value, which never changes whatever the background does.
@@ -77,6 +75,7 @@ pub struct RunArchive {
     /// The engine's state at this checkpoint. An archive without one is empty.
     pub state: Option<Arc<[u8]>>,
     runs: Vec<Arc<Run>>,
+    pub union: Option<Arc<Union>>,
     /// The files of a damaged archive, which has no runs.
     unopened: Arc<[RunFile]>,
 }
@@ -90,6 +89,7 @@ impl RunArchive {
             hasher,
             state: None,
             runs: Vec::new(),
+            union: None,
             unopened: Arc::default(),
         }
     }
@@ -121,7 +121,8 @@ impl RunArchive {
                 .map(Arc::new)
         };
         let runs = runs.into_iter().map(open).collect::<io::Result<_>>()?;
-        Ok(Self { folder: folder.clone(), group, hasher, state, runs, unopened: Arc::default() })
+        let (union, unopened) = Default::default();
+        Ok(Self { folder: folder.clone(), group, hasher, state, runs, union, unopened })
     }
 
     /// Data that is not kept is deleted when the last archive that uses it is dropped.
@@ -220,56 +221,6 @@ impl RunArchive {
         self.reaching(firsts.after).try_for_each(|(_, run)| run.journal(firsts))
     }
 
-    /// Whether the bookmarks keep sieves that have been replaced by narrower ones.
-    pub fn has_outgrown(&self, marks: &Bookmarks) -> bool {
-        !marks.sieves.is_empty() && marks.narrowings != self.folder.sieves.narrowings()
-    }
-
-    /// The runs whose ids reach around this one, newest first, by number and with their sieves.
-    #[inline]
-    fn sieves<'a>(
-        &self,
-        id: TransferId,
-        marks: &'a mut Bookmarks,
-    ) -> impl Iterator<Item = (usize, &'a Sieve)> + use<'a> {
-        if marks.sieves.len() != self.runs.len() {
-            marks.narrowings = self.folder.sieves.narrowings();
-            let ids = |run: &Run| run.summary.lowest_id..=run.summary.highest_id;
-            marks.sieves = self.runs.iter().map(|run| (ids(run), run.share.sieve())).collect();
-        }
-        let all = marks.sieves.iter().enumerate().rev();
-        all.filter(move |(_, (ids, _))| ids.contains(&id)).map(|(run, (_, sieve))| (run, &**sieve))
-    }
-
-    #[inline]
-    pub fn prefetch_decision(&self, identity: Identity, marks: &mut Bookmarks) {
-        let hash = LazyCell::new(|| self.hasher.hash(identity));
-        self.sieves(identity.id, marks).for_each(|(_, sieve)| sieve.prefetch(*hash));
-    }
-
-    #[inline]
-    pub fn decision(
-        &self,
-        identity: Identity,
-        marks: &mut Bookmarks,
-        patience: Patience,
-    ) -> io::Result<Option<Decision>> {
-        if marks.absent == Some(identity) {
-            return Ok(None);
-        }
-        let hash = LazyCell::new(|| self.hasher.hash(identity));
-        for (run, sieve) in self.sieves(identity.id, marks).filter(|it| it.1.may_hold(*hash)) {
-            let run = &self.runs[run];
-            if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), *hash)?)
-                && let Some(decision) = run.decision(*hash, identity, patience)?
-            {
-                return Ok(Some(decision));
-            }
-        }
-        marks.absent = Some(identity);
-        Ok(None)
-    }
-
     /// Writes a durable run that is not yet part of any archive.
     pub fn write(&self, memtable: &Memtable) -> io::Result<Option<Run>> {
         if memtable.is_empty() {
@@ -295,6 +246,9 @@ impl RunArchive {
         let first = self.runs.iter().position(|run| Arc::ptr_eq(run, &merge.runs[0]));
         let first = first.expect("only its own merge removes a run");
         self.runs.splice(first..first + merge.runs.len(), [Arc::new(merged)]);
+        if self.union.as_ref().is_some_and(|union| self.runs_within(union.decisions) == 0) {
+            self.union = None;
+        }
     }
 }
 

@@ -2,24 +2,33 @@
 //!
 //! A *sieve* is the first 8, 4, 2, 1 or 0 words of every line of a filter. Like the filter it never
 //! says "not here" wrongly. A narrower one only sends more new transfers on to the line in the file:
-//! about 1%, 10% and 31% of them, and then all. Halving the largest sieve frees the most memory for
-//! those reads, so that is how room is made.
+//! about 1%, 10% and 31% of them, and then all. Room is made by halving the sieve that frees the most
+//! memory for the reads that it adds. A book that causes no reads, as a follower's does not, goes first.
 
 use std::collections::BinaryHeap;
 use std::io;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
+use meridian_model::GroupId;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use super::file::Source;
 use super::filter::{Filter, LINE_WORDS, line_of, passes};
+use crate::host::Host;
 use crate::memory::Words;
 use crate::stats::Counters;
 
 /// Making room frees this share of the budget, so that it is seldom needed.
 const SLACK_DIVISOR: u64 = 32;
+/// A book is *in demand* for this long after a new transfer has needed a line of its filters.
+const DEMAND: Duration = Duration::from_secs(5);
+/// What a read counts for: of any book, of one in demand, and of its union. The next union ends the
+/// reads of a run's filter, but a union's own go on.
+const WEIGHTS: [u64; 3] = [1, 100, 400];
 
 pub struct Sieve {
     lines: u64,
@@ -31,7 +40,23 @@ fn bytes_of(lines: u64, width: usize) -> u64 {
     lines * width as u64 * 8
 }
 
+/// What halving a sieve frees, for each read that it adds.
+fn gain_of_halving(lines: u64, width: usize, weight: u64) -> u64 {
+    let percent_more_reads = match width {
+        0 => return 0,
+        1 => 69,
+        2 => 21,
+        4 => 9,
+        _ => 1,
+    };
+    (bytes_of(lines, width - width / 2) << 16) / (percent_more_reads * weight)
+}
+
 impl Sieve {
+    fn none(lines: u64) -> Self {
+        Self { lines, width: 0, words: Words::new(0) }
+    }
+
     /// `fill` is given the number of a line, and the room for it and some that follow.
     fn build(
         lines: u64,
@@ -96,14 +121,16 @@ impl Sieve {
     }
 }
 
-/// One run's part of the budget.
+/// One filter's part of the budget.
 pub struct Share {
+    group: GroupId,
+    is_union: bool,
     sieve: Mutex<Arc<Sieve>>,
     counters: Arc<Counters>,
 }
 
 impl Share {
-    /// Whoever keeps this must let go of it when [`Sieves::narrowings`] changes.
+    /// Whoever keeps this must let go of it when [`Sieves::changes`] changes.
     pub fn sieve(&self) -> Arc<Sieve> {
         self.sieve.lock().clone()
     }
@@ -118,48 +145,98 @@ impl Drop for Share {
 /// All of a node's sieves. What they take is counted in `filter_bytes`, which rises only under the
 /// lock and never above the budget. A sieve that is being halved exists twice for a moment.
 pub struct Sieves {
+    host: Arc<dyn Host>,
     budget: u64,
     shares: Mutex<Vec<Weak<Share>>>,
-    narrowings: AtomicU64,
+    /// When each book's filters were last read.
+    read_at: Mutex<FxHashMap<GroupId, Duration>>,
+    changes: AtomicU64,
     counters: Arc<Counters>,
 }
 
 impl Sieves {
-    pub fn new(budget: u64, counters: Arc<Counters>) -> Self {
-        Self { budget, shares: Mutex::default(), narrowings: AtomicU64::new(0), counters }
+    pub fn new(host: Arc<dyn Host>, budget: u64, counters: Arc<Counters>) -> Self {
+        let (shares, read_at, changes) = Default::default();
+        Self { host, budget, shares, read_at, changes, counters }
     }
 
+    /// How often a sieve that may be in use has been replaced.
     #[inline]
-    pub fn narrowings(&self) -> u64 {
-        self.narrowings.load(Acquire)
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Acquire)
+    }
+
+    pub fn note_reads(&self, group: GroupId) {
+        self.read_at.lock().insert(group, self.host.now());
     }
 
     /// Reads a new run's sieve, as wide as there is room for. Not for a lane.
     pub fn insert(&self, filter: Filter, source: Source) -> io::Result<Arc<Share>> {
-        let width = self.reserve(filter.lines);
-        let give_up = |_: &_| self.counters.filter_bytes.subtract(bytes_of(filter.lines, width));
-        let sieve = Mutex::new(Arc::new(Sieve::load(filter, source, width).inspect_err(give_up)?));
-        let share = Arc::new(Share { sieve, counters: self.counters.clone() });
+        let share = self.enrol(source.file.group, filter, false);
+        self.load(&share, filter, source).map(|()| share)
+    }
+
+    /// A share that has no room yet.
+    pub fn enrol(&self, group: GroupId, filter: Filter, is_union: bool) -> Arc<Share> {
+        let sieve = Mutex::new(Arc::new(Sieve::none(filter.lines)));
+        let share = Arc::new(Share { group, is_union, sieve, counters: self.counters.clone() });
         let mut shares = self.shares.lock();
         if shares.len() == shares.capacity() {
             shares.retain(|share| share.strong_count() > 0);
         }
         shares.push(Arc::downgrade(&share));
-        Ok(share)
+        share
+    }
+
+    /// Takes all their room from some shares, and then gives one that has none what it is due.
+    pub fn pass_on<'a>(
+        &self,
+        from: impl Iterator<Item = &'a Share>,
+        to: &Share,
+        filter: Filter,
+        source: Source,
+    ) -> io::Result<()> {
+        let lock = self.shares.lock();
+        from.for_each(|share| self.narrow(share, Sieve::none(share.sieve().lines)));
+        drop(lock);
+        self.load(to, filter, source)?;
+        self.changes.fetch_add(1, Release);
+        Ok(())
+    }
+
+    fn load(&self, share: &Share, filter: Filter, source: Source) -> io::Result<()> {
+        let width = self.reserve(share, filter.lines);
+        let give_up = |_: &_| self.counters.filter_bytes.subtract(bytes_of(filter.lines, width));
+        let sieve = Arc::new(Sieve::load(filter, source, width).inspect_err(give_up)?);
+        *share.sieve.lock() = sieve;
+        Ok(())
     }
 
     /// Makes room for a sieve of so many lines, and returns its width.
-    fn reserve(&self, lines: u64) -> usize {
+    fn reserve(&self, new: &Share, lines: u64) -> usize {
         let (shares, used, mut width) =
             (self.shares.lock(), &self.counters.filter_bytes, LINE_WORDS);
         if used.get() + bytes_of(lines, width) > self.budget {
+            let (read_at, now) = (self.read_at.lock().clone(), self.host.now());
+            let weight = |share: &Share| {
+                let is_in_demand = read_at.get(&share.group).is_some_and(|at| now - *at < DEMAND);
+                WEIGHTS[usize::from(is_in_demand) * (1 + usize::from(share.is_union))]
+            };
+            let gain = |share: &Share| {
+                let sieve = share.sieve();
+                gain_of_halving(sieve.lines, sieve.width, weight(share))
+            };
             let shares: Vec<_> = shares.iter().filter_map(Weak::upgrade).collect();
-            let mut largest: BinaryHeap<_> =
-                shares.iter().map(|share| share.sieve().bytes()).zip(0..).collect();
+            let mut best: BinaryHeap<_> = shares.iter().map(|share| gain(share)).zip(0..).collect();
             let target = self.budget - self.budget / SLACK_DIVISOR;
             while width > 0 && used.get() + bytes_of(lines, width) > target {
-                match largest.peek_mut().filter(|top| top.0 > bytes_of(lines, width)) {
-                    Some(mut top) => top.0 = self.halve(&shares[top.1]),
+                let own = gain_of_halving(lines, width, weight(new));
+                match best.peek_mut().filter(|top| top.0 > own) {
+                    Some(mut top) => {
+                        let share = &shares[top.1];
+                        self.narrow(share, share.sieve().halved());
+                        top.0 = gain(share);
+                    }
                     None => width /= 2,
                 }
             }
@@ -168,13 +245,10 @@ impl Sieves {
         width
     }
 
-    /// Returns what it takes now.
-    fn halve(&self, share: &Share) -> u64 {
-        let wide = share.sieve();
-        let narrow = Arc::new(wide.halved());
-        *share.sieve.lock() = narrow.clone();
-        self.counters.filter_bytes.subtract(wide.bytes() - narrow.bytes());
-        self.narrowings.fetch_add(1, Release);
-        narrow.bytes()
+    fn narrow(&self, share: &Share, narrow: Sieve) {
+        let bytes = narrow.bytes();
+        let wide = std::mem::replace(&mut *share.sieve.lock(), Arc::new(narrow));
+        self.counters.filter_bytes.subtract(wide.bytes() - bytes);
+        self.changes.fetch_add(1, Release);
     }
 }

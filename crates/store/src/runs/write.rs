@@ -9,7 +9,7 @@ use meridian_time::Timestamp;
 
 use super::FAN_IN;
 use super::file::FileWriter;
-use super::filter::FilterWriter;
+use super::filter;
 use super::rows::{DecisionRow, Periods, PostingRow};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
@@ -159,15 +159,11 @@ impl RunWriter {
         summary.history = digests.history.wrapping_add(summary.names);
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;
-        let written = written.source(Patience::Wait);
+        let written = written.source(Patience::ReadAhead);
         let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
-        let mut filter = FilterWriter::new(&mut file, summary.decisions)?;
         hashes.seek(written, &[0, 0])?;
-        while let Some(&[hash, _]) = hashes.numbers() {
-            filter.push(&mut file, hash)?;
-            hashes.advance(written)?;
-        }
-        summary.filter_offset = filter.finish(&mut file)?;
+        summary.filter_offset =
+            filter::write(&mut file, summary.decisions, &mut [(hashes, written)])?;
         let sieves = file.folder.sieves.clone();
         let (file, checksum) = file.finish()?;
         let summary = Summary { bytes: file.bytes, checksum, ..summary };

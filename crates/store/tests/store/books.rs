@@ -199,6 +199,113 @@ fn filters_keep_to_their_budget_and_no_decision_is_forgotten() {
     wait_until("the memory is given back", || node.store.stats().filter_bytes == 0);
 }
 
+/// As a lane asks it: the answer of a search is taken up only after `meanwhile`.
+fn search(book: &mut Book, identity: Identity, meanwhile: impl FnOnce(&mut Book)) -> bool {
+    let paging_in = book.page_in(Read::Decision(identity));
+    meanwhile(book);
+    if let Some(mut is_done) = paging_in {
+        while !is_done() {
+            std::thread::yield_now();
+        }
+    }
+    book.decision(identity).unwrap().is_some()
+}
+
+/// Many runs, of which the sieves have room for next to nothing.
+fn aged_book(book: &mut Book, checkpoints: std::ops::Range<u64>) -> Vec<Identity> {
+    let (mut random, mut identities) = (SmallRng::seed_from_u64(checkpoints.start), vec![]);
+    for number in checkpoints {
+        let payment = |nanos| pay(book, [0, 1], 1, nanos, random.random()).identity;
+        identities.extend((0..4_000).map(|nanos| number as i64 * 4_000 + nanos).map(payment));
+        save(book, number);
+    }
+    identities
+}
+
+/// Asks about new identities until the book has made another union, and taken it up.
+fn wait_for_union(node: &Node, book: &mut Book) {
+    let (mut random, unions) = (SmallRng::seed_from_u64(u64::MAX), node.store.stats().unions);
+    wait_until("a union is made", || {
+        (0..100).for_each(|_| {
+            assert!(!search(book, Identity { owner: 0, id: random.random() }, |_| ()))
+        });
+        node.store.stats().unions > unions
+    });
+    saved(book);
+}
+
+#[test]
+fn in_an_aged_book_a_new_identity_costs_one_read_and_no_old_one_is_forgotten() {
+    let folder = create();
+    let (node, mut book) = Node::open(folder.path());
+    open_slots(&mut book, 2);
+    let mut old = aged_book(&mut book, 0..7);
+    wait_for_union(&node, &mut book);
+    let (mut random, before) = (SmallRng::seed_from_u64(11), node.store.stats().filter_reads);
+    for _ in 0..500 {
+        assert!(!search(&mut book, Identity { owner: 0, id: random.random() }, |_| ()));
+    }
+    assert!((1..=500).contains(&(node.store.stats().filter_reads - before)));
+    // Later runs are not in the union, nor is all of a merge that takes them in.
+    for checkpoints in [7..10, 10..17] {
+        let merges = checkpoints.end / 8;
+        old.extend(aged_book(&mut book, checkpoints));
+        wait_until("they are merged", || node.store.stats().merges == merges);
+        saved(&book);
+        for _ in 0..2 {
+            assert!(
+                old.iter()
+                    .rev()
+                    .step_by(97)
+                    .all(|identity| book.decision(*identity).unwrap().is_some())
+            );
+            assert!(old.iter().rev().step_by(97).all(|identity| search(
+                &mut book,
+                *identity,
+                |_| ()
+            )));
+            wait_for_union(&node, &mut book);
+        }
+    }
+    drop((book, node));
+    let _reopened = Node::open(folder.path());
+    assert_eq!(files(folder.path(), ".union").len(), 0);
+}
+
+/// With and without a merge of the new run into those that were searched.
+#[test]
+fn a_search_does_not_speak_for_what_was_saved_after_it() {
+    for checkpoints in [3, 7] {
+        let folder = create();
+        let (node, mut book) = Node::open(folder.path());
+        open_slots(&mut book, 2);
+        aged_book(&mut book, 0..checkpoints);
+        let identity = Identity { owner: 0, id: 1 << 127 };
+        assert!(search(&mut book, identity, |book| {
+            wait_until("the search has begun", || node.store.stats().filter_reads > 0);
+            pay(book, [0, 1], 1, 0, identity.id);
+            save(book, checkpoints);
+            wait_until("merges end", || node.store.stats().merges == checkpoints / 7);
+            saved(book);
+        }));
+    }
+}
+
+#[test]
+fn a_damaged_union_costs_only_reads() {
+    let folder = create();
+    let (node, mut book) = Node::open(folder.path());
+    open_slots(&mut book, 2);
+    let old = aged_book(&mut book, 0..4);
+    wait_for_union(&node, &mut book);
+    for union in files(folder.path(), ".union") {
+        let zeros = vec![0; union.metadata().unwrap().len() as usize];
+        std::fs::write(union, zeros).unwrap();
+    }
+    assert!(old.iter().step_by(31).all(|identity| search(&mut book, *identity, |_| ())));
+    assert_eq!(book.damage(), None);
+}
+
 /// What this thread has made the disk read.
 fn blocks_read() -> u64 {
     let counts = std::fs::read_to_string("/proc/thread-self/io").unwrap_or_default();

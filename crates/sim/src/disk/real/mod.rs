@@ -122,6 +122,7 @@ impl RealStore {
         if let Some(stats) = self.running.as_ref().map(|it| it.store.stats()) {
             paths.insert("store: checkpoints", stats.checkpoints);
             paths.insert("store: merges", stats.merges);
+            paths.insert("store: unions of filters", stats.unions);
             paths.insert("store: runs of a copy refused", stats.copy_runs_refused);
         }
         paths

@@ -1,0 +1,171 @@
+//! Finding the decision of an identity in an archive. For a new transfer that is showing there is none.
+//!
+//! Merges keep runs in order of age. So "the first n decisions" names the same ones in every later
+//! edition of a book, and what is known of them stays true: that a union has them, or that none is
+//! this identity's. A run that has some of them and some later ones counts as unknown.
+
+use std::cell::LazyCell;
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use meridian_engine::Decision;
+use meridian_model::{Identity, TransferId};
+
+use super::RunArchive;
+use super::file::RunFile;
+use super::filter::Filter;
+use super::run::Run;
+use super::sieve::Sieve;
+use crate::cache::Patience;
+
+/// What one reader remembers of an archive's sieves.
+#[derive(Default)]
+pub struct Sifter {
+    /// Each run's ids and sieve, side by side and under no lock, as of so many changes.
+    sieves: Vec<(RangeInclusive<TransferId>, Arc<Sieve>)>,
+    changes: u64,
+    /// With the number of runs that it stands for.
+    union: Option<(usize, Arc<Sieve>)>,
+    /// The identity that was last found absent.
+    absent: Option<Identity>,
+}
+
+/// What a search of the first so many decisions has found.
+pub struct Finding {
+    pub identity: Identity,
+    pub searched: u64,
+    pub decision: Option<Decision>,
+}
+
+/// A line of a filter on disk, which will probably show that an identity is not there.
+pub struct Probe<'a> {
+    filter: Filter,
+    file: &'a RunFile,
+    hash: u64,
+    pub is_of_union: bool,
+}
+
+impl Probe<'_> {
+    pub fn may_hold(&self, patience: Patience) -> io::Result<bool> {
+        self.filter.may_hold(self.file.source(patience), self.hash)
+    }
+}
+
+impl Sifter {
+    /// The runs from `first` on whose ids reach around this one, newest first, by number.
+    #[inline]
+    fn reaching(&self, id: TransferId, first: usize) -> impl Iterator<Item = (usize, &Sieve)> {
+        let all = (first..self.sieves.len()).zip(&self.sieves[first..]).rev();
+        all.filter(move |(_, (ids, _))| ids.contains(&id)).map(|(run, (_, sieve))| (run, &**sieve))
+    }
+}
+
+impl RunArchive {
+    pub fn decisions(&self) -> u64 {
+        self.runs.iter().map(|run| run.summary.decisions).sum()
+    }
+
+    /// How many runs have nothing but the first so many decisions.
+    pub(super) fn runs_within(&self, decisions: u64) -> usize {
+        let fits = |left: &mut u64, run: &Arc<Run>| {
+            left.checked_sub(run.summary.decisions).map(|rest| *left = rest)
+        };
+        self.runs.iter().scan(decisions, fits).count()
+    }
+
+    /// Whether it keeps sieves that have been replaced.
+    pub fn has_outgrown(&self, sifter: &Sifter) -> bool {
+        !sifter.sieves.is_empty() && sifter.changes != self.folder.sieves.changes()
+    }
+
+    #[inline]
+    fn fill(&self, sifter: &mut Sifter) {
+        if sifter.sieves.len() != self.runs.len() {
+            sifter.changes = self.folder.sieves.changes();
+            let ids = |run: &Run| run.summary.lowest_id..=run.summary.highest_id;
+            sifter.sieves = self.runs.iter().map(|run| (ids(run), run.share.sieve())).collect();
+            let union = self.union.as_ref();
+            sifter.union = union.map(|it| (self.runs_within(it.decisions), it.share.sieve()));
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_decision(&self, identity: Identity, sifter: &mut Sifter) {
+        self.fill(sifter);
+        let (hash, mut first) = (LazyCell::new(|| self.hasher.hash(identity)), 0);
+        if let Some((runs, sieve)) = &sifter.union {
+            sieve.prefetch(*hash);
+            first = *runs;
+        }
+        sifter.reaching(identity.id, first).for_each(|(_, sieve)| sieve.prefetch(*hash));
+    }
+
+    /// The lines that must be read before the identity is known to be absent. None if a run's whole
+    /// filter has let it through already.
+    pub fn probes(&self, identity: Identity, sifter: &mut Sifter) -> Option<Vec<Probe<'_>>> {
+        self.fill(sifter);
+        let (hash, mut first, mut probes) = (self.hasher.hash(identity), 0, vec![]);
+        if let Some((union, (runs, sieve))) = self.union.as_ref().zip(sifter.union.as_ref()) {
+            first = *runs;
+            if sieve.may_hold(hash) && sifter.reaching(identity.id, 0).any(|it| it.0 < first) {
+                probes.push(Probe {
+                    filter: union.filter,
+                    file: &union.file,
+                    hash,
+                    is_of_union: true,
+                });
+            }
+        }
+        for (run, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(hash)) {
+            let Run { filter, file, .. } = &*self.runs[run];
+            probes.push((!sieve.is_whole()).then_some(Probe {
+                filter: *filter,
+                file,
+                hash,
+                is_of_union: false,
+            })?);
+        }
+        Some(probes)
+    }
+
+    /// `earlier` gives what is known of this identity, and is asked only if the sieves leave a doubt.
+    /// With [`Patience::CacheOnly`] no filter is read, since even trying would start a read of the disk.
+    #[inline]
+    pub fn decision(
+        &self,
+        identity: Identity,
+        sifter: &mut Sifter,
+        patience: Patience,
+        earlier: impl FnOnce() -> Option<Finding>,
+    ) -> io::Result<Option<Decision>> {
+        if sifter.absent == Some(identity) {
+            return Ok(None);
+        }
+        self.fill(sifter);
+        let hash = LazyCell::new(|| self.hasher.hash(identity));
+        let first = sifter.union.as_ref().filter(|it| !it.1.may_hold(*hash)).map_or(0, |it| it.0);
+        let earlier = LazyCell::new(|| earlier().filter(|it| it.identity == identity));
+        for (number, sieve) in sifter.reaching(identity.id, first).filter(|it| it.1.may_hold(*hash))
+        {
+            match &*earlier {
+                Some(Finding { decision: Some(decision), .. }) => {
+                    return Ok(Some(decision.clone()));
+                }
+                Some(finding) if number < self.runs_within(finding.searched) => break,
+                _ if patience == Patience::CacheOnly && !sieve.is_whole() => {
+                    return Err(io::ErrorKind::WouldBlock.into());
+                }
+                _ => {}
+            }
+            let run = &self.runs[number];
+            if (sieve.is_whole() || run.filter.may_hold(run.file.source(patience), *hash)?)
+                && let Some(decision) = run.decision(*hash, identity, patience)?
+            {
+                return Ok(Some(decision));
+            }
+        }
+        sifter.absent = Some(identity);
+        Ok(None)
+    }
+}

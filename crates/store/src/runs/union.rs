@@ -1,0 +1,51 @@
+//! One filter for all of a book's runs, so that a new transfer costs one read and not one for each.
+//!
+//! It is made from the runs when their own filters have cost enough reads (`book/searches.rs`), which
+//! happens only at a leader whose sieves are narrow. It is no part of the book: it is not synced,
+//! copied or scrubbed, a start deletes it, and if a line of it is damaged the runs are asked instead.
+
+use std::io;
+use std::sync::Arc;
+
+use super::file::RunFile;
+use super::filter::{self, Filter};
+use super::run::IDENTITIES;
+use super::sieve::Share;
+use super::{RunArchive, SHORT_MERGE_BYTES_MAX};
+use crate::cache::Patience;
+
+/// About what a run's table of identities takes for each.
+const IDENTITY_BYTES: u64 = 8;
+
+pub struct Union {
+    /// It has the identities of so many decisions of the book: those in its oldest runs.
+    pub(super) decisions: u64,
+    pub(super) filter: Filter,
+    pub(super) share: Arc<Share>,
+    pub(super) file: RunFile,
+}
+
+impl RunArchive {
+    pub fn is_union_long(&self) -> bool {
+        self.decisions() > SHORT_MERGE_BYTES_MAX / IDENTITY_BYTES
+    }
+
+    /// Makes the union of these runs, and hands it to `publish`. Only then does it get the memory of
+    /// the sieves that it replaces, so that no new transfer meanwhile needs more than one read.
+    pub fn unite(&self, publish: impl FnOnce(Arc<Union>)) -> io::Result<()> {
+        let (mut file, decisions) = (self.folder.create_union(self.group)?, self.decisions());
+        let mut inputs = Vec::new();
+        for run in &self.runs {
+            inputs.push((run.scan(IDENTITIES)?, run.source()));
+        }
+        let offset = filter::write(&mut file, decisions, &mut inputs)?;
+        let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
+        let filter = Filter::locate(&file, offset, decisions)?;
+        let share = sieves.enrol(self.group, filter, true);
+        let union = Arc::new(Union { decisions, filter, share, file });
+        publish(union.clone());
+        let replaced = self.runs.iter().map(|run| &*run.share);
+        let replaced = replaced.chain(self.union.iter().map(|old| &*old.share));
+        sieves.pass_on(replaced, &union.share, filter, union.file.source(Patience::ReadAhead))
+    }
+}
