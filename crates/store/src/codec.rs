@@ -79,20 +79,21 @@ pub fn put_decision(out: &mut Vec<u8>, decision: &PackedDecision) {
     out.extend_from_slice(decision.content);
 }
 
-#[inline]
-pub fn packed_decision(position: Position, bytes: &[u8]) -> io::Result<PackedDecision<'_>> {
-    let mut input = Input(bytes);
+/// The content is all the rest of the bytes.
+#[inline(always)]
+pub fn packed_decision(position: Position, bytes: &[u8]) -> Option<PackedDecision<'_>> {
+    let mut input = Unpacker(bytes);
     let verdict = match input.array()? {
         [CONFIRMED] => Verdict::Confirmed,
         [DECLINED] => Verdict::Declined { wallet: input.unsigned()? },
-        _ => return Err(damaged("a decision has no verdict")),
+        _ => return None,
     };
     let attempt = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-    Ok(PackedDecision { position, verdict, attempt, content: input.0 })
+    Some(PackedDecision { position, verdict, attempt, content: input.0 })
 }
 
 pub fn decision(position: Position, bytes: &[u8]) -> io::Result<Decision> {
-    unpack(&packed_decision(position, bytes)?)
+    unpack(&packed_decision(position, bytes).ok_or_else(|| damaged("a decision is malformed"))?)
 }
 
 pub fn unpack(decision: &PackedDecision) -> io::Result<Decision> {

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
 use meridian_engine::{Decision, PackedDecision};
 use meridian_model::packing::Unpacker;
-use meridian_model::{Identity, Position, Verdict};
+use meridian_model::{Identity, Position, Verdict, prefetch};
 use meridian_time::Timestamp;
 use siphasher::sip::SipHasher13;
 
@@ -109,9 +109,16 @@ impl Decisions {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn packed(&self, row: &Row) -> PackedDecision<'_> {
-        let encoded = &self.pages[row.page as usize][row.start.into()..row.end.into()];
+        self.packed_until(row, row.end.into())
+    }
+
+    /// Its content runs on to `end` of the page. A number is much quicker to read with bytes behind it.
+    #[inline(always)]
+    fn packed_until(&self, row: &Row, end: usize) -> PackedDecision<'_> {
+        let page = &self.pages[row.page as usize];
+        let encoded = &page[row.start.into()..end.min(page.len())];
         codec::packed_decision(row.position(), encoded).expect("we encoded it")
     }
 
@@ -132,7 +139,8 @@ impl Decisions {
     pub fn own_postings(&self, postings: &Postings) -> Vec<Option<Link>> {
         let checked = |row| {
             let link = Some(self.own_postings[row]).filter(|link| *link < postings.len())?;
-            let (posting, decision) = (postings.get(link), self.packed(&self.rows[row]));
+            let (posting, decision) =
+                (&postings.rows[link], self.packed_until(&self.rows[row], PAGE_BYTES));
             let change = Unpacker(decision.content).change_of(decision.position.identity.owner)?;
             let is_same = (posting.position(), posting.change) == (decision.position, change);
             (is_same && decision.verdict == Verdict::Confirmed).then_some(link)
@@ -144,8 +152,15 @@ impl Decisions {
     pub fn by_position(&self) -> impl Iterator<Item = (usize, PackedDecision<'_>)> {
         let mut order: Vec<_> =
             (0..self.len()).map(|row| (self.rows[row].timestamp, row)).collect();
-        sort(&mut order, |(timestamp, _)| *timestamp, |(_, row)| self.rows[*row].position());
-        order.into_iter().map(|(_, row)| (row as usize, self.packed(&self.rows[row])))
+        let finely = |(_, row): &(_, u32)| self.rows[*row].position();
+        sort(&mut order, |(timestamp, _)| *timestamp, finely);
+        (0..order.len()).map(move |at| {
+            let ahead = |by| &self.rows[order[(at + by as usize).min(order.len() - 1)].1];
+            prefetch(ahead(2 * PREFETCH_AHEAD));
+            let soon = ahead(PREFETCH_AHEAD);
+            prefetch(&self.pages[soon.page as usize][usize::from(soon.start)]);
+            (order[at].1 as usize, self.packed(ahead(0)))
+        })
     }
 
     /// Every identity's hash with its decision's timestamp, in order.
@@ -153,7 +168,7 @@ impl Decisions {
         let positions = (0..self.len()).map(|row| self.rows[row].position());
         let mut pairs: Vec<_> =
             positions.map(|it| (hasher.hash(it.identity), it.timestamp)).collect();
-        sort(&mut pairs, |(hash, _)| (hash >> 40) as u32, |pair| *pair);
+        sort(&mut pairs, |(hash, _)| *hash as i64 ^ i64::MIN, |pair| *pair);
         pairs
     }
 }

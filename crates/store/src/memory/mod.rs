@@ -12,7 +12,7 @@ mod wallets;
 use crate::codec::Opening;
 pub use arena::Words;
 pub use decisions::{DecisionIndex, Decisions, IdentityHasher};
-pub use postings::{Posting, Postings};
+pub use postings::Postings;
 pub use summaries::{Summaries, Visitor};
 pub use wallets::Wallets;
 
@@ -38,19 +38,41 @@ pub struct Guide {
     pub summaries: Summaries,
 }
 
-/// Sorts by a number, and what ties there by `finely`. It is the largest cost of a checkpoint.
-fn sort<T, N: radsort::Key + Ord, F: Ord>(
-    rows: &mut [T],
-    roughly: impl Fn(&T) -> N,
-    finely: impl Fn(&T) -> F,
-) {
-    const RADIX_ROWS_MIN: usize = 256;
-    if rows.len() < RADIX_ROWS_MIN {
-        rows.sort_unstable_by_key(&roughly);
-    } else {
-        radsort::sort_by_key(rows, &roughly);
+/// Sorts by a number, and what ties there by `finely`. Hashes and timestamps are spread about evenly,
+/// so one pass deals the rows into buckets of one or two, which leaves little to compare.
+fn sort<T: Copy, F: Ord>(rows: &mut Vec<T>, roughly: impl Fn(&T) -> i64, finely: impl Fn(&T) -> F) {
+    const SMALL: usize = 24;
+    let order = |a: &T, b: &T| roughly(a).cmp(&roughly(b)).then_with(|| finely(a).cmp(&finely(b)));
+    if rows.len() <= SMALL {
+        return rows.sort_unstable_by(order);
     }
-    for tied in rows.chunk_by_mut(|a, b| roughly(a) == roughly(b)).filter(|tied| tied.len() > 1) {
-        tied.sort_unstable_by_key(&finely);
+    let widen = |(low, high): (i64, i64), key: i64| (low.min(key), high.max(key));
+    let (low, high) = rows.iter().map(&roughly).fold((i64::MAX, i64::MIN), widen);
+    let shift = (high.abs_diff(low) | 1).ilog2().saturating_sub(rows.len().ilog2());
+    let bucket = |key: i64| (key.wrapping_sub(low) as u64 >> shift) as usize;
+    let mut places = vec![0u32; bucket(high) + 1];
+    rows.iter().for_each(|row| places[bucket(roughly(row))] += 1);
+    let (mut start, mut large) = (0, vec![]);
+    for place in &mut places {
+        let count = std::mem::replace(place, start as u32) as usize;
+        if count > SMALL {
+            large.push(start..start + count);
+        }
+        start += count;
     }
+    let mut sorted = rows.clone();
+    for row in &*rows {
+        let place = &mut places[bucket(roughly(row))];
+        sorted[*place as usize] = *row;
+        *place += 1;
+    }
+    large.into_iter().for_each(|bucket| sorted[bucket].sort_unstable_by(order));
+    for end in 1..sorted.len() {
+        let (row, mut at) = (sorted[end], end);
+        while at > 0 && order(&row, &sorted[at - 1]).is_lt() {
+            (sorted[at], at) = (sorted[at - 1], at - 1);
+        }
+        sorted[at] = row;
+    }
+    *rows = sorted;
 }

@@ -69,11 +69,6 @@ impl Postings {
         self.rows.push(Posting { timestamp, change, ceiling, slot, previous, owner, id })
     }
 
-    #[inline]
-    pub fn get(&self, link: Link) -> &Posting {
-        &self.rows[link]
-    }
-
     /// The posting that `link` leads to, if it is the wallet's and came before `below`.
     #[inline]
     pub fn follow(&self, slot: Slot, link: Link, below: Link) -> Option<&Posting> {

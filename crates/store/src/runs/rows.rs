@@ -5,7 +5,7 @@
 //! that one is *nameless*: it has no identity, and a statement finds it in the decision with that
 //! timestamp and owner. A busy wallet's postings all have names, so its statements read nothing else.
 
-use std::hint::select_unpredictable;
+use std::hint::{black_box, select_unpredictable};
 use std::io;
 use std::ops::RangeInclusive;
 
@@ -50,7 +50,8 @@ impl PostingRow {
     #[inline]
     pub fn new(slot: Slot, position: Position, is_named: bool, sum: i64) -> Self {
         let [timestamp, owner, high, low] = position_row(position);
-        let kept = u64::from(is_named).wrapping_neg();
+        // The compiler would make a branch of it, which is as good as random.
+        let kept = black_box(u64::from(is_named).wrapping_neg());
         Self([slot.into(), timestamp, 1 & kept, owner & kept, high & kept, low & kept, unsign(sum)])
     }
 
@@ -62,6 +63,12 @@ impl PostingRow {
     #[inline]
     pub fn is_named(self) -> bool {
         self.0[2] != 0
+    }
+
+    /// All ones if it has no name, and else zero.
+    #[inline]
+    pub fn nameless_mask(self) -> u64 {
+        self.0[2].wrapping_sub(1)
     }
 
     /// Without a name it is the lowest of its timestamp.

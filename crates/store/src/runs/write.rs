@@ -16,7 +16,7 @@ use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
 use crate::codec;
 use crate::failure::ensure;
-use crate::memory::{IdentityHasher, Memtable, Posting};
+use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
 /// A wallet with more postings than this in one checkpoint has no nameless ones.
@@ -75,12 +75,14 @@ fn pair_digest(timestamp: Timestamp, change: i64) -> u64 {
 }
 
 impl Digests {
-    #[inline]
-    fn add_posting(&mut self, row: PostingRow, change: i64) {
+    /// Returns what it adds to the history.
+    #[inline(always)]
+    fn add_posting(&mut self, row: PostingRow, change: i64) -> u64 {
         let digest = posting_digest(row.slot() as Slot, row.position(), change);
         self.history = self.history.wrapping_add(digest);
-        let pair = pair_digest(row.position().timestamp, change) * u64::from(!row.is_named());
+        let pair = pair_digest(row.position().timestamp, change) & row.nameless_mask();
         self.unpaired = self.unpaired.wrapping_add(pair);
+        digest
     }
 
     #[inline]
@@ -192,11 +194,13 @@ pub fn from_memtable(
             for &(position, change, link) in postings {
                 let is_first = previous.replace(position.timestamp) != Some(position.timestamp);
                 let is_nameless = &mut is_nameless[link as usize];
-                *is_nameless &= is_first && postings.len() <= FEW_POSTINGS;
+                *is_nameless &= is_first & (postings.len() <= FEW_POSTINGS);
                 let row = PostingRow::new(slot, position, !*is_nameless, sum);
                 table.push(file, row.0, &[])?;
                 summary.newest = summary.newest.max(position.timestamp);
-                digests.add_posting(row, change);
+                let written = digests.add_posting(row, change);
+                let name = posting_digest(slot, position, change).wrapping_sub(written);
+                summary.names = summary.names.wrapping_add(name);
                 sum = sum.wrapping_sub(change);
             }
             Ok(())
@@ -205,16 +209,9 @@ pub fn from_memtable(
     let (mut timestamps, mut tail) = (Vec::with_capacity(own_postings.len()), vec![]);
     run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
         memtable.decisions.by_position().try_for_each(|(number, decision)| {
-            let nameless = own_postings[number].filter(|link| is_nameless[*link as usize]);
+            let has_nameless = own_postings[number].is_some_and(|link| is_nameless[link as usize]);
             let (row, position) =
-                (DecisionRow::new(&decision, nameless.is_some(), &mut tail), decision.position);
-            if let Some(&Posting { slot, change, .. }) =
-                nameless.map(|it| memtable.postings.get(it))
-            {
-                let blank = PostingRow::new(slot, position, false, 0).position();
-                let [with, without] = [position, blank].map(|it| posting_digest(slot, it, change));
-                summary.names = summary.names.wrapping_add(with.wrapping_sub(without));
-            }
+                (DecisionRow::new(&decision, has_nameless, &mut tail), decision.position);
             digests.add_decision(row, &tail, decision.digest());
             timestamps.push(position.timestamp);
             summary.decisions += 1;
