@@ -45,7 +45,6 @@ use table::Cursor;
 pub use union::Union;
 
 const FAN_IN: usize = 8;
-const _: () = assert!(FAN_IN.is_power_of_two(), "a merge is a knockout tournament");
 /// Merges of more than this have a thread of their own, so that small runs never pile up behind one.
 const SHORT_MERGE_BYTES_MAX: u64 = 1 << 30;
 
@@ -235,11 +234,17 @@ impl RunArchive {
     }
 
     /// The oldest neighbours that are due for merging, at a level that is not `busy`.
+    ///
+    /// Books fill at much the same pace, so they would all merge at once, and the log's syncs would
+    /// wait behind that. A book's first merge at each level takes up to seven runs more, by its
+    /// group, which puts the books out of step for good.
     pub fn next_merge(&self, busy: &[u8]) -> Option<Merge> {
-        let mut levels = self.runs.chunk_by(|a, b| a.summary.level == b.summary.level);
-        let due =
-            levels.find(|runs| runs.len() >= FAN_IN && !busy.contains(&runs[0].summary.level))?;
-        Some(Merge { folder: self.folder.clone(), group: self.group, runs: due[..FAN_IN].to_vec() })
+        let levels = self.runs.chunk_by(|a, b| a.summary.level == b.summary.level);
+        let mut due = levels.enumerate().filter_map(|(higher_levels, runs)| {
+            runs.get(..FAN_IN + if higher_levels == 0 { self.group as usize % FAN_IN } else { 0 })
+        });
+        let runs = due.find(|runs| !busy.contains(&runs[0].summary.level))?.to_vec();
+        Some(Merge { folder: self.folder.clone(), group: self.group, runs })
     }
 
     pub fn substitute(&mut self, merge: &Merge, merged: Run) {

@@ -19,6 +19,8 @@ use crate::failure::ensure;
 use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
+/// More than any merge has, and a power of two.
+const INPUTS_MAX: usize = (2 * FAN_IN).next_power_of_two();
 /// A wallet with more postings than this in one checkpoint has no nameless ones.
 const FEW_POSTINGS: usize = 4;
 
@@ -232,12 +234,13 @@ pub fn from_memtable(
 /// The same table of several runs, read as one.
 struct Inputs<'a, const N: usize> {
     runs: &'a [Arc<Run>],
-    cursors: Box<[Cursor<N>; FAN_IN]>,
+    /// With empty ones, up to a power of two.
+    cursors: Vec<Cursor<N>>,
     /// The first two numbers at each cursor, which nearly always decide the order alone.
-    prefixes: [u128; FAN_IN],
+    prefixes: [u128; INPUTS_MAX],
     /// A knockout tournament for the lowest row. Match n is between the winners of 2n and 2n + 1, and
-    /// from [`FAN_IN`] on those are the inputs. A new row has only to play its input's old opponents.
-    losers: [usize; FAN_IN],
+    /// the last are between the inputs. A new row has only to play its input's old opponents.
+    losers: [usize; INPUTS_MAX],
     winner: usize,
 }
 
@@ -249,12 +252,13 @@ fn prefix<const N: usize>(cursor: &Cursor<N>) -> u128 {
 
 impl<'a, const N: usize> Inputs<'a, N> {
     fn new(runs: &'a [Arc<Run>], table: Table<N>) -> io::Result<Self> {
-        let cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
-        let cursors: Box<[_; FAN_IN]> = cursors.try_into().ok().expect("a merge has so many runs");
-        let prefixes = cursors.each_ref().map(prefix);
-        let mut inputs = Self { runs, cursors, prefixes, losers: [0; FAN_IN], winner: 0 };
-        let mut winners: [_; 2 * FAN_IN] = std::array::from_fn(|place| place % FAN_IN);
-        for game in (1..FAN_IN).rev() {
+        let mut cursors = runs.iter().map(|run| run.scan(table)).collect::<io::Result<Vec<_>>>()?;
+        let (count, mut prefixes) = (runs.len().next_power_of_two(), [0; INPUTS_MAX]);
+        cursors.resize_with(count, || Cursor::new(None));
+        (0..count).for_each(|input| prefixes[input] = prefix(&cursors[input]));
+        let mut inputs = Self { runs, cursors, prefixes, losers: [0; INPUTS_MAX], winner: 0 };
+        let mut winners: Vec<_> = (0..2 * count).map(|place| place % count).collect();
+        for game in (1..count).rev() {
             (winners[game], inputs.losers[game]) =
                 inputs.play(winners[2 * game], winners[2 * game + 1]);
         }
@@ -265,7 +269,7 @@ impl<'a, const N: usize> Inputs<'a, N> {
     /// Returns the winner and the loser.
     #[inline(always)]
     fn play(&self, a: usize, b: usize) -> (usize, usize) {
-        let (a, b) = (a % FAN_IN, b % FAN_IN);
+        let (a, b) = (a % INPUTS_MAX, b % INPUTS_MAX);
         let mut a_wins = self.prefixes[a] < self.prefixes[b];
         if self.prefixes[a] == self.prefixes[b] {
             let (a, b) = (self.cursors[a].numbers(), self.cursors[b].numbers());
@@ -277,18 +281,19 @@ impl<'a, const N: usize> Inputs<'a, N> {
     /// It has no row only if none has.
     #[inline]
     fn lowest(&self) -> &Cursor<N> {
-        &self.cursors[self.winner % FAN_IN]
+        &self.cursors[self.winner]
     }
 
     /// Passes the lowest row, and returns the cursor that had it.
     #[inline(always)]
     fn advance(&mut self) -> io::Result<&Cursor<N>> {
-        let input = self.winner % FAN_IN;
+        let input = self.winner % INPUTS_MAX;
         self.cursors[input].advance(self.runs[input].source())?;
         self.prefixes[input] = prefix(&self.cursors[input]);
-        let mut winner = input;
-        for game in (0..FAN_IN.ilog2()).map(|round| (FAN_IN + input) >> (round + 1)) {
+        let (mut winner, mut game) = (input, (self.cursors.len() + input) / 2 % INPUTS_MAX);
+        while game > 0 {
             (winner, self.losers[game]) = self.play(winner, self.losers[game]);
+            game /= 2;
         }
         self.winner = winner;
         Ok(&self.cursors[input])

@@ -107,6 +107,26 @@ fn merges_leave_a_run_for_each_unit_of_the_checkpoint_count_in_base_eight() {
     model.check_all(&Node::open(folder.path()).1);
 }
 
+#[test]
+fn books_that_fill_at_the_same_pace_merge_one_at_a_time() {
+    let folder = create();
+    let (node, _) = Node::open(folder.path());
+    let start = |group| (node.store.disk().reset(group), Model::new(group.into()));
+    let mut books: Vec<_> = (16..24).map(start).collect();
+    for number in 1..=24u64 {
+        for (book, model) in &mut books {
+            model.write(Some(book), 30);
+            save(book, number);
+        }
+        wait_until("one more merge ends", || node.store.stats().merges >= number.saturating_sub(7));
+        assert_eq!(node.store.stats().merges, number.saturating_sub(7));
+    }
+    for (book, model) in &books {
+        assert!(saved(book).is_some() && book.saved_history() == model.history());
+        model.check_all(book);
+    }
+}
+
 /// A confirmed payment between the wallets in two slots, whose ids are 24 times those.
 fn pay(book: &mut Book, slots: [Slot; 2], amount: i64, nanos: i64, id: u128) -> Position {
     let legs = [(slots[0], -amount), (slots[1], amount)];

@@ -10,7 +10,8 @@ use meridian_engine::{Book as _, LogBatch, LogWrite, ReplicaState, Stored};
 use meridian_model::{GroupId, NodeId};
 use meridian_store::{Book, Label, Log, OpenError, Options, Store};
 
-pub const GROUP: GroupId = 5;
+/// Its first merge at each level takes eight runs, like the later ones.
+pub const GROUP: GroupId = 8;
 pub const SOURCE: NodeId = 7;
 /// Enough for 1,500 transfers.
 pub const FILTER_BYTES: u64 = 4_096;
