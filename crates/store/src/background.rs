@@ -1,7 +1,7 @@
 //! Threads for the work that a lane must never wait for.
 //!
 //! Each kind of work has threads of its own, so that a long merge delays no checkpoint. The queues
-//! are bounded by their callers: a book has at most one checkpoint, and one merge a level, under way,
+//! are bounded by their callers: a book has at most one checkpoint, one union, and one merge a level, under way,
 //! and a lane lets only so many reads wait.
 //!
 //! On a host without threads the same jobs wait in the same queues, until [`Workers::step`] runs one.
@@ -124,6 +124,7 @@ pub struct Background {
     pub checkpoints: Workers,
     pub short_merges: Workers,
     pub long_merges: Workers,
+    pub unions: Workers,
     /// Reads what a lane is about to, and mostly waits for the disk.
     pub reads: Workers,
     /// Frees memory, and lets go of runs.
@@ -142,6 +143,8 @@ impl Background {
             checkpoints: start("store-save", 4, 3)?,
             short_merges: start("store-merge", 2, 10)?,
             long_merges: start("store-merge", 1, 10)?,
+            // New transfers are slow until it is done.
+            unions: start("store-union", 2, 3)?,
             reads: start("store-read", 8, 0)?,
             disposal: start("store-dispose", 1, 3)?,
             // Not lowered: the log's upkeep takes locks that the log's writer needs.
@@ -149,17 +152,13 @@ impl Background {
         })
     }
 
-    pub fn merges(&self, is_long: bool) -> &Workers {
-        if is_long { &self.long_merges } else { &self.short_merges }
-    }
-
     pub fn dispose(&self, garbage: impl Send + 'static) {
         self.disposal.run(move || drop(garbage));
     }
 
     pub fn close(&self) {
-        let Self { checkpoints, short_merges, long_merges, reads, disposal, upkeep } = self;
-        for workers in [checkpoints, short_merges, long_merges, reads, upkeep, disposal] {
+        let Self { checkpoints, short_merges, long_merges, unions, reads, disposal, upkeep } = self;
+        for workers in [checkpoints, short_merges, long_merges, unions, reads, upkeep, disposal] {
             workers.close();
         }
     }

@@ -28,13 +28,20 @@ pub enum Job {
     ShortMerge,
     /// Or the deletion of what was in quarantine.
     LongMerge,
+    Union,
     Read,
     Disposal,
 }
 
 impl Job {
-    pub const ALL: [Self; 5] =
-        [Self::Checkpoint, Self::ShortMerge, Self::LongMerge, Self::Read, Self::Disposal];
+    pub const ALL: [Self; 6] = [
+        Self::Checkpoint,
+        Self::ShortMerge,
+        Self::LongMerge,
+        Self::Union,
+        Self::Read,
+        Self::Disposal,
+    ];
 }
 
 /// Work that never ends.
@@ -122,6 +129,7 @@ impl Store {
             Job::Checkpoint => &background.checkpoints,
             Job::ShortMerge => &background.short_merges,
             Job::LongMerge => &background.long_merges,
+            Job::Union => &background.unions,
             Job::Read => &background.reads,
             Job::Disposal => &background.disposal,
         }

@@ -45,7 +45,7 @@ impl World {
     /// The step is taken at the end of the time that it would need.
     fn schedule_step(&mut self, node: NodeId, step: StoreStep, from: Timestamp) {
         let most = match step {
-            StoreStep::Job(Job::Checkpoint) => self.shape.checkpoint_delay,
+            StoreStep::Job(Job::Checkpoint | Job::Union) => self.shape.checkpoint_delay,
             StoreStep::Job(Job::ShortMerge | Job::LongMerge) => self.shape.checkpoint_delay * 4,
             StoreStep::Job(Job::Read) => self.shape.sync_delay,
             StoreStep::Job(Job::Disposal) | StoreStep::Chore(_) => millis(5),

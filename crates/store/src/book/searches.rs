@@ -15,11 +15,18 @@ use super::{Services, Shelf};
 use crate::cache::Patience::{CacheOnly, Wait};
 use crate::runs::{Finding, Probe, RunArchive, Sifter};
 
-/// So that the first of a long queue need not wait for the last.
-const BATCH_MAX: usize = 256;
-/// A new union would end the reads of the runs' own filters. It saves reads of the old union only if
-/// there is more room for its sieve by now, so those count for this much less.
-const UNION_READ_DIVISOR: u64 = 16;
+/// A batch goes by the editions and sieves of its start.
+const BATCH_MAX: usize = 128;
+/// More would gain little, and the log's syncs and the making of unions would queue behind them.
+const READS_AT_ONCE: usize = 48;
+
+/// What a search adds to its book's debt, by how much of it a new union would save. That saves reads of
+/// the old one only if there is more room for its sieve by now. A search of many runs means that the book has only
+/// just come to lead, and until it has a union the device cannot keep up.
+fn debt_of(probes: &[Probe]) -> u64 {
+    let runs = probes.iter().filter(|probe| !probe.is_of_union).count() as u64;
+    (probes.len() as u64 - runs) + 16 * runs + 256 * runs.saturating_sub(2)
+}
 
 struct Search {
     shelf: Arc<Shelf>,
@@ -68,31 +75,28 @@ impl Worker {
             batch.sort_by_key(|search| search.shelf.group);
             let by_book = batch.chunk_by(|a, b| Arc::ptr_eq(&a.shelf, &b.shelf));
             let books: Vec<_> = by_book.map(|it| (it, it[0].shelf.edition().archive)).collect();
-            let mut waiting = Vec::new();
+            let (mut waiting, mut under_way) = (Vec::new(), 0);
             for (searches, archive) in &books {
-                let (mut sifter, mut reads, mut union_reads) = (Sifter::default(), 0, 0);
+                let (mut sifter, mut debt) = (Sifter::default(), 0);
                 for search in *searches {
                     let Some(mut probes) = archive.probes(search.identity, &mut sifter) else {
                         search.go_through(archive);
                         continue;
                     };
-                    reads += probes.len() as u64;
-                    union_reads += probes.iter().filter(|probe| probe.is_of_union).count() as u64;
+                    self.0.counters.filter_reads.add(probes.len() as u64);
+                    debt += debt_of(&probes);
                     // A line that is not cached is on its way from now on.
                     probes.retain(|probe| !matches!(probe.may_hold(CacheOnly), Ok(false)));
+                    under_way += probes.len();
                     waiting.push((search, archive, probes));
+                    if under_way >= READS_AT_ONCE {
+                        under_way = 0;
+                        waiting.drain(..).for_each(|it| it.0.await_probes(it.1, &it.2));
+                    }
                 }
-                self.0.counters.filter_reads.add(reads);
-                let debt = (reads - union_reads) * UNION_READ_DIVISOR + union_reads;
                 searches[0].shelf.note_reads(debt, archive);
             }
-            for (search, archive, probes) in waiting {
-                let rules_out = |probe: &Probe| matches!(probe.may_hold(Wait), Ok(false));
-                match probes.iter().all(rules_out) {
-                    true => search.end(archive, Ok(None)),
-                    false => search.go_through(archive),
-                }
-            }
+            waiting.into_iter().for_each(|it| it.0.await_probes(it.1, &it.2));
         }
     }
 
@@ -104,6 +108,13 @@ impl Worker {
 }
 
 impl Search {
+    fn await_probes(self: &Arc<Self>, archive: &RunArchive, probes: &[Probe]) {
+        match probes.iter().all(|probe| matches!(probe.may_hold(Wait), Ok(false))) {
+            true => self.end(archive, Ok(None)),
+            false => self.go_through(archive),
+        }
+    }
+
     /// The long way, for a repeat or a filter's rare mistake. Its reads come one after another, so it
     /// has a thread to itself. It also meets any damage again, and reports it.
     fn go_through(self: &Arc<Self>, archive: &RunArchive) {

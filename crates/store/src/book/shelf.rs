@@ -234,7 +234,7 @@ impl Shelf {
         };
         if self.debt.lock().take_if(is_due).is_some() {
             let shelf = self.clone();
-            self.services.background.merges(archive.is_union_long()).run(move || shelf.unite());
+            self.services.background.unions.run(move || shelf.unite());
         }
     }
 
@@ -258,8 +258,11 @@ impl Shelf {
         let archive = self.edition().archive;
         while let Some(merge) = archive.next_merge(&merging) {
             merging.push(merge.level());
+            let background = &self.services.background;
+            let workers =
+                if merge.is_long() { &background.long_merges } else { &background.short_merges };
             let shelf = self.clone();
-            self.services.background.merges(merge.is_long()).run(move || {
+            workers.run(move || {
                 shelf.finish(merge.write().and_then(|merged| {
                     shelf.amend(|edition| edition.archive.substitute(&merge, merged))?;
                     shelf.services.counters.merges.add(1);

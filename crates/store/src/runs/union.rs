@@ -7,15 +7,12 @@
 use std::io;
 use std::sync::Arc;
 
+use super::RunArchive;
 use super::file::RunFile;
 use super::filter::{self, Filter};
 use super::run::IDENTITIES;
 use super::sieve::Share;
-use super::{RunArchive, SHORT_MERGE_BYTES_MAX};
 use crate::cache::Patience;
-
-/// About what a run's table of identities takes for each.
-const IDENTITY_BYTES: u64 = 8;
 
 pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs.
@@ -26,10 +23,6 @@ pub struct Union {
 }
 
 impl RunArchive {
-    pub fn is_union_long(&self) -> bool {
-        self.decisions() > SHORT_MERGE_BYTES_MAX / IDENTITY_BYTES
-    }
-
     /// Makes the union of these runs, and hands it to `publish`. Only then does it get the memory of
     /// the sieves that it replaces, so that no new transfer meanwhile needs more than one read.
     pub fn unite(&self, publish: impl FnOnce(Arc<Union>)) -> io::Result<()> {
