@@ -144,6 +144,8 @@ pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
 /// What a call is charged for its task and its two buffers.
 pub const CALL_BYTES: usize = 20 * KIB;
+/// The same for an ordinary transfer or read that needs neither: its stream, request and answer.
+pub const SHORT_CALL_BYTES: usize = 4 * KIB;
 /// Enough for a stream at full rate across an ocean. It is also the most that one connection can
 /// leave unread in HTTP/2.
 pub const WINDOW_BYTES: usize = 16 * MIB;

@@ -1,13 +1,16 @@
 //! The bytes of one call, both ways. They are charged to its connection for as long as they are
 //! kept, and a message that is begun must be finished in time.
 
-use std::pin::Pin;
+use std::future::poll_fn;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::{Body, Frame, Incoming};
+use h2::RecvStream;
+use h2::server::SendResponse;
+use hyper::Response;
+use hyper::body::{Body, Frame};
 use meridian_api::{MESSAGE_BYTES_MAX, status_of};
 use meridian_model::Refusal;
 use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME};
@@ -17,7 +20,7 @@ use tonic::Status;
 use crate::port::{Charge, Place};
 
 /// A flag, and the length of the message that follows.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 /// What HTTP/2 keeps for each piece of an answer, however small.
 const PIECE_BYTES: usize = 256;
 
@@ -49,6 +52,50 @@ impl Framing {
                 (self.seen, self.finished) = (0, self.finished + 1);
             }
         }
+    }
+}
+
+/// What a caller sends in one call.
+pub struct Incoming {
+    stream: RecvStream,
+    /// It has been taken from the stream, and not yet from here.
+    ahead: Bytes,
+}
+
+impl Incoming {
+    pub fn new(stream: RecvStream) -> Self {
+        Self { stream, ahead: Bytes::new() }
+    }
+
+    /// All of it, if it has all come and is no longer than this. It can still be read afterwards.
+    pub fn whole(&mut self, most: usize) -> Option<&[u8]> {
+        let context = &mut Context::from_waker(Waker::noop());
+        while self.ahead.len() <= most && !self.stream.is_end_stream() {
+            // An error is there again for the next reader.
+            let Poll::Ready(Some(Ok(piece))) = self.poll_stream(context) else { return None };
+            match self.ahead.is_empty() {
+                true => self.ahead = piece,
+                false if piece.is_empty() => {}
+                false => self.ahead = [&self.ahead[..], &piece].concat().into(),
+            }
+        }
+        Some(&self.ahead[..]).filter(|all| all.len() <= most)
+    }
+
+    fn poll_piece(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        match self.ahead.is_empty() {
+            true => self.poll_stream(context),
+            false => Poll::Ready(Some(Ok(std::mem::take(&mut self.ahead)))),
+        }
+    }
+
+    fn poll_stream(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
+        let piece = ready!(self.stream.poll_data(context));
+        if let Some(Ok(piece)) = &piece {
+            // It fails only for more than has been received.
+            let _ = self.stream.flow_control().release_capacity(piece.len());
+        }
+        Poll::Ready(piece)
     }
 }
 
@@ -102,10 +149,8 @@ impl Inbound {
         if let Some(mut body) = self.body.take().filter(|_| limit != Limit::MessageTime) {
             let (place, charge) = (self.place.clone(), self.place.charge(CALL_BYTES));
             tokio::spawn(tokio::time::timeout(MESSAGE_TIME, async move {
-                while let Some(Ok(frame)) = body.frame().await {
-                    place.account(|usage| {
-                        usage.reached_a_call(frame.data_ref().map_or(0, Bytes::len))
-                    });
+                while let Some(Ok(piece)) = poll_fn(|context| body.poll_piece(context)).await {
+                    place.account(|usage| usage.reached_a_call(piece.len()));
                 }
                 drop(charge);
             }));
@@ -127,9 +172,9 @@ impl Body for Inbound {
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
         let Some(body) = &mut self.body else { return Poll::Ready(None) };
-        let polled = Pin::new(body).poll_frame(context);
+        let polled = body.poll_piece(context);
         let kept = match &polled {
-            Poll::Ready(Some(Ok(frame))) => frame.data_ref().map_or(Ok(()), |it| self.take_in(it)),
+            Poll::Ready(Some(Ok(piece))) => self.take_in(piece),
             _ => {
                 self.place.account(|usage| usage.call_is_drained());
                 let is_overdue = polled.is_pending() && self.is_overdue(context);
@@ -137,49 +182,72 @@ impl Body for Inbound {
             }
         };
         match kept {
-            Ok(()) => polled.map_err(Into::into),
+            Ok(()) => polled.map_ok(Frame::data).map_err(Into::into),
             Err(limit) => Poll::Ready(Some(Err(self.refuse(limit).into()))),
         }
     }
 }
 
+/// The way back for one call.
 pub struct Outbound {
-    body: tonic::body::Body,
-    /// `None` for a call that was never let in.
-    call: Option<Answering>,
-}
-
-struct Answering {
     place: Arc<Place>,
     is_stream: bool,
-    /// It has given a piece and has not been asked for the next, so its own messages are not read.
+    /// It has a piece that the caller has no room for, so its own messages are not read.
     is_stalled: bool,
     /// The encoder's buffer keeps the size of the largest piece.
     buffer: Charge,
-    _charges: Box<dyn Send>,
 }
 
 impl Outbound {
-    pub fn unmetered(body: tonic::body::Body) -> Self {
-        Self { body, call: None }
+    pub fn new(place: Arc<Place>, is_stream: bool) -> Self {
+        Self { buffer: place.charge(0), place, is_stream, is_stalled: false }
     }
 
-    /// `charges` are kept until the call has ended.
-    pub fn new(
-        body: tonic::body::Body,
-        place: Arc<Place>,
-        is_stream: bool,
-        charges: impl Send + 'static,
-    ) -> Self {
-        let (buffer, _charges) = (place.charge(0), Box::new(charges));
-        Self {
-            body,
-            call: Some(Answering { place, is_stream, is_stalled: false, buffer, _charges }),
+    /// Sends the response as fast as the caller takes it, and drops it if the caller cancels.
+    pub async fn send(
+        mut self,
+        response: impl Future<Output = Response<tonic::body::Body>>,
+        mut respond: SendResponse<Bytes>,
+    ) -> Result<(), h2::Error> {
+        let (head, body) = tokio::select! {
+            biased;
+            response = response => response.into_parts(),
+            reason = poll_fn(|context| respond.poll_reset(context)) => return Err(reason?.into()),
+        };
+        let (is_all, mut body) = (body.is_end_stream(), pin!(body));
+        let mut stream = respond.send_response(Response::from_parts(head, ()), is_all)?;
+        if is_all {
+            return Ok(());
+        }
+        loop {
+            let next = poll_fn(|context| match stream.poll_reset(context)? {
+                Poll::Ready(reason) => Poll::Ready(Err(h2::Error::from(reason))),
+                Poll::Pending => body.as_mut().poll_frame(context).map(Ok),
+            });
+            let piece = match next.await?.map(|frame| frame.map(Frame::into_data)) {
+                Some(Ok(Ok(piece))) => self.charged(piece),
+                Some(Ok(Err(trailers))) => {
+                    stream.reserve_capacity(0);
+                    return stream.send_trailers(trailers.into_trailers().unwrap_or_default());
+                }
+                Some(Err(_)) => {
+                    stream.send_reset(h2::Reason::INTERNAL_ERROR);
+                    return Ok(());
+                }
+                None => return stream.send_data(Bytes::new(), true),
+            };
+            // Room that is reserved is kept from the connection's other calls, so a byte must do.
+            stream.reserve_capacity(1);
+            while stream.capacity() == 0 {
+                self.set_stalled(true);
+                let room = poll_fn(|context| stream.poll_capacity(context)).await;
+                room.ok_or(h2::Reason::CANCEL)??;
+            }
+            self.set_stalled(false);
+            stream.send_data(piece, false)?;
         }
     }
-}
 
-impl Answering {
     fn set_stalled(&mut self, is_stalled: bool) {
         if self.is_stream && std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
             self.place.account(|usage| match is_stalled {
@@ -189,47 +257,30 @@ impl Answering {
         }
     }
 
-    /// HTTP/2 drops a piece when it has been sent, which may be long after its call has ended.
     fn charged(&mut self, bytes: Bytes) -> Bytes {
-        struct Piece(Bytes, #[expect(dead_code, reason = "it acts when dropped")] Charge);
-        impl AsRef<[u8]> for Piece {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
-        self.set_stalled(true);
         self.buffer.set(self.buffer.bytes().max(bytes.len()));
         // The last piece of a call keeps the encoder's whole buffer alive.
         let least = if self.is_stream { PIECE_BYTES } else { CALL_BYTES / 2 };
         let charge = self.place.charge(least + bytes.len());
-        Bytes::from_owner(Piece(bytes, charge))
+        charged(bytes, charge)
     }
 }
 
-impl Drop for Answering {
+impl Drop for Outbound {
     fn drop(&mut self) {
         self.set_stalled(false);
     }
 }
 
-impl Body for Outbound {
-    type Data = Bytes;
-    type Error = Status;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-    ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let Self { body, call } = &mut *self;
-        let Some(call) = call else { return Pin::new(body).poll_frame(context) };
-        call.set_stalled(false);
-        let frame = ready!(Pin::new(body).poll_frame(context));
-        Poll::Ready(frame.map(|frame| Ok(frame?.map_data(|bytes| call.charged(bytes)))))
+/// HTTP/2 drops a piece when it has been sent, which may be long after its call has ended.
+pub fn charged(bytes: impl AsRef<[u8]> + Send + 'static, charge: Charge) -> Bytes {
+    struct Piece<B>(B, #[expect(dead_code, reason = "it acts when dropped")] Charge);
+    impl<B: AsRef<[u8]>> AsRef<[u8]> for Piece<B> {
+        fn as_ref(&self) -> &[u8] {
+            self.0.as_ref()
+        }
     }
-
-    fn is_end_stream(&self) -> bool {
-        self.body.is_end_stream()
-    }
+    Bytes::from_owner(Piece(bytes, charge))
 }
 
 #[test]

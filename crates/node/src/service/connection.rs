@@ -7,15 +7,17 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::FutureExt;
-use hyper_util::rt::{TokioIo, TokioTimer};
 use meridian_model::limits::{CALLS_PER_CONNECTION, FRAME_BYTES, Limit, WINDOW_BYTES};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
+use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::meters::Queues;
 use crate::port::{self, Accepted, Connection, Place, Socket};
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
+/// All the headers of one call.
+const HEADERS_BYTES_MAX: u32 = 16 << 10;
 
 /// Serves it on this thread while it is a stranger, and then hands it to its own.
 pub async fn serve(api: Arc<Api>, socket: Socket, accepted: Accepted) {
@@ -42,21 +44,10 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
         limit = &mut closed => anyhow::bail!(limit),
     };
     let mut wire = Wire { connection, is_between_frames: false };
-    let (queues, own) = (Arc::new(Queues::default()), place.clone());
-    let service = hyper::service::service_fn(move |request| api.call(&own, &queues, request));
-    let mut http = hyper::server::conn::http2::Builder::new(Spawner(place.clone()));
-    http.timer(TokioTimer::new())
-        .auto_date_header(false)
-        .initial_stream_window_size(WINDOW_BYTES as u32)
-        .initial_connection_window_size(WINDOW_BYTES as u32)
-        .max_frame_size(FRAME_BYTES as u32)
-        .max_concurrent_streams(CALLS_PER_CONNECTION)
-        .keep_alive_interval(KEEP_ALIVE)
-        .keep_alive_timeout(KEEP_ALIVE);
     let limit = tokio::select! {
         biased;
         limit = closed => limit,
-        ended = Box::pin(http.serve_connection(TokioIo::new(&mut wire), service)) => return Ok(ended?),
+        ended = Box::pin(take_calls(&api, &mut wire, place)) => return ended,
     };
     // One try only: a caller that does not read must not keep its descriptor.
     if wire.is_between_frames {
@@ -65,6 +56,35 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
             .now_or_never();
     }
     anyhow::bail!(limit)
+}
+
+async fn take_calls(api: &Api, wire: &mut Wire, place: &Arc<Place>) -> anyhow::Result<()> {
+    let mut http = h2::server::Builder::new()
+        .initial_window_size(WINDOW_BYTES as u32)
+        .initial_connection_window_size(WINDOW_BYTES as u32)
+        .max_frame_size(FRAME_BYTES as u32)
+        .max_header_list_size(HEADERS_BYTES_MAX)
+        .max_concurrent_streams(CALLS_PER_CONNECTION)
+        .handshake(wire)
+        .await?;
+    let (queues, mut pings) = (Arc::new(Queues::default()), http.ping_pong().expect("it is new"));
+    let calls = async {
+        while let Some((request, respond)) = http.accept().await.transpose()? {
+            api.call(place, &queues, request, respond);
+        }
+        Ok(())
+    };
+    let is_alive = async {
+        loop {
+            sleep(KEEP_ALIVE).await;
+            timeout(KEEP_ALIVE, pings.ping(h2::Ping::opaque())).await??;
+        }
+    };
+    tokio::select! {
+        biased;
+        ended = calls => ended,
+        ended = is_alive => ended,
+    }
 }
 
 /// HTTP/2's GOAWAY frame with the code ENHANCE_YOUR_CALM, and the limit as its text. It names the
@@ -76,19 +96,6 @@ fn go_away(limit: Limit) -> Vec<u8> {
     let length = (8 + text.len() as u32).to_be_bytes();
     let (last_stream, code) = (i32::MAX.to_be_bytes(), ENHANCE_YOUR_CALM.to_be_bytes());
     [&length[1..], &[GOAWAY, 0, 0, 0, 0, 0], &last_stream, &code, text.as_bytes()].concat()
-}
-
-/// Calls run on their connection's thread, even those that come before it has moved there.
-#[derive(Clone)]
-struct Spawner(Arc<Place>);
-
-impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Spawner {
-    fn execute(&self, call: F) {
-        match self.0.home() {
-            Some(home) => home.spawn(call),
-            None => tokio::spawn(call),
-        };
-    }
 }
 
 /// Notes whether a frame of our own could follow what HTTP/2 has written.

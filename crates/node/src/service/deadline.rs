@@ -1,11 +1,11 @@
 //! The deadline of a call of one request.
 
-use tonic::metadata::MetadataMap;
+use hyper::HeaderMap;
 
 /// gRPC's own deadline, in milliseconds as in a batch: zero if there is none.
-pub fn millis_left(metadata: &MetadataMap) -> u32 {
+pub fn millis_left(headers: &HeaderMap) -> u32 {
     let parse = || {
-        let text = metadata.get("grpc-timeout")?.to_str().ok()?;
+        let text = headers.get("grpc-timeout")?.to_str().ok()?;
         let (count, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
         let count = u64::from(count.parse::<u32>().ok()?);
         Some(match unit {
@@ -28,9 +28,9 @@ mod tests {
     #[test]
     fn a_calls_deadline_is_read_in_any_unit() {
         let left = |text: &str| {
-            let mut metadata = MetadataMap::new();
-            metadata.insert("grpc-timeout", text.parse().unwrap());
-            millis_left(&metadata)
+            let mut headers = HeaderMap::new();
+            headers.insert("grpc-timeout", text.parse().unwrap());
+            millis_left(&headers)
         };
         assert_eq!(["2S", "1500u", "0n", "99999999H", "", "5x"].map(left), [2_000, 2, 1, !0, 0, 0]);
     }

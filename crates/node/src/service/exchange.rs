@@ -53,13 +53,13 @@ pub struct Exchange {
     pause: Option<Pin<Box<Sleep>>>,
 }
 
-struct Replies {
-    outlet: Outlet,
-    receiver: mpsc::UnboundedReceiver<Tagged>,
+pub struct Replies {
+    pub outlet: Outlet,
+    pub receiver: mpsc::UnboundedReceiver<Tagged>,
 }
 
 impl Replies {
-    fn new() -> Self {
+    pub fn new() -> Self {
         static OUTLETS: AtomicU64 = AtomicU64::new(0);
         let (replies, receiver) = mpsc::unbounded_channel();
         Self { outlet: Outlet { id: OUTLETS.fetch_add(1, Relaxed), replies }, receiver }
@@ -77,10 +77,10 @@ struct WideReads {
 
 /// Requests for one lane that will be submitted together.
 #[derive(Clone, Default)]
-struct Pile {
-    tags: Vec<u64>,
-    requests: Vec<Request>,
-    millis_left: Vec<u32>,
+pub struct Pile {
+    pub tags: Vec<u64>,
+    pub requests: Vec<Request>,
+    pub millis_left: Vec<u32>,
     weight: usize,
 }
 

@@ -1,4 +1,5 @@
-//! The `Ledger` service. Calls of one request go straight to a lane.
+//! The `Ledger` service. Calls of one request go straight to a lane, unless they have taken the
+//! [short way](super::unary) before they got here.
 
 use std::sync::Arc;
 
@@ -40,6 +41,21 @@ pub fn failure(reply: Reply) -> Status {
     }
 }
 
+pub fn transfer_reply(reply: Reply) -> Result<pb::TransferReply, Status> {
+    match reply {
+        Reply::Transfer(outcome) => Ok(outcome.into()),
+        Reply::Conflict => Ok(pb::TransferReply::CONFLICT),
+        other => Err(failure(other)),
+    }
+}
+
+pub fn balances_reply(reply: Reply) -> Result<pb::BalancesReply, Status> {
+    match reply {
+        Reply::Balances { timestamp, balances } => Ok(pb::BalancesReply::new(timestamp, balances)),
+        other => Err(failure(other)),
+    }
+}
+
 #[tonic::async_trait]
 impl pb::ledger_server::Ledger for Ledger {
     type ExchangeStream = Exchange;
@@ -48,7 +64,7 @@ impl pb::ledger_server::Ledger for Ledger {
     type AuditStream = Parts<pb::AuditPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
-        match caller(&call).ask_within(Request::Now, millis_left(call.metadata())).await {
+        match caller(&call).ask_within(Request::Now, millis_left(call.metadata().as_ref())).await {
             Reply::Now(interval) => Ok(Response::new(interval.into())),
             other => Err(failure(other)),
         }
@@ -76,17 +92,13 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
         require(&call, Role::Payer)?;
-        let left = millis_left(call.metadata());
-        match caller(&call).ask_within(Request::Transfer(call.into_inner().try_into()?), left).await
-        {
-            Reply::Transfer(outcome) => Ok(Response::new(outcome.into())),
-            Reply::Conflict => Ok(Response::new(pb::TransferReply::CONFLICT)),
-            other => Err(failure(other)),
-        }
+        let left = millis_left(call.metadata().as_ref());
+        let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
+        transfer_reply(caller.ask_within(request, left).await).map(Response::new)
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        let left = millis_left(call.metadata());
+        let left = millis_left(call.metadata().as_ref());
         match caller(&call).ask_within(Request::Lookup(call.into_inner().try_into()?), left).await {
             Reply::Lookup(found) => Ok(Response::new(found.into())),
             other => Err(failure(other)),
@@ -94,13 +106,9 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
-        let left = millis_left(call.metadata());
-        match caller(&call).ask_within(call.into_inner().try_into()?, left).await {
-            Reply::Balances { timestamp, balances } => {
-                Ok(Response::new(pb::BalancesReply::new(timestamp, balances)))
-            }
-            other => Err(failure(other)),
-        }
+        let left = millis_left(call.metadata().as_ref());
+        let reply = caller(&call).ask_within(call.into_inner().try_into()?, left).await;
+        balances_reply(reply).map(Response::new)
     }
 
     async fn exchange(&self, call: Call<Streaming<pb::Batch>>) -> Answer<Exchange> {

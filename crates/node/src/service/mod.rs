@@ -17,13 +17,14 @@ mod meters;
 mod open;
 mod readers;
 mod totals;
+mod unary;
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Either, ready};
-use hyper::body::Incoming;
+use bytes::Bytes;
+use h2::RecvStream;
+use h2::server::SendResponse;
 use hyper::service::Service;
 use hyper::{Request, Response};
 use hyper_util::service::TowerToHyperService;
@@ -32,7 +33,7 @@ use meridian_api::pb::ledger_server::{self, LedgerServer};
 use meridian_api::{DESCRIPTORS, MESSAGE_BYTES_MAX, status_of};
 use meridian_cluster::Role;
 use meridian_model::Refusal;
-use meridian_model::limits::{CALL_BYTES, Limit};
+use meridian_model::limits::{CALL_BYTES, Limit, SHORT_CALL_BYTES};
 use rustls::ServerConfig;
 use tokio::runtime::Handle;
 use tonic::Status;
@@ -41,8 +42,9 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 pub use access::Access;
-use bodies::{Inbound, Outbound};
+use bodies::{Inbound, Incoming, Outbound};
 use meters::{Caller, Meters, Queues};
+use unary::{Desk, Method, Waiting};
 
 use crate::Node;
 use crate::pace::spawn_runtime;
@@ -50,6 +52,9 @@ use crate::port::{self, Place};
 
 /// Decoding a request and encoding its answer is about a third of the work that a lane does for it.
 pub const LANES_PER_API_THREAD: usize = 3;
+/// A unary call costs its thread more than its lane. So a crowd of callers gets a further thread for
+/// each so many connections, up to one for each lane.
+const CONNECTIONS_PER_THREAD: usize = 64;
 const HEALTH_PERIOD: Duration = Duration::from_millis(500);
 /// The calls in which the client sends any number of messages.
 const STREAMS: [&str; 2] = ["/Exchange", "/ServerReflectionInfo"];
@@ -62,7 +67,7 @@ struct Api {
     routes: TowerToHyperService<Routes>,
     meters: Arc<Meters>,
     /// Each connection has a clone of its thread's handle, so the count is the thread's load.
-    payers_threads: Vec<Arc<Handle>>,
+    payers_threads: Vec<(Arc<Handle>, Desk)>,
     auditors_thread: Arc<Handle>,
 }
 
@@ -76,8 +81,11 @@ pub fn start(
         let period = node.lanes.period.clone();
         spawn_runtime(name, move || period.get().client_pace())
     };
-    let payers = (0..node.lanes.count().div_ceil(LANES_PER_API_THREAD))
-        .map(|number| paced(format!("api-{number}")).map(Arc::new));
+    let payers = (0..node.lanes.count()).map(|number| {
+        let thread = paced(format!("api-{number}"))?;
+        let desk = Desk::open(&thread, node.lanes.clone());
+        anyhow::Ok((Arc::new(thread), desk))
+    });
     let (payers_threads, auditors) =
         (payers.collect::<Result<_, _>>()?, paced("api-audit".into())?);
     let _context = acceptor.enter();
@@ -117,43 +125,54 @@ impl Api {
         &self,
         place: &Arc<Place>,
         queues: &Arc<Queues>,
-        request: Request<Incoming>,
-    ) -> impl Future<Output = Result<Response<Outbound>, Infallible>> + Send + use<> {
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) {
         let (role, bytes) = match self.admit(place, &request) {
             Ok(admitted) => admitted,
-            Err(status) => {
-                return Either::Left(ready(Ok(status.into_http().map(Outbound::unmetered))));
-            }
+            Err(status) => return drop(respond.send_response(status.into_http(), true)),
         };
-        let (place, charge) = (place.clone(), place.charge(bytes));
-        let is_stream = STREAMS.iter().any(|method| request.uri().path().ends_with(method));
-        let (mut head, body) = request.into_parts();
+        let (mut head, mut body) = request.map(Incoming::new).into_parts();
+        if role >= Role::Payer
+            && let Some(method) = Method::at(head.uri.path())
+            && let Some(desk) = self.desk_of(place)
+            && let Some(request) = body.whole(unary::BYTES_MAX).and_then(|it| method.decode(it))
+        {
+            place.account(|usage| usage.call_is_drained());
+            let waiting = Waiting { method, respond, charge: place.charge(SHORT_CALL_BYTES) };
+            return desk.leave(request, deadline::millis_left(&head.headers), waiting);
+        }
+
+        let charge = place.charge(bytes);
+        let is_stream = STREAMS.iter().any(|method| head.uri.path().ends_with(method));
         let (queues, meters) = (queues.clone(), self.meters.clone());
         head.extensions.insert(Caller { role, place: place.clone(), queues, meters });
         let (body, buffers) = Inbound::new(body, place.clone(), is_stream);
         let response = self.routes.call(Request::from_parts(head, body));
         let is_sick = self.meters.lanes.are_best_avoided();
-        Either::Right(async move {
-            let mut response = response.await?;
-            if is_sick {
-                response.headers_mut().insert(meridian_api::SICK_HEADER, 1.into());
-            }
-            Ok(response.map(|body| Outbound::new(body, place, is_stream, (charge, buffers))))
-        })
+        let response = async move {
+            let Ok(mut response) = response.await;
+            tell_if_sick(&mut response, is_sick);
+            response
+        };
+        let outbound = Outbound::new(place.clone(), is_stream);
+        // On its connection's thread, even if it comes before that has moved there.
+        place.home().expect("it has been admitted").spawn(async move {
+            // An error means that the caller has gone away.
+            let _ = outbound.send(response, respond).await;
+            drop((charge, buffers));
+        });
     }
 
     /// Returns the caller's role, and the memory that the call takes before it has any message.
-    fn admit(&self, place: &Place, request: &Request<Incoming>) -> Result<(Role, usize), Status> {
+    fn admit<B>(&self, place: &Place, request: &Request<B>) -> Result<(Role, usize), Status> {
         let token = meridian_api::token_of(request.headers()).map(str::as_bytes);
         let role = self.access.role_of(token).map_err(Status::unauthenticated);
         let role = role.inspect_err(|_| place.deny())?;
         place.identify(role);
         place.move_to(|| match role {
             Role::Auditor => self.auditors_thread.clone(),
-            _ => {
-                let idlest = self.payers_threads.iter().min_by_key(|it| Arc::strong_count(it));
-                idlest.expect("there is a thread").clone()
-            }
+            _ => self.thread_for_a_payer(),
         });
         place.account(|usage| usage.call_began());
         let headers = request.headers().iter();
@@ -164,6 +183,26 @@ impl Api {
             return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
         }
         Ok((role, bytes))
+    }
+
+    fn thread_for_a_payer(&self) -> Arc<Handle> {
+        let threads = self.payers_threads.iter().map(|(thread, _)| thread);
+        let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
+        let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
+        let least = threads.len().div_ceil(LANES_PER_API_THREAD);
+        let in_use = threads.take(least.max(1 + all / CONNECTIONS_PER_THREAD));
+        in_use.min_by_key(connections).expect("there is a thread").clone()
+    }
+
+    fn desk_of(&self, place: &Place) -> Option<&Desk> {
+        let home = place.home()?;
+        self.payers_threads.iter().find(|it| std::ptr::eq(&*it.0, home)).map(|(_, desk)| desk)
+    }
+}
+
+fn tell_if_sick<B>(response: &mut Response<B>, is_sick: bool) {
+    if is_sick {
+        response.headers_mut().insert(meridian_api::SICK_HEADER, 1.into());
     }
 }
 

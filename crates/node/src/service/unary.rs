@@ -1,0 +1,166 @@
+//! The short way for a payer's ordinary transfer or strong read that comes as a call of its own.
+//!
+//! Most callers make no other calls. Such a call gets no task and no buffers: its connection decodes
+//! it and leaves it at its thread's [`Desk`], which deals all that it finds there to the lanes as one
+//! batch, and so gets one wake-up for all the replies of a lane's turn.
+//!
+//! Anything else, such as a message that is malformed, limited or not all there yet, is left to
+//! [`ledger`](super::ledger), which gives the same answers.
+
+use std::sync::Arc;
+
+use bytes::{BufMut, Bytes};
+use h2::server::SendResponse;
+use hyper::header::{CONTENT_TYPE, HeaderMap, HeaderValue};
+use meridian_api::pb;
+use meridian_model::limits::{Metered, SUBMISSION_WEIGHT};
+use meridian_model::{Reply, Request};
+use prost::Message;
+use slab::Slab;
+use tokio::runtime::Handle;
+use tokio::sync::mpsc;
+use tonic::Status;
+use tonic::metadata::GRPC_CONTENT_TYPE;
+
+use super::bodies::{PREFIX_BYTES, charged};
+use super::exchange::{Pile, Replies};
+use super::ledger::{balances_reply, transfer_reply};
+use crate::lane::{Lanes, Submission};
+use crate::port::Charge;
+
+/// The bytes of a call are decoded here only up to this many.
+pub const BYTES_MAX: usize = 512;
+
+#[derive(Clone, Copy)]
+pub enum Method {
+    Transfer,
+    Balances,
+}
+
+impl Method {
+    pub fn at(path: &str) -> Option<Self> {
+        match path.strip_prefix("/meridian.v1.Ledger/")? {
+            "Transfer" => Some(Self::Transfer),
+            "Balances" => Some(Self::Balances),
+            _ => None,
+        }
+    }
+
+    /// `None` unless the body is exactly one valid message, to which no limit applies for a payer.
+    pub fn decode(self, body: &[u8]) -> Option<Request> {
+        let (&[0, length @ ..], message) = body.split_first_chunk::<PREFIX_BYTES>()? else {
+            return None;
+        };
+        let message = Some(message).filter(|it| it.len() == u32::from_be_bytes(length) as usize)?;
+        let request = match self {
+            Self::Transfer => {
+                Request::Transfer(pb::Transfer::decode(message).ok()?.try_into().ok()?)
+            }
+            Self::Balances => pb::BalancesRequest::decode(message).ok()?.try_into().ok()?,
+        };
+        matches!(Metered::of(&request, |_| true), None | Some(Metered::Small)).then_some(request)
+    }
+}
+
+/// A call that waits for its reply. It is charged until that has been sent, even if the caller has
+/// cancelled it, which is what bounds a desk.
+pub struct Waiting {
+    pub method: Method,
+    pub respond: SendResponse<Bytes>,
+    pub charge: Charge,
+}
+
+/// Each request comes with its milliseconds left.
+pub struct Desk(mpsc::UnboundedSender<(Request, u32, Waiting)>);
+
+impl Desk {
+    pub fn open(thread: &Handle, lanes: Arc<Lanes>) -> Self {
+        let (desk, calls) = mpsc::unbounded_channel();
+        thread.spawn(serve(calls, lanes));
+        Self(desk)
+    }
+
+    pub fn leave(&self, request: Request, millis_left: u32, waiting: Waiting) {
+        let left = self.0.send((request, millis_left, waiting));
+        assert!(left.is_ok(), "a desk is served for as long as it is open");
+    }
+}
+
+/// Tasks run in the order of their waking. So by the time that the first call has woken this one,
+/// every connection that was ready with it has left its calls too.
+async fn serve(mut calls: mpsc::UnboundedReceiver<(Request, u32, Waiting)>, lanes: Arc<Lanes>) {
+    let (mut replies, mut waiting) = (Replies::new(), Slab::<Waiting>::new());
+    let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
+    loop {
+        tokio::select! {
+            1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
+                let lane_for = lanes.dealer();
+                for (request, millis_left, call) in came.drain(..) {
+                    let pile = &mut piles[lane_for(&request)];
+                    pile.tags.push(waiting.insert(call) as u64);
+                    pile.requests.push(request);
+                    pile.millis_left.push(millis_left);
+                }
+                for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.tags.is_empty()) {
+                    let Pile { tags, requests, millis_left, .. } = std::mem::take(pile);
+                    let submission = Submission::batch(replies.outlet.clone(), tags, requests);
+                    lanes.submit(lane, submission.within(millis_left));
+                }
+            }
+            Some(answered) = replies.receiver.recv() => {
+                let is_sick = lanes.are_best_avoided();
+                for (tag, reply) in answered {
+                    // A caller that has gone away needs no reply.
+                    let _ = waiting.remove(tag as usize).answer(reply, is_sick);
+                }
+            }
+        }
+    }
+}
+
+impl Waiting {
+    fn answer(mut self, reply: Reply, is_sick: bool) -> Result<(), h2::Error> {
+        let body = match self.method {
+            Method::Transfer => transfer_reply(reply).map(framed),
+            Method::Balances => balances_reply(reply).map(framed),
+        };
+        let (mut head, body) = match body {
+            Ok(body) => {
+                let mut head = hyper::Response::new(());
+                head.headers_mut().insert(CONTENT_TYPE, GRPC_CONTENT_TYPE);
+                (head, Some(body))
+            }
+            Err(status) => (status.into_http(), None),
+        };
+        super::tell_if_sick(&mut head, is_sick);
+        let mut stream = self.respond.send_response(head, body.is_none())?;
+        let Some(body) = body else { return Ok(()) };
+        stream.send_data(charged(body, self.charge), false)?;
+        let ok = (Status::GRPC_STATUS, HeaderValue::from_static("0"));
+        stream.send_trailers(HeaderMap::from_iter([ok]))
+    }
+}
+
+fn framed(message: impl Message) -> Vec<u8> {
+    let length = message.encoded_len();
+    let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
+    bytes.put_u8(0);
+    bytes.put_u32(length as u32);
+    message.encode(&mut bytes).expect("a vector grows");
+    bytes
+}
+
+#[test]
+fn only_one_whole_valid_message_that_no_limit_applies_to_takes_the_short_way() {
+    use meridian_model::ReadAt;
+    let read = |wallets: u64, at: ReadAt| {
+        framed(pb::BalancesRequest { wallets: (0..wallets).collect(), at: Some(at.into()) })
+    };
+    let is_short = |body: &[u8]| Method::Balances.decode(body).is_some();
+    let plain = read(2, ReadAt::Strong);
+    assert!(is_short(&plain) && (0..plain.len()).all(|cut| !is_short(&plain[..cut])));
+    assert!(!is_short(&plain.repeat(2)) && !is_short(&[&[1], &plain[1..]].concat()));
+    let past = ReadAt::Timestamp(meridian_time::Timestamp::ZERO);
+    assert!(!is_short(&read(17, ReadAt::Strong)) && !is_short(&read(2, past)));
+    assert!(Method::Transfer.decode(&framed(pb::Transfer::default())).is_none());
+}
