@@ -260,7 +260,9 @@ impl Lane {
 
     #[inline]
     pub fn needs_second_clock(&self) -> bool {
-        self.has_other_machines && self.keeps(Safeguard::SecondClock)
+        self.has_other_machines
+            && self.keeps(Safeguard::SecondClock)
+            && crate::batching::TRY[1].is_none()
     }
 
     /// Takes what a frame says of the time. Its reading counts if it is another machine's.
