@@ -34,11 +34,6 @@ const WITHHELD_STEP: i64 = 10;
 /// The least time for which a payment waits for money that may be a hop behind it.
 const DECLINE_WAIT: Span = Span::from_millis(1);
 
-/// Switches for a trial: the period, no second clock, and calls on the peers' thread.
-pub static TRY: std::sync::LazyLock<[Option<i64>; 3]> = std::sync::LazyLock::new(|| {
-    ["TRY_PERIOD", "TRY_ONE_CLOCK", "TRY_SHARED"].map(|it| std::env::var(it).ok()?.parse().ok())
-});
-
 /// How often batches start. At zero nothing waits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Period(pub Span);
@@ -46,9 +41,6 @@ pub struct Period(pub Span);
 impl Period {
     /// A shorter period adds up to a half to the load, which must not bring the longer one back.
     fn next(self, load: Load) -> Self {
-        if let Some(micros) = TRY[0] {
-            return Self(Span::from_micros(micros));
-        }
         let if_shorter = Load { node: load.node.saturating_add(load.node / 2), ..load };
         Self::of(load).max(Self::of(if_shorter).min(self))
     }

@@ -260,9 +260,7 @@ impl Lane {
 
     #[inline]
     pub fn needs_second_clock(&self) -> bool {
-        self.has_other_machines
-            && self.keeps(Safeguard::SecondClock)
-            && crate::batching::TRY[1].is_none()
+        self.has_other_machines && self.keeps(Safeguard::SecondClock)
     }
 
     /// Takes what a frame says of the time. Its reading counts if it is another machine's.

@@ -100,7 +100,7 @@ pub struct Transport {
     injected_delay_micros: AtomicU64,
     period: SharedPeriod,
     copies: copy::Permits,
-    pub runtime: Handle,
+    runtime: Handle,
     pub counters: Counters,
 }
 

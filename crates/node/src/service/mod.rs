@@ -82,11 +82,7 @@ pub fn start(
         spawn_runtime(name, move || period.get().client_pace())
     };
     let payers = (0..node.lanes.count()).map(|number| {
-        let thread = if std::env::var("TRY_SHARED").is_ok() {
-            node.transport.runtime.clone()
-        } else {
-            paced(format!("api-{number}"))?
-        };
+        let thread = paced(format!("api-{number}"))?;
         let desk = Desk::open(&thread, node.lanes.clone());
         anyhow::Ok((Arc::new(thread), desk))
     });
