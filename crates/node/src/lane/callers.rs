@@ -32,6 +32,8 @@ pub struct Submission {
     /// The work it is, in units of an ordinary transfer.
     pub weight: usize,
     pub(super) arrived: Instant,
+    /// Whether more like it would come if it waited. If not, it is no reason for a longer period.
+    pub(super) expects_company: bool,
     /// How long it lay in sockets before that.
     transit: Span,
     /// What each request had left when it was sent. Zero or missing means no deadline.
@@ -63,6 +65,7 @@ impl Submission {
             share: None,
             requests,
             arrived: Instant::now(),
+            expects_company: true,
             transit: Span::ZERO,
             millis_left: Vec::new(),
         }
@@ -74,6 +77,10 @@ impl Submission {
 
     pub fn after(self, transit: Span) -> Self {
         Self { transit, ..self }
+    }
+
+    pub fn expecting_company(self, expects_company: bool) -> Self {
+        Self { expects_company, ..self }
     }
 
     /// The permits go back bit by bit, as the requests are answered.

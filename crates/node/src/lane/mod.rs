@@ -140,7 +140,9 @@ impl Lanes {
         let weight = submission.weight;
         // Bulk work comes in submissions of its own. It gains nothing by a longer period.
         if !submission.requests[0].is_bulk() {
-            self.crew.gauge.count_requests(weight);
+            if submission.expects_company {
+                self.crew.gauge.count_requests(weight);
+            }
             if submission.requests.iter().any(|it| matches!(it, Request::Transfer(_))) {
                 self.payments.add(submission.requests.len(), submission.arrived);
             }

@@ -81,9 +81,10 @@ pub fn start(
         let period = node.lanes.period.clone();
         spawn_runtime(name, move || period.get().client_pace())
     };
+    let under_way = Arc::default();
     let payers = (0..node.lanes.count()).map(|number| {
         let thread = paced(format!("api-{number}"))?;
-        let desk = Desk::open(&thread, node.lanes.clone());
+        let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
         anyhow::Ok((Arc::new(thread), desk))
     });
     let (payers_threads, auditors) =

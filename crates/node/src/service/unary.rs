@@ -8,6 +8,8 @@
 //! [`ledger`](super::ledger), which gives the same answers.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::{BufMut, Bytes};
 use h2::server::SendResponse;
@@ -30,6 +32,9 @@ use crate::port::Charge;
 
 /// The bytes of a call are decoded here only up to this many.
 pub const BYTES_MAX: usize = 512;
+/// A caller that waits for its answer sends nothing more, so waiting for company only slows a few
+/// of them down. Calls count towards a node's period when it has more under way than this.
+const FEW_CALLS: usize = 64;
 
 #[derive(Clone, Copy)]
 pub enum Method {
@@ -74,9 +79,10 @@ pub struct Waiting {
 pub struct Desk(mpsc::UnboundedSender<(Request, u32, Waiting)>);
 
 impl Desk {
-    pub fn open(thread: &Handle, lanes: Arc<Lanes>) -> Self {
+    /// All the desks of a node share `under_way`.
+    pub fn open(thread: &Handle, lanes: Arc<Lanes>, under_way: Arc<AtomicUsize>) -> Self {
         let (desk, calls) = mpsc::unbounded_channel();
-        thread.spawn(serve(calls, lanes));
+        thread.spawn(serve(calls, lanes, under_way));
         Self(desk)
     }
 
@@ -88,12 +94,17 @@ impl Desk {
 
 /// Tasks run in the order of their waking. So by the time that the first call has woken this one,
 /// every connection that was ready with it has left its calls too.
-async fn serve(mut calls: mpsc::UnboundedReceiver<(Request, u32, Waiting)>, lanes: Arc<Lanes>) {
+async fn serve(
+    mut calls: mpsc::UnboundedReceiver<(Request, u32, Waiting)>,
+    lanes: Arc<Lanes>,
+    under_way: Arc<AtomicUsize>,
+) {
     let (mut replies, mut waiting) = (Replies::new(), Slab::<Waiting>::new());
     let (mut came, mut piles) = (Vec::new(), vec![Pile::default(); lanes.count()]);
     loop {
         tokio::select! {
             1.. = calls.recv_many(&mut came, SUBMISSION_WEIGHT) => {
+                let are_many = under_way.fetch_add(came.len(), Relaxed) + came.len() > FEW_CALLS;
                 let lane_for = lanes.dealer();
                 for (request, millis_left, call) in came.drain(..) {
                     let pile = &mut piles[lane_for(&request)];
@@ -104,10 +115,11 @@ async fn serve(mut calls: mpsc::UnboundedReceiver<(Request, u32, Waiting)>, lane
                 for (lane, pile) in piles.iter_mut().enumerate().filter(|it| !it.1.tags.is_empty()) {
                     let Pile { tags, requests, millis_left, .. } = std::mem::take(pile);
                     let submission = Submission::batch(replies.outlet.clone(), tags, requests);
-                    lanes.submit(lane, submission.within(millis_left));
+                    lanes.submit(lane, submission.within(millis_left).expecting_company(are_many));
                 }
             }
             Some(answered) = replies.receiver.recv() => {
+                under_way.fetch_sub(answered.len(), Relaxed);
                 let is_sick = lanes.are_best_avoided();
                 for (tag, reply) in answered {
                     // A caller that has gone away needs no reply.
