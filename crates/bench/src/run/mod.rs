@@ -35,7 +35,7 @@ use crate::now;
 /// What one sender carries with time to spare.
 const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
 /// The same in unary calls.
-const CALLS_PER_SENDER_S: f64 = 30_000.0;
+const CALLS_PER_SENDER_S: f64 = 20_000.0;
 /// Requests are held for this long an outage before any is shed, memory permitting.
 const BACKLOG_SECONDS: f64 = 10.0;
 const BACKLOG_MIN: usize = 1 << 16;
@@ -121,7 +121,7 @@ impl Config {
     fn senders_and_options(&self, parts: u32) -> (u32, Options) {
         let rate = self.load.requests_per_s() / f64::from(parts);
         let needed = match self.callers {
-            Some(_) => (rate / CALLS_PER_SENDER_S).ceil().min(cores().div_ceil(3) as f64),
+            Some(_) => (rate / CALLS_PER_SENDER_S).ceil().min(cores().div_ceil(2) as f64),
             None => (rate / REQUESTS_PER_SENDER_S).ceil(),
         };
         let most = self.callers.map_or(u32::MAX, |callers| callers.count);

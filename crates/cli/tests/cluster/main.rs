@@ -26,4 +26,5 @@ mod sick_disk;
 mod sick_node;
 mod sources;
 mod spreading;
+mod unary;
 mod write_off;

@@ -3,6 +3,8 @@
 //! Each connection lives on one of a few paced threads, which steal no work from each other: a
 //! pool that does wakes a second thread for nearly every message. Those threads are for tokens that
 //! may pay. Auditors share another, so that nothing they send is decoded while a transfer waits.
+//!
+//! Calls are taken straight from HTTP/2. The commonest go [a short way](unary), and the rest to tonic.
 
 mod access;
 mod admin;
@@ -52,9 +54,10 @@ use crate::port::{self, Place};
 
 /// Decoding a request and encoding its answer is about a third of the work that a lane does for it.
 pub const LANES_PER_API_THREAD: usize = 3;
-/// A unary call costs its thread more than its lane. So a crowd of callers gets a further thread for
-/// each so many connections, up to one for each lane.
-const CONNECTIONS_PER_THREAD: usize = 64;
+/// A unary call is twice the work for its thread that it is for a lane. So a crowd of callers gets
+/// a thread for each so many connections, up to so many threads for each lane.
+const CONNECTIONS_PER_THREAD: usize = 128;
+const CROWD_THREADS_PER_LANE: usize = 2;
 const HEALTH_PERIOD: Duration = Duration::from_millis(500);
 /// The calls in which the client sends any number of messages.
 const STREAMS: [&str; 2] = ["/Exchange", "/ServerReflectionInfo"];
@@ -82,7 +85,7 @@ pub fn start(
         spawn_runtime(name, move || period.get().client_pace())
     };
     let under_way = Arc::default();
-    let payers = (0..node.lanes.count()).map(|number| {
+    let payers = (0..CROWD_THREADS_PER_LANE * node.lanes.count()).map(|number| {
         let thread = paced(format!("api-{number}"))?;
         let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
         anyhow::Ok((Arc::new(thread), desk))
@@ -190,7 +193,7 @@ impl Api {
         let threads = self.payers_threads.iter().map(|(thread, _)| thread);
         let connections = |thread: &&Arc<Handle>| Arc::strong_count(thread) - 1;
         let all: usize = threads.clone().map(|thread| connections(&thread)).sum();
-        let least = threads.len().div_ceil(LANES_PER_API_THREAD);
+        let least = self.meters.lanes.count().div_ceil(LANES_PER_API_THREAD);
         let in_use = threads.take(least.max(1 + all / CONNECTIONS_PER_THREAD));
         in_use.min_by_key(connections).expect("there is a thread").clone()
     }

@@ -1,0 +1,115 @@
+//! A payer's ordinary unary calls take a short way through a node. No caller can tell, and the limits hold on it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use futures_util::{StreamExt, stream};
+use http_body::Frame;
+use http_body_util::{BodyExt, StreamBody};
+use meridian_api::{failure_of, pb};
+use meridian_cluster::Role;
+use meridian_fleet::block_on;
+use meridian_model::limits::{CALL_BYTES, SHORT_CALL_BYTES};
+use meridian_model::{Failure, Invalid};
+use prost::Message;
+use tonic::body::Body;
+use tonic::codegen::{Service, http};
+use tonic::transport::Channel;
+use tonic::{Code, Status};
+
+use crate::access::{channel, endpoint, token};
+use crate::harness::{Cluster, eventually, transfer};
+
+fn framed(message: impl Message) -> Vec<u8> {
+    [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat()
+}
+
+fn payment(id: u128, payee: u64, amount: i64) -> Vec<u8> {
+    framed(pb::Transfer::from(&transfer(id, &[(1, -amount), (payee, amount)])))
+}
+
+/// Returns once the response has begun. After the first piece of the body the caller hesitates.
+async fn begin(mut channel: Channel, token: &str, pieces: Vec<Vec<u8>>) -> http::Response<Body> {
+    let body = stream::iter(pieces).enumerate().then(async |(number, piece)| {
+        if number == 1 {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Ok::<_, Status>(Frame::data(Bytes::from(piece)))
+    });
+    let request = http::Request::post("/meridian.v1.Ledger/Transfer")
+        .header("content-type", "application/grpc")
+        .header("authorization", format!("Bearer {token}"))
+        .body(Body::new(StreamBody::new(body)));
+    std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+    channel.call(request.unwrap()).await.unwrap()
+}
+
+async fn finish(response: http::Response<Body>) -> (Code, Option<Failure>, Bytes) {
+    let (head, body) = response.into_parts();
+    let body = body.collect().await.unwrap();
+    let status = Status::from_header_map(body.trailers().unwrap_or(&head.headers)).unwrap();
+    (status.code(), failure_of(&status), body.to_bytes())
+}
+
+#[test]
+fn a_transfer_gets_the_same_answer_whether_it_comes_whole_or_in_pieces() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let [payer, auditor] = [Role::Payer, Role::Auditor].map(|role| token(&cluster, role));
+    block_on(async {
+        let channel = channel(&cluster).await;
+        let ask = async |token, pieces| finish(begin(channel.clone(), token, pieces).await).await;
+        let mut answers = Vec::new();
+        let no_id = framed(pb::Transfer::default());
+        for body in [payment(1, 2, 3), payment(1, 2, 4), payment(2, 2, 99), payment(3, 9, 1), no_id]
+        {
+            let whole = ask(&payer, vec![body.clone()]).await;
+            assert_eq!(whole, ask(&payer, body.chunks(3).map(Vec::from).collect()).await);
+            answers.push(whole);
+        }
+        assert_eq!(answers[1].2, framed(pb::TransferReply::CONFLICT));
+        assert_eq!(answers[3].1, Some(Invalid::UnknownWallet { wallet: 9 }.into()));
+        assert_eq!((answers[2].0, answers[4].0), (Code::Ok, Code::InvalidArgument));
+        // Each call is judged by its own token, whoever opened the connection.
+        assert_eq!(ask(&auditor, vec![payment(4, 2, 1)]).await.0, Code::PermissionDenied);
+        assert_eq!(ask("wrong", vec![payment(5, 2, 1)]).await.0, Code::Unauthenticated);
+    });
+    assert_eq!(cluster.balances(&[1, 2]), [7, 13]);
+}
+
+/// What node0 charges the payer's token.
+fn charged(cluster: &Cluster) -> usize {
+    let mut scrape = TcpStream::connect(cluster.fleet.cluster().nodes[0].http.to_string()).unwrap();
+    let (token, mut page) = (token(cluster, Role::Auditor), String::new());
+    write!(scrape, "GET /metrics HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n").unwrap();
+    scrape.read_to_string(&mut page).unwrap();
+    let line =
+        page.lines().find_map(|it| it.strip_prefix("meridian_token_bytes{token=\"payer\"} "));
+    line.unwrap().parse().unwrap()
+}
+
+#[test]
+fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() {
+    const CALLS: usize = 300;
+    let cluster = Cluster::start();
+    cluster.open(2, 1_000);
+    let payer = token(&cluster, Role::Payer);
+    // All on one thread, so that each call leaves in one piece.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let (_channel, mut unread) = runtime.block_on(async {
+        let channel = endpoint(&cluster).initial_stream_window_size(4).connect().await.unwrap();
+        let call = |id| begin(channel.clone(), &payer, vec![payment(id as u128, 2, 1)]);
+        (channel.clone(), join_all((0..CALLS).map(call)).await)
+    });
+    let bytes = charged(&cluster);
+    assert!((CALLS * SHORT_CALL_BYTES..CALLS * CALL_BYTES / 2).contains(&bytes), "{bytes}");
+
+    unread.truncate(CALLS / 2);
+    let read = runtime.block_on(join_all(unread.into_iter().map(finish)));
+    assert!(read.iter().all(|answer| answer.0 == Code::Ok));
+    eventually("the memory is given back", || charged(&cluster) < CALLS * SHORT_CALL_BYTES / 4);
+    assert_eq!(cluster.balances(&[2]), [1_000 + CALLS as i64]);
+}
