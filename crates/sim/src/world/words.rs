@@ -64,8 +64,11 @@ fn judge(words: &[GroupId], before: &[GroupStatus], now: &GroupStatus) -> Judgem
     };
     let is_named = words.get(ruling.word as usize) == Some(&group);
     require!(is_named, WriteOff, "group {group}: it was released unasked");
+    // A follower that a release has only just freed waits for nobody yet. If it then takes over, that
+    // shows in its term, which leaps to the time in microseconds. No election gets it there.
+    let has_taken_over = now.term > before.term + 1_000_000;
     require!(
-        (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
+        has_taken_over || (before.role, &before.waiting_for) != (now.role, &now.waiting_for),
         WriteOff,
         "group {group}: it says that it was released, and waits for {:?} as before",
         now.waiting_for
