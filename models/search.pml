@@ -1,27 +1,23 @@
 /*
  * Replicas that were replaced look for their group, which may be on any node that the cluster file has
  * wanted since. `rejoin.pml` has too few nodes for that. The group moves on meanwhile, and a node that
- * it has left forgets it. They may go on by themselves only if the group is on none of those nodes.
+ * it has left forgets it. With STAND_INS it also returns to nodes that have lost it, as it does to a spare,
+ * and to a node that has lost its disk. They may go on by themselves only if the group is on none of those nodes.
+ * `stand_in.pml` shows that the search needs no spare's answer.
  *
  * With WRITE_OFF an operator names some nodes that have no copy at that moment. The group may move to
- * them afterwards, and the word and every answer may be any amount late. With STAND_INS it also moves back,
- * as it does to and from a spare. `stand_in.pml` shows that the search itself needs no spare's answer.
+ * them afterwards, and the word and every answer may be any amount late.
  */
 
 #ifndef BETWEEN
 #define BETWEEN 3
 #endif
 #define NEWER (BETWEEN + 1) /* A node that only a newer file than theirs wants. */
-#ifdef ONE_ROUND_TOO_FEW
-#define ROUNDS BETWEEN
-#else
-#define ROUNDS (BETWEEN + 1)
-#endif
 
 byte copies = 1; /* One bit for each node, in the order in which they were wanted. */
 byte has_newer_file;
 byte round, answered;
-byte on_its_way[NEWER + 1]; /* The rounds in which the node has said that it has no copy. */
+byte on_its_way[NEWER + 1]; /* The rounds and lives in which the node has said that it has no copy. */
 
 #define ALL ((2 << BETWEEN) - 1)
 #define life(n) (erased >> n & 1)
@@ -31,11 +27,37 @@ byte named;
 mtype = { unsaid, said, received, void };
 mtype word = unsaid;
 
-#ifdef WRITE_OFF
-/* An answer from that life arrives. Here `round` is 1 for the polls that follow the word. */
+/* An answer from that life arrives. Round 1 is the search's newest, or the one that follows the word. */
 #define HEAR(of_life, of_round) \
     d_step { on_its_way[n] & 1 << (2 * of_round + of_life) -> hear(n, of_life, of_round) }
 
+#ifndef WRITE_OFF
+byte i;
+
+/* A life that is heard for the first time begins the search again. */
+inline hear(from, its_life, its_round) {
+    if
+#ifdef FIRST_ANSWERS_COUNT
+    :: false
+#else
+#ifdef ANSWERS_NAME_NO_LIFE
+    :: !heard[from] ->
+#else
+    :: heard[from] != its_life + 1 ->
+#endif
+#endif
+        heard[from] = its_life + 1;
+        for (i : 0 .. NEWER) { on_its_way[i] = (on_its_way[i] | on_its_way[i] >> 2) & 3 }
+        i = 0; answered = 0
+#ifdef LATE_ANSWERS_COUNT
+    :: else -> answered = answered | 1 << from
+#else
+    :: else -> answered = answered | its_round << from
+#endif
+    fi;
+    assert(answered != ALL)
+}
+#else
 inline hear(from, its_life, its_round) {
 #ifndef WORD_NAMES_NO_VIEW
 #ifdef ANSWERS_NAME_NO_LIFE
@@ -82,9 +104,7 @@ end:
     :: d_step { copies < 1 << n && (n < NEWER || copies & has_newer_file) -> copies = copies | 1 << n }
     /* A copy is erased only if its node's own file no longer wants it. */
     :: d_step { copies >= 2 << n && !life(n) && (n < BETWEEN || has_newer_file & 1 << n) ->
-#ifdef WRITE_OFF
             erased = erased | copies & 1 << n;
-#endif
             copies = copies & ~(1 << n) }
 #ifdef STAND_INS
     :: d_step { n < NEWER -> copies = copies | 1 << n }
@@ -97,29 +117,18 @@ end:
                 !(has_newer_file & 1 << n) &&
 #endif
                 !(copies & 1 << n) ->
-#ifdef WRITE_OFF
             on_its_way[n] = on_its_way[n] | 1 << (2 * round + life(n)) }
     :: HEAR(0, 0)
     :: HEAR(1, 0)
     :: HEAR(0, 1)
     :: HEAR(1, 1)
-#else
-            on_its_way[n] = on_its_way[n] | 1 << round }
-#ifdef LATE_ANSWERS_COUNT
-    :: d_step { on_its_way[n] ->
-#else
-    :: d_step { on_its_way[n] & 1 << round ->
-#endif
-            answered = answered | 1 << n;
-            if
-            :: answered == ALL -> answered = 0; round++; assert(round < ROUNDS)
-            :: else
-            fi }
-#endif
     od
 }
 
 init {
     byte n;
+#ifndef WRITE_OFF
+    round = 1;
+#endif
     atomic { for (n : 0 .. NEWER) { run node(n) } }
 }

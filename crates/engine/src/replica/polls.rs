@@ -173,9 +173,7 @@ impl Replica {
 
     pub fn has_no_copy(&mut self, lane: &mut Lane, node: NodeId, answer: NoCopy) {
         let NoCopy { round, life, wanted } = answer;
-        if round == self.round {
-            self.count_answer(lane, node, &wanted);
-        }
+        self.count_answer(lane, (node, life), round, &wanted);
         self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.now });
         self.weigh_answers(lane);
     }

@@ -30,9 +30,9 @@ pub struct Rejoin {
     steady_since: u64,
     /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
     newest: Members,
-    /// The nodes that have answered in this round of the search for the group, and the rounds before.
+    /// The life that each node last answered from, and the nodes that have answered a poll made since.
+    lives: Vec<(NodeId, u64)>,
     searched: Vec<NodeId>,
-    rounds: usize,
     /// None while the replica is recovering.
     bar: Option<LogEnd>,
 }
@@ -146,25 +146,25 @@ impl Replica {
         former[..first_gone.unwrap_or(0)].iter().copied().filter(|it| !is_voter(it)).collect()
     }
 
-    /// A group that is moving can evade a round: we ask one node before it arrives, and another after
-    /// it has left. But each time it leaves a node in between for good, so one round more finds it.
-    fn search_again_if_needed(&mut self, lane: &Lane) {
-        if let Some(rejoin) = &self.rejoin
-            && self.may_have_moved(lane, rejoin)
-            && rejoin.rounds < self.wanted_in_between(lane, rejoin).len()
-            && self.unsearched(lane, rejoin).is_empty()
-        {
-            let rejoin = self.rejoin.as_mut().expect("it has not rejoined");
+    /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it
+    /// has left or lost its disk. But a node forgets nothing within one life. So if each has answered from
+    /// one life before the round and in it, none knew more than it says when the round began.
+    pub(super) fn count_answer(
+        &mut self,
+        lane: &Lane,
+        (node, life): (NodeId, u64),
+        round: u64,
+        wanted: &[NodeId],
+    ) {
+        let is_expected = self.rejoin.as_ref().is_some_and(|it| self.expects(lane, it, wanted));
+        let Some(rejoin) = &mut self.rejoin else { return };
+        if !rejoin.lives.contains(&(node, life)) {
+            rejoin.lives.retain(|earlier| earlier.0 != node);
+            rejoin.lives.push((node, life));
             rejoin.searched.clear();
-            rejoin.rounds += 1;
             self.round += 1;
-        }
-    }
-
-    pub(super) fn count_answer(&mut self, lane: &Lane, node: NodeId, wanted: &[NodeId]) {
-        let is_news = |it: &Rejoin| !it.searched.contains(&node) && self.expects(lane, it, wanted);
-        if self.rejoin.as_ref().is_some_and(is_news) {
-            self.rejoin.as_mut().expect("it has not rejoined").searched.push(node);
+        } else if round == self.round && is_expected && !rejoin.searched.contains(&node) {
+            rejoin.searched.push(node);
         }
     }
 
@@ -218,7 +218,7 @@ impl Replica {
         {
             rejoin.newest = report.members.clone();
         }
-        self.count_answer(lane, report.from.node(), &report.wanted);
+        self.count_answer(lane, (report.from.node(), report.life), report.round, &report.wanted);
         let needs_one_moment = self.allows_two_bad_disks(lane);
         if let Some(rejoin) = &mut self.rejoin {
             let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
@@ -232,7 +232,6 @@ impl Replica {
     }
 
     pub(super) fn weigh_reports(&mut self, lane: &mut Lane) {
-        self.search_again_if_needed(lane);
         if let Some(rejoin) = &self.rejoin
             && !rejoin.members(&self.members).voters.is_empty()
             && !self.has_withdrawn

@@ -76,7 +76,20 @@ fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
     scene.say(&[]);
     assert_eq!(scene.replica.waiting_for(&scene.lane), [3, 4]);
     assert!(!scene.replica.ruling().unwrap().has_acted);
-    [3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
+    [3, 4, 3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
+    assert!(scene.replica.has_rejoined());
+}
+
+/// Node 3 may have been refilled since its answer, and node 4 have lost its disk only then.
+#[test]
+fn a_search_is_not_evaded_by_disks_that_are_lost_in_turn() {
+    let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
+    [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
+    for (node, life) in [(3, 0), (4, 0), (3, 0), (4, 1), (4, 1), (3, 0)] {
+        assert!(scene.replica.is_recovering());
+        let answer = NoCopy { wanted: vec![], round: scene.replica.round, life };
+        scene.replica.has_no_copy(&mut scene.lane, node, answer);
+    }
     assert!(scene.replica.has_rejoined());
 }
 
