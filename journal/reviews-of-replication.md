@@ -95,7 +95,7 @@ Replaced replicas that come back on old disks agree with each other, so they mus
 | The group evades the search | It was on two nodes that were being drained. The replaced replicas asked its next nodes before it arrived, and those two after it had left. All said truly that they had no copy, and an answer counted for ever. | They ask in rounds, one more than there are nodes in between, since the group can evade a round only by leaving such a node. A poll carries its round, so that a late answer does not count. With no node in between, there is one round as before. |
 | The group has moved on again | Their files were newer than their own replacement, but not the newest. The nodes that they asked had since been replaced too, knew it, and said only that they had no copy. | That answer now says where its sender's file wants the group, and counts by the same rule as a report. |
 
-`models/search.pml` has both, and shows that no round can be spared. Letting answers expire was weighed, but then the guarantee would rest on a move being slower than a message.
+`models/search.pml` had both, and showed that no round could be spared. [The ninth round](#ninth-round) replaced that count. Letting answers expire was weighed, but then the guarantee would rest on a move being slower than a message.
 The second story was tried once on real processes, with the old code, and showed nothing. There the replaced nodes also fetch the newer file, so it is a race. The first was not tried.
 
 ### What the first round left
@@ -449,5 +449,56 @@ Every group was led again unaided. No request missed its deadline of 30 s, there
 | `Fleet::kill` removes the mark | As strict. The tests that use it still meet rule 4. |
 | `chaos` keeps the mark when it kills one node | As strict in its checks, and harder on old disks. A good disk now recovers there only after a full disk, or when everything is killed. |
 | A third of the seeds keep marks | As strict. A quarter of their crashes still lose the mark. No seed is expected to miss `mark-log` or `mark-time`, but stories do. |
+
+This round found lost data, so another is due.
+
+## Ninth round
+
+A reviewer who did not write the code read [self-healing](self-healing.md), up to a9c4681, and the eighth round's mend. One way to lose a confirmed transfer was found within the promises. It is older than healing.
+
+### A search, and disks that are lost in turn
+
+1. A group moves from X, Y and Z to A, B and C, is whole, and confirms a transfer. X, Y and Z come back on old disks, which do not count, and search.
+2. A loses its disk and tells them that it has no copy. They are paused, and A is refilled until `status --wait whole` passes. The same happens to B.
+3. C loses its disk and says so too. A and B are down. The three old replicas elect a leader and fill C, and a strong read misses the transfer.
+
+That was on real processes, in the one run that was made. At no moment had more than one of the group's disks been bad. The search took one round, and one more for each node in between,
+because it assumed that a group never returns to a node that has had no copy. A refill is such a return, and `search.pml` had no lost disks.
+
+**The mend** is the rule that a write-off and a start among five replicas already go by. An answer counts only if its round began after that life of the node was first heard, and a new life begins the search again.
+No node forgets anything within a life, so all the answers were true at one moment. That also covers a group that moves, so the count of rounds is gone. A search with no node in between takes one poll longer.
+`search.pml` fails with `FIRST_ANSWERS_COUNT`, and without lives. The test is `a_search_is_not_evaded_by_disks_that_are_lost_in_turn`. With the mend, the three old replicas of the run above went on waiting.
+
+### The eighth round's limits on the operator
+
+*Releasing a twin* was excluded before. The promises forbade releasing "a replica on an old disk", and the runbook said of a node that runs twice that each folder is one until the cluster is whole.
+
+*Starting written-off data* was forbidden by the runbook, but the promises said only "alive", and the code forgave it. It cannot forgive a proved start. In one run A is down, and the processes of B and C are killed and restarted.
+They are promised to serve. In the other, A has written them off in between, and is now cut off. B and C have the same disks, marks and messages in both.
+That justifies the limit only for as long as a mark lasts. The eighth round's words were "if it will ever be started with its data", which was wider, and the promises now name the same boot and 500 s.
+A later start recovers as it always did.
+
+### What held
+
+| attack | what happened |
+|---|---|
+| A healed group loses both wanted voters. Its stand-in is down, and the node that was gone returns with its stale disk and its mark | On real processes the write-off was refused until the stand-in was up, and lost nothing. So it was after a `replace` of a voter, and after a `drain` of the stand-in's node. |
+| The node that was gone and one old disk agree on the members from before | By reading: the old disk must hear the third voter, which knows better. |
+| A stand-in is on a node that the group once left, or that the file wants for a while | By reading: a search still asks nodes that are most of the voters. |
+| A stand-in or a relieved voter is erased too soon | By reading: the first goes by the rule for any removal, and the second is wanted, so it keeps its files. |
+| The first machine of a moved folder renews its mark by a short start | By reading: that is a node that has run twice, which is not to be released. |
+
+After the mend, real processes took 2,000 checked transfers and as many reads a second for 120 s, in one run each on a shared VM with a load average of up to 160. A node went until its groups were healed, and another then went back to an old disk,
+each third time with every process killed. The first returned on its own, an old or an empty disk, or was replaced and came back retired. Three replicas took `peak` through 9 such faults, and five took `contended` through 8.
+Every group became whole unaided, there was no violation, and every balance matched the journal. Three replicas missed nothing, and their longest wait was 7 s. Five missed 22,194 deadlines of 10 s, and confirmed nothing for a while after each of the two kills of every process.
+The code before the mend, in one run of 7 faults, also had a gap of over 10 s there, and missed 6,700. Why those restarts take so long was not found.
+
+Not tried: parted files on real processes. Noticed and not counted: after a write-off a stand-in can be the only voter, and no search asks it. Those written off count until the group is whole, so that is beyond the limit on disks.
+
+### The tests that were changed
+
+| change | verdict |
+|---|---|
+| The simulator's check on words also takes a leap of the term for having acted | As strict, by reading. Only a write-off that acts makes that leap. To adopt a peer's in the same turn would excuse a false claim, as any change of role in that turn always did. |
 
 This round found lost data, so another is due.
