@@ -35,7 +35,7 @@ use crate::now;
 /// What one sender carries with time to spare.
 const REQUESTS_PER_SENDER_S: f64 = 300_000.0;
 /// The same in unary calls.
-const CALLS_PER_SENDER_S: f64 = 20_000.0;
+const CALLS_PER_SENDER_S: f64 = 10_000.0;
 /// Requests are held for this long an outage before any is shed, memory permitting.
 const BACKLOG_SECONDS: f64 = 10.0;
 const BACKLOG_MIN: usize = 1 << 16;

@@ -57,7 +57,7 @@ pub struct Args {
     /// Seconds to wait for a silent cluster, before and after the load.
     #[arg(long, value_parser = seconds, default_value = "120")]
     patience: Duration,
-    /// Sending threads [default: one for each 300,000 requests, or 20,000 unary calls, a second].
+    /// Sending threads [default: one for each 300,000 requests, or 10,000 unary calls, a second].
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     senders: Option<u32>,
     /// Trust this host's counter to drift no more than this from the reference, and so also check

@@ -34,7 +34,7 @@ use crate::port::Charge;
 pub const BYTES_MAX: usize = 512;
 /// A caller that waits for its answer sends nothing more, so waiting for company only slows a few
 /// of them down. Calls count towards a node's period when it has more under way than this.
-const FEW_CALLS: usize = 64;
+const FEW_CALLS: usize = 128;
 
 #[derive(Clone, Copy)]
 pub enum Method {
