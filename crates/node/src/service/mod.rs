@@ -54,10 +54,9 @@ use crate::port::{self, Place};
 
 /// Decoding a request and encoding its answer is about a third of the work that a lane does for it.
 pub const LANES_PER_API_THREAD: usize = 3;
-/// A unary call is twice the work for its thread that it is for a lane. So a crowd of callers gets
-/// a thread for each so many connections, up to so many threads for each lane.
+/// A unary call is more work for its thread than for a lane. So a crowd of callers gets a thread for
+/// each so many connections, up to one for each lane, or two in all. More would mostly wake and sleep.
 const CONNECTIONS_PER_THREAD: usize = 128;
-const CROWD_THREADS_PER_LANE: usize = 2;
 const HEALTH_PERIOD: Duration = Duration::from_millis(500);
 /// The calls in which the client sends any number of messages.
 const STREAMS: [&str; 2] = ["/Exchange", "/ServerReflectionInfo"];
@@ -85,7 +84,7 @@ pub fn start(
         spawn_runtime(name, move || period.get().client_pace())
     };
     let under_way = Arc::default();
-    let payers = (0..CROWD_THREADS_PER_LANE * node.lanes.count()).map(|number| {
+    let payers = (0..node.lanes.count().max(2)).map(|number| {
         let thread = paced(format!("api-{number}"))?;
         let desk = Desk::open(&thread, node.lanes.clone(), Arc::clone(&under_way));
         anyhow::Ok((Arc::new(thread), desk))
