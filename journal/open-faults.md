@@ -31,3 +31,4 @@ last mends are in no model. The next step should be a design and not another pat
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
 - `batch-job` takes 8 to 53% longer than at `7f03ef9`. On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.
+- [Unary callers](unary-calls.md) miss three aims: one caller waits 0.9 to 1.5 ms and not 0.8, a thousand get 22,000 a core-second and not 30,000, and 10,000 connections have not been seen to hold 25 ms at 120,000/s.
