@@ -13,6 +13,12 @@
 //! the clock remembers its line, and when an agreement leaves that line it can pause
 //! until every other clock has left it too. Nobody then serves the new line beside the old.
 //!
+//! Why a node that hears `liars + 1` masters after a step leaves the old line:
+//! 1. One of them is honest, and its answer leaves that line. All samples that were asked for before
+//!    then are dropped once they are two polls old, so the agreement is soon of later ones alone.
+//! 2. That agreement holds true time, as does the honest answer, so the two overlap.
+//! 3. The last agreement is never kept against an answer that has left the line and overlaps the new one.
+//!
 //! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
 //! it stands still. The ledger's second clock covers that.
 
@@ -38,6 +44,9 @@ const RETRY_MIN: Span = Span::from_millis(10);
 const STEP_PAUSE_POLLS: i64 = 4;
 /// Asking more often does not bring the steps of two regions' sources closer together.
 const STEP_PAUSE_MIN: Span = Span::from_millis(400);
+
+/// With the jittered round that notices, this is within the pause. It lets a master lose one answer.
+const SUSPECT_POLLS: i64 = 2;
 
 /// A quicker one leaves most of the error bound to age on.
 const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
@@ -129,6 +138,8 @@ pub struct Client {
     /// All the agreements since the last step, taken together. The newest alone would not do: while
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
+    /// When a source last left that line. It may have been the first to step.
+    line_left_at: Option<Monotonic>,
     /// No estimate is given out before the counter reads this.
     pause_ends: Option<Monotonic>,
     /// The end of a pause that it skipped, having blamed its own counter.
@@ -159,6 +170,7 @@ impl Client {
             rng: SmallRng::seed_from_u64(options.seed),
             estimate: None,
             line: None,
+            line_left_at: None,
             pause_ends: None,
             witnesses_from: None,
             leap: Span::ZERO,
@@ -254,7 +266,7 @@ impl Client {
     /// For a clock whose own counter is known to be at fault, as when two machines that serve
     /// contradict it. It refuses until its masters answer again, and then skips the pause.
     pub fn resync(&mut self, now: Monotonic) {
-        self.line = None;
+        (self.line, self.line_left_at) = (None, None);
         self.drop_samples(now);
     }
 
@@ -295,11 +307,24 @@ impl Client {
         self.next_source = 0;
     }
 
+    /// Drops old samples, and sooner those that may be from before a step.
+    fn expire(&mut self, now: Monotonic) {
+        let line = self.line.filter(|_| self.options.role == Role::Node).map(|it| it.project(now));
+        for source in &mut self.sources {
+            let has_left = line.zip(source.interval(now)).is_some_and(|(a, b)| gap(a, b).is_some());
+            if !std::mem::replace(&mut source.has_left_line, has_left) && has_left {
+                self.line_left_at = Some(now);
+            }
+        }
+        let suspect = self.line_left_at.map(|at| at.min(now - self.options.poll * SUSPECT_POLLS));
+        self.sources.iter_mut().for_each(|it| it.expire(now - self.options.window(), suspect));
+    }
+
     fn agree(&mut self, now: Monotonic) {
+        self.expire(now);
         let blank = Interval { earliest: Default::default(), latest: Default::default() };
         let (mut heard, mut count) = ([blank; SOURCES_MAX], 0);
-        for source in &mut self.sources {
-            source.expire(now - self.options.window());
+        for source in &self.sources {
             if let Some(interval) = source.interval(now) {
                 heard[count] = interval;
                 count += 1;

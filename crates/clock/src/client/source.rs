@@ -33,8 +33,10 @@ pub(super) struct Source {
     /// The last few requests, oldest first: the nonce and time of sending of each that is unanswered.
     open: VecDeque<Option<(u64, Monotonic)>>,
     last_nonce: Option<u64>,
-    /// Oldest first. They all overlap.
-    samples: VecDeque<Estimate>,
+    /// Oldest first, each with when its request left. They all overlap.
+    samples: VecDeque<(Monotonic, Estimate)>,
+    /// Whether what it says missed the clock's line when that was last looked at.
+    pub has_left_line: bool,
     pub last_answer: Option<(Monotonic, Claim)>,
     pub contradicted_itself_at: Option<Monotonic>,
     pub wrong_key_at: Option<Monotonic>,
@@ -51,6 +53,7 @@ impl Source {
             open: VecDeque::new(),
             last_nonce: None,
             samples: VecDeque::new(),
+            has_left_line: false,
             last_answer: None,
             contradicted_itself_at: None,
             wrong_key_at: None,
@@ -94,7 +97,7 @@ impl Source {
         if self.samples.len() == keep {
             self.samples.pop_front();
         }
-        self.samples.push_back(Estimate { at: received, interval, drift });
+        self.samples.push_back((sent, Estimate { at: received, interval, drift }));
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
         self.round_trip = Some((received - sent) - (left - arrived));
@@ -128,16 +131,14 @@ impl Source {
 
     /// The best lower end and the best upper end in the window, aged to `now`.
     pub fn interval(&self, now: Monotonic) -> Option<Interval> {
-        self.samples.iter().map(|sample| sample.project(now)).reduce(|a, b| Interval {
+        self.samples.iter().map(|(_, sample)| sample.project(now)).reduce(|a, b| Interval {
             earliest: a.earliest.max(b.earliest),
             latest: a.latest.min(b.latest),
         })
     }
 
-    pub fn expire(&mut self, before: Monotonic) {
-        while self.samples.front().is_some_and(|sample| sample.at < before) {
-            self.samples.pop_front();
-        }
+    pub fn expire(&mut self, received_before: Monotonic, asked_before: Option<Monotonic>) {
+        self.samples.retain(|&(asked, it)| it.at >= received_before && Some(asked) >= asked_before);
     }
 
     /// Drops everything that was measured with the counter, open requests included.

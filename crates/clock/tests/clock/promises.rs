@@ -339,6 +339,20 @@ fn a_slow_liar_on_the_old_line_does_not_hide_a_step() {
     }
 }
 
+/// One master stays on the old line, and two go silent or slow as the others step. Other regions serve the new line after 400 ms.
+#[test]
+fn what_masters_said_before_a_step_does_not_hide_it() {
+    for (step, dies) in [("1s", true), ("-1s", true), ("100ms", false), ("-100ms", false)] {
+        let mut world = node_with_slow_masters(&[], &[], Span::ZERO);
+        for remote in &mut world.remotes[3..] {
+            (remote.dead, remote.delay) = (dies, [Span::from_millis(150); 2]);
+        }
+        [0, 1, 3, 4].into_iter().for_each(|it| world.fault(it, "lie", step));
+        world.run(POLL * 4);
+        assert_eq!(world.run(SECOND).served, 0, "{step}: it serves the old line");
+    }
+}
+
 /// The three that are slow rule out the liars' time, so nothing has stepped.
 #[test]
 fn liars_whom_slow_masters_outvote_cause_no_refusal() {
