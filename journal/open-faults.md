@@ -7,15 +7,16 @@ No case here is known to lose data or give a wrong answer.
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
 | [Replication](reviews-of-replication.md) | 7 | 5, 2, 0, 2, 3, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh: the moment at which a bad disk stops counting. |
-| [The clock](reviews-of-the-clock.md) | 7 | 1, 2, 1, 2, 2, 2, 4 | All sources step back while some nodes are away. |
+| [The clock](reviews-of-the-clock.md) | 8 | 1, 2, 1, 2, 2, 2, 4, 4 | All sources step back while some nodes are away. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
 
 - Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
-- The clock now has [one rule, with a model](two-bounds.md). Its two reviews found two and four wrong answers, and the last mends have not been attacked.
+- The clock now has [one rule, with a model](two-bounds.md). Its three reviews found two, four and four wrong answers. The last made the rule simpler, has not been attacked, and left [three suspicions](reviews-of-the-clock.md#not-proved-and-not-mended).
 
 ## Other things
+- A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.
 - A node whose counter jumps while only one other machine hears it, even by a detour, waits for up to 2.8 s, where it [used not to](two-bounds.md#what-it-costs).
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.
 - A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.

@@ -327,3 +327,46 @@ for such a proof, unless the clock leaps ahead. The scenario is `a_node_that_mis
 | The excuse in `step.pml` has a variable of its own | Stricter. But a second excuse still read the rule's own `limit`, and hid the second fault above. The rule can now differ from it. |
 | `SEEN_STEP_IS_OUTVOTED` | Sound. It takes out the rule and leaves the excuse, and it is caught. |
 | The restored unit test of `past.rs` has one vote | As strict. A new lane now needs that vote to serve at all, and it comes before the jump, so it cannot end the wait that is judged. |
+
+## Round 8, at `37cc4b5`: four wrong answers, and two rules with arguments
+
+Rounds 6 and 7 had mended two rules a condition at a time. This round wrote down why each should be right, and attacked where that failed. The arguments now head
+`client/mod.rs` and `lane/past.rs`. All proofs are simulated, and none was tried on real processes.
+
+### Found: what masters had said before a step hid it
+The argument that slow masters hide no step needs an agreement that holds true time. But samples are kept for eight polls, so one from before a step is a lie afterwards.
+With one master that stayed on the old line and two that died at the step, a node that heard three masters still served the old line after 400 ms, when other regions serve the new.
+When an answer leaves the line, all that was asked earlier is now dropped once it is two polls old. A lasting liar costs nothing. One that keeps leaving and returning shortens the window to two polls.
+The test is `what_masters_said_before_a_step_does_not_hide_it`. No model has masters' samples.
+
+### Found: three ways to forget a step that had been seen
+The promise says that a machine which sees its clock below a recent time is no longer blind. The code kept that fact in four variables, each under its own conditions.
+
+| the node | its `Now` | the scenario |
+|---|---|---|
+| had its wait cut by votes to the bound for its saved proof, and then saw a recent proof just below that | 298 ms too low | `a_wait_that_votes_have_shortened_grows_again_with_a_recent_proof` |
+| saw the proof, and then slept for 1.4 s | 383 ms too low | `a_sleep_does_not_make_a_node_forget_that_it_saw_the_step` |
+| saw the proof, and was then carried just past it by a step forward | 193 ms too low | `a_step_forward_does_not_make_a_node_forget_that_it_saw_a_step_back` |
+
+Now votes never touch the reach. A proof that is seen ahead cancels them, and sets a bound that no vote lowers. That deleted `given_up`, `doubted_bound` and `has_missed_time`.
+The first form never dropped that bound, and `a_leader_frozen_with_its_counter_is_corrected_by_a_witness` failed. So it goes when the clock leaps ahead and blames its own counter,
+as it does once two serving machines have contradicted it. If its masters correct it first, that looks like a step forward, and it now waits up to 1.4 s from the proof.
+The new rule is in `step.pml`, but with three lanes and two faults the model also holds when votes lower the reach, so the scenarios are the guard. The model leaves out that a lane which has lost time drops the bound.
+
+### Round 7's narrowings
+All three stay, by reasoning. The 2.8 s and "the time that it knew then" are one limit: without it, a counter that jumped by an hour and is heard by one machine would wait for an hour.
+A strong read under a blind majority has no machine in it that knows better.
+
+### Not proved, and not mended
+- A master that steps late, answers on the old line after others have stepped, and then dies, counts for two polls from that answer. With a liar beside it that may outlast the others' pause.
+- A node that sleeps through a step forward and a larger step back has a reach that is too low. It finds that out only from a proof beyond that reach.
+- A node that has seen a step back, and then misses a step forward for so long that two others serve and contradict it, blames its counter and drops the bound. It has not heard of that second step in time.
+- The references' pledges were read, and nothing was found. Leases were not read.
+
+### The checks that round 7 changed
+
+| check | verdict |
+|---|---|
+| The rules of `step.pml` | They matched the code. But the excuse `misled` kept a lane blind after it had seen a recent proof, which the promise does not, and `owed` was set under the rule's own conditions. The first is gone, and every proof seen ahead now sets the second. |
+| `VOTE_STOPS_THE_BOUND` | Sound. It changes the rule and leaves the excuse. |
+| `blind_machines_do_not_outvote_one_that_has_seen_the_step` | Its text is unchanged, but node 5 did not serve before the wait was over, so there was no second vote. `blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step` gives it the time. |

@@ -47,7 +47,7 @@ byte proved[N] = START - 1, line[N] = START, reach[N], limit[N] = UNKNOWN, kept[
 mtype word[N] = Firm;
 byte seconded_by[N] = NOBODY;
 bool adrift[N];
-byte given_up[N];     /* The reach that it has given up, if its clock has kept to one line since. */
+byte waived[N] = UNKNOWN;  /* Where votes have ended its wait. With `limit`, it is the code's `wait_ends`. */
 
 /* An answer is fresh while its asker's clock has run steadily. The second is the late one. */
 typedef Answer { byte from = NOBODY, to, reading, proof, bar, left_line_at; bool fresh, is_blind };
@@ -59,7 +59,7 @@ Answer answer[2];
  * which it takes two unless it has no disk. That last is no excuse below `owed`, which comes of a proof
  * that it had saved or has seen ahead of its clock. */
 byte owed[N];
-bool blind[N], misled[N], blind_voter[N], was_away[N], lost_count[N], is_wrong;
+bool blind[N], blind_voter[N], was_away[N], lost_count[N], is_wrong;
 hidden byte i;
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -81,7 +81,7 @@ hidden byte i;
 #else
 #define stop(n) limit[n]
 #endif
-#define bar(n) max(proved[n], min(reach[n], min(stop(n), cap(n))))
+#define bar(n) max(proved[n], min(min(reach[n], waived[n]), min(stop(n), cap(n))))
 #endif
 #define above(n) (reads(n) && time(n) >= bar(n))
 #ifdef ALL_WITNESS
@@ -102,14 +102,13 @@ hidden byte i;
 #else
 #define yields(n) is_unsteady(n)
 #endif
-#define taken_back(n) (given_up[n] < proved[n] -> proved[n] + UNPROVED : min(given_up[n], proved[n] + UNPROVED))
 #define noticed(n) (state[n] != Awake || offset[n] == step)
 #define is_right(n) (n != 0 || !is_wrong)
 
 /* What a lane does with each reading. */
 inline watch(n) {
     if
-    :: adrift[n] -> reach[n] = max(reach[n], line[n]); limit[n] = UNKNOWN
+    :: adrift[n] -> reach[n] = max(reach[n], line[n]); limit[n] = UNKNOWN; waived[n] = UNKNOWN
     :: else
     fi;
     if
@@ -118,26 +117,18 @@ inline watch(n) {
     fi;
     line[n] = (adrift[n] -> line[n] : time(n));
     reach[n] = (reach[n] < proved[n] -> 0 : reach[n]);  /* It is as good as none, which saves states. */
-    given_up[n] = (given_up[n] < proved[n] -> 0 : given_up[n]);
 #ifndef MISSED_TIME_IS_IGNORED
     if
     :: reads(n) && time(n) < proved[n] ->
-        limit[n] = UNKNOWN;
+        limit[n] = UNKNOWN; waived[n] = UNKNOWN;
         if
         :: reach[n] < proved[n] -> reach[n] = UNKNOWN; word[n] = Missed; seconded_by[n] = NOBODY
         :: else
         fi;
-        if
-        :: word[n] == Missed ->
-            kept[n] = max(kept[n], taken_back(n));
-            owed[n] = max(owed[n], taken_back(n))
-        :: word[n] == Leapt || word[n] == Blank ->
 #ifndef SEEN_STEP_IS_OUTVOTED
-            kept[n] = proved[n] + UNPROVED;
+        kept[n] = proved[n] + UNPROVED;
 #endif
-            owed[n] = proved[n] + UNPROVED
-        :: else
-        fi
+        owed[n] = proved[n] + UNPROVED
     :: else
     fi;
 #endif
@@ -145,7 +136,7 @@ inline watch(n) {
     if
     :: step < 0 && offset[n] == step && above(n) && time(n) <= STEP_AT && min(limit[n], proved[n] + UNPROVED) <= STEP_AT ->
         blind[n] = true
-    :: is_right(n) && !misled[n] && reads(n) && time(n) < proved[n] && proved[n] + AWAY >= STEP_AT -> blind[n] = false
+    :: is_right(n) && reads(n) && time(n) < proved[n] && proved[n] + AWAY >= STEP_AT -> blind[n] = false
     :: else
     fi
 }
@@ -160,7 +151,7 @@ inline set_right(n, leapt) {
         :: leapt && (offset[n] + error[n] > step || step == 0) -> blames_itself[n] = true
         fi;
 #endif
-        adrift[n] = true; given_up[n] = 0; seconded_by[n] = NOBODY; unsettle(n);
+        adrift[n] = true; seconded_by[n] = NOBODY; unsettle(n);
         offset[n] = step; error[n] = 0
     :: else
     fi;
@@ -180,7 +171,7 @@ inline go_away(n) {
     :: state[n] = Asleep; leap(n)
     :: n == 0 -> state[n] = Frozen; blind[n] = true; lost_count[n] = true; is_wrong = true
     :: n == 0 -> error[n] = STEP; line[n] = min(line[n] + STEP, UNKNOWN); leap(n); blind[n] = true; lost_count[n] = true; is_wrong = true
-    :: state[n] = Down; unsettle(n); limit[n] = UNKNOWN; line[n] = max(line[n], reach[n]);
+    :: state[n] = Down; unsettle(n); limit[n] = UNKNOWN; waived[n] = UNKNOWN; line[n] = max(line[n], reach[n]);
         kept[n] = proved[n] + UNPROVED; owed[n] = kept[n]; word[n] = Leapt;
         if
         :: skip
@@ -210,9 +201,6 @@ inline forget(it) {
     it.fresh = false; it.is_blind = false
 }
 
-#define lower_reach(n, bound) \
-    given_up[n] = (reach[n] > bound -> max(given_up[n], reach[n]) : given_up[n]); reach[n] = min(reach[n], bound)
-
 inline take_vote(it, n) {
     limit[n] = min(limit[n], proved[n] + 2 * UNPROVED);
 #ifdef ONE_VOTE_IS_ENOUGH
@@ -222,10 +210,10 @@ inline take_vote(it, n) {
     :: word[n] == Blank || yields(n) && seconded_by[n] != NOBODY && seconded_by[n] != it.from ->
         if
         :: it.is_blind && owed[n] <= STEP_AT && (word[n] == Blank || is_unsteady(n) && blind_voter[n]) ->
-            blind[n] = true; misled[n] = kept[n] > time(n)
+            blind[n] = true
         :: else
         fi;
-        lower_reach(n, max(time(n), kept[n])); line[n] = time(n); adrift[n] = false
+        waived[n] = min(waived[n], max(time(n), kept[n])); line[n] = time(n); adrift[n] = false
     :: yields(n) && seconded_by[n] == NOBODY ->
         seconded_by[n] = it.from; blind_voter[n] = it.is_blind
     :: else
@@ -249,7 +237,7 @@ inline hear(it, n) {
     watch(n);
     if
     :: it.fresh && it.reading != 0 && above(n) ->
-        lower_reach(n, bar(n)); limit[n] = UNKNOWN;
+        reach[n] = min(reach[n], bar(n)); limit[n] = UNKNOWN; waived[n] = UNKNOWN;
         if
         :: it.reading >= time(n) -> word[n] = Firm; seconded_by[n] = NOBODY; kept[n] = 0; owed[n] = 0; blind_voter[n] = false
         :: else

@@ -709,3 +709,106 @@ fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<()
     assert!(above > ms(400), "{above}");
     Ok(())
 }
+
+/// Nodes 4 and 5 have long been down, and never meet the three that hold the replicas.
+fn with_two_blind_nodes() -> Result<Bank, Violation> {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    for node in [4, 5] {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
+    }
+    bank.part(&[0, 1, 2], &[4, 5], ms(60_000));
+    Ok(bank)
+}
+
+/// As `rise_across_step`, for a step back of 5 s. Nodes 4 and 5 find each other and serve before node 3 is asked.
+fn rise_beside_blind_nodes(bank: &mut Bank, wait: Span) -> Result<Span, Violation> {
+    let said = bank.insist(0, &Request::Now)?;
+    bank.world.inject(Fault::StepSources { offset: ms(-5_000), within: Span::ZERO });
+    bank.world.run_for(ms(3_150))?;
+    for node in [4, 5] {
+        bank.send(node, Request::Now);
+    }
+    bank.world.run_for(ms(600))?;
+    bank.send(3, Request::Now);
+    bank.world.run_for(wait - ms(3_750))?;
+    Ok(bank.insist(3, &Request::Now)? - said)
+}
+
+/// Blind nodes cut node 3's wait down to the bound for its saved proof. Node 2 then shows it a recent one, just below that.
+#[test]
+fn a_wait_that_votes_have_shortened_grows_again_with_a_recent_proof() {
+    let rise = |crash_at| {
+        let mut bank = with_two_blind_nodes()?;
+        let crash = Fault::Crash { node: 3, loss: Loss::Unsynced, length: ms(2_000) };
+        bank.world.inject(Fault::Later { after: ms(crash_at), fault: Box::new(crash) });
+        bank.part(&[3], &[4, 5], ms(10_700));
+        for (from, to) in [(vec![3], vec![4, 5]), (vec![4, 5], vec![3])] {
+            let fault = Fault::Cut { cut: Cut { from, to, delays: false }, length: ms(650) };
+            bank.world.inject(Fault::Later { after: ms(11_000), fault: Box::new(fault) });
+        }
+        bank.world.run_for(ms(6_000))?;
+        bank.part(&[0, 1], &[3], ms(60_000));
+        bank.part(&[2], &[3], ms(5_050));
+        bank.world.run_for(ms(600))?;
+        bank.part(&[0, 1], &[2], ms(60_000));
+        bank.world.run_for(ms(400))?;
+        rise_beside_blind_nodes(&mut bank, ms(4_700))
+    };
+    let rises = [5_400, 5_500, 5_600].map(rise);
+    assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
+}
+
+/// Node 3 is awake when it sees its clock below a recent proof. It then sleeps until its clock has passed that.
+#[test]
+fn a_sleep_does_not_make_a_node_forget_that_it_saw_the_step() -> Result<(), Violation> {
+    let mut bank = with_two_blind_nodes()?;
+    let pause = Fault::Pause { node: 3, length: ms(1_400) };
+    bank.world.inject(Fault::Later { after: ms(10_000), fault: Box::new(pause) });
+    bank.part(&[3], &[4, 5], ms(11_380));
+    bank.world.run_for(ms(6_380))?;
+    bank.part(&[0, 1, 2], &[3], ms(60_000));
+    bank.world.run_for(ms(450))?;
+    let above = rise_beside_blind_nodes(&mut bank, ms(4_600))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+/// Node 3 sees its clock below a proof from a line that it never followed. A step forward then takes it just past that proof.
+#[test]
+fn a_step_forward_does_not_make_a_node_forget_that_it_saw_a_step_back() -> Result<(), Violation> {
+    let mut bank = with_two_blind_nodes()?;
+    bank.part(&[0, 1], &[3], ms(60_000));
+    bank.part(&[2], &[3], ms(8_000));
+    bank.part(&[3], &[4, 5], ms(9_400));
+    for (after, offset) in [(2_000, 4_000), (9_000, 1_150)] {
+        let step = Fault::StepSources { offset: ms(offset), within: Span::ZERO };
+        bank.world.inject(Fault::Later { after: ms(after), fault: Box::new(step) });
+    }
+    bank.world.run_for(ms(6_550))?;
+    bank.part(&[0, 1], &[2], ms(60_000));
+    bank.world.run_for(ms(350))?;
+    let above = bank.rise_across_step(Span::ZERO, ms(2_600))?;
+    assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+/// Node 3 has been away, and sees its clock below a recent proof. The step is long enough for both blind nodes to serve by then.
+#[test]
+fn blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step() {
+    let rise = |away: Fault, after: Span| {
+        let mut bank = with_two_blind_nodes()?;
+        bank.world.inject(Fault::Later { after, fault: Box::new(away) });
+        bank.part(&[3], &[4, 5], ms(11_380));
+        bank.world.run_for(ms(6_380))?;
+        bank.part(&[0, 1, 2], &[3], ms(60_000));
+        bank.world.run_for(ms(450))?;
+        rise_beside_blind_nodes(&mut bank, ms(4_550))
+    };
+    let crash = |loss| Fault::Crash { node: 3, loss, length: ms(6_000) };
+    let rises = [
+        rise(crash(Loss::Unsynced), Span::ZERO),
+        rise(crash(Loss::Everything), Span::ZERO),
+        rise(Fault::Pause { node: 3, length: ms(2_000) }, ms(6_380)),
+    ];
+    assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
+}

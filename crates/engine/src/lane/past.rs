@@ -11,7 +11,19 @@
 //!   that proof is from shortly before the step, and it limits what a wrong counter can cost.
 //!
 //! A lane for which either is not sound is *blind*, and a wrong answer takes two blind machines.
-//! Only the proof is passed on, so no counter can hold up another machine. `models/step.pml` has these rules.
+//! Only the proof is passed on, so no counter can hold up another machine.
+//!
+//! A counter that has jumped leaves a reach that is too high, so others' *votes* can end a wait early.
+//! The voters may be blind. That cannot mislead a lane that has seen its clock below a proof, because:
+//!
+//! 1. Votes lower only `wait_ends`, and never below `kept_bound`.
+//! 2. Seeing a proof ahead cancels all that votes have done, and sets `kept_bound` to the second bound
+//!    for that proof. Only finding that our counter has lost time undoes that, and we are then blind anyway.
+//! 3. The reach is lowered only to a time that our clock has passed. So any proof that we then see
+//!    ahead is beyond the reach too, and that makes the reach unknown.
+//!
+//! From then on the bar is at least the lower of the two bounds for that proof, until the clock has
+//! passed it. `models/step.pml` has these rules.
 
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
@@ -47,13 +59,6 @@ pub struct Past {
     outvoted: Outvoted,
     /// The second bound for a proof that we had saved, or have seen ahead of our clock. No vote lowers it.
     kept_bound: Timestamp,
-    /// Our counter has fallen behind a proof, and no other machine has agreed with us since.
-    has_missed_time: bool,
-    /// The reach that we have given up, if our clock has kept to one line since.
-    given_up: Timestamp,
-    /// As `kept_bound`, for a proof beyond both our clock and our reach. If our counter
-    /// has lost time, our clock will soon leap ahead.
-    doubted_bound: Timestamp,
     /// The high water of our last refusal, without end until that is over.
     refused_below: Timestamp,
     /// The first frame whose answers count. Our clock has run steadily since it left.
@@ -79,9 +84,6 @@ impl Default for Past {
             wait_ends: Timestamp::MAX,
             outvoted: Outvoted::ByOne,
             kept_bound: Timestamp::ZERO,
-            has_missed_time: false,
-            given_up: Timestamp::ZERO,
-            doubted_bound: Timestamp::ZERO,
             refused_below: Timestamp::ZERO,
             steady_since: 0,
             left_line_at: Timestamp::MAX,
@@ -180,10 +182,9 @@ impl Past {
         }
         self.is_adrift = was_adrift && !(own.is_some() && reading.may_witness);
         let Some(own) = own else { return };
-        if own.earliest > self.line {
-            (self.given_up, self.doubted_bound) = (Timestamp::ZERO, Timestamp::ZERO);
-        } else if self.line - own.latest > ERROR_BOUND_MAX * 2 {
-            self.given_up = Timestamp::ZERO;
+        if own.earliest > self.line && !reading.may_witness {
+            // The clock has found that its counter lost time. After a step forward it would have paused.
+            self.kept_bound = Timestamp::ZERO;
         }
         if !self.is_adrift {
             // A clock that leaps ahead of its counter is followed only once a proof bears it out.
@@ -205,20 +206,11 @@ impl Past {
     }
 
     /// Two machines have proved a time that our clock has yet to reach.
-    /// Unless our counter has lost that time, it shows a step back, whatever blind machines may say later.
+    /// Our counter may have lost that time, but only waiting is safe if all sources have stepped back.
     fn fall_behind(&mut self) {
-        self.wait_ends = Timestamp::MAX;
+        (self.wait_ends, self.kept_bound) = (Timestamp::MAX, self.proved + timing::UNPROVED_MAX);
         if self.reach < self.proved {
             (self.reach, self.outvoted) = (Timestamp::MAX, Outvoted::ByTwo { first: None });
-            self.has_missed_time = true;
-        } else if self.outvoted != Outvoted::Never && !self.has_missed_time {
-            self.kept_bound = self.proved + timing::UNPROVED_MAX;
-        }
-        if self.has_missed_time {
-            // A proof beyond all that we counted may be from a higher line, which we never followed.
-            let counted = if self.given_up < self.proved { Timestamp::MAX } else { self.given_up };
-            let bound = counted.min(self.proved + timing::UNPROVED_MAX);
-            self.doubted_bound = self.doubted_bound.max(bound);
         }
     }
 
@@ -262,7 +254,7 @@ impl Past {
             self.end_wait();
             self.raise(earliest.min(own.earliest));
             if own.earliest - earliest <= timing::LEAP_MAX {
-                (self.outvoted, self.has_missed_time) = (Outvoted::Never, false);
+                self.outvoted = Outvoted::Never;
             }
         }
     }
@@ -270,16 +262,9 @@ impl Past {
     /// Our clock is above the bar, so later proofs need not raise that.
     #[inline]
     pub fn end_wait(&mut self) {
-        self.lower_reach(self.high_water());
+        self.reach = self.high_water();
         self.wait_ends = Timestamp::MAX;
         self.refused_below = self.refused_below.min(self.reach);
-    }
-
-    #[inline]
-    fn lower_reach(&mut self, to: Timestamp) {
-        if to < self.reach {
-            (self.given_up, self.reach) = (self.given_up.max(self.reach), to);
-        }
     }
 
     #[cold]
@@ -292,7 +277,7 @@ impl Past {
             Outvoted::ByOne => true,
         };
         if is_outvoted {
-            self.lower_reach(own.latest.max(self.kept_bound).max(self.doubted_bound));
+            self.wait_ends = self.wait_ends.min(own.latest.max(self.kept_bound));
             (self.line, self.is_adrift) = (own.latest, false);
         }
     }
