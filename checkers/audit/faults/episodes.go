@@ -159,7 +159,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = crowded, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, lending, crowded, beyondModel)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, beyondModel)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -183,7 +183,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 	if slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
 		episodes = append(episodes, forRegions...)
 	} else if p.Episodes == "aimed" {
-		episodes = append(episodes, lending...)
+		episodes = append(episodes, sickness...)
 	}
 	for range p.Rounds {
 		for _, i := range s.random.Perm(len(episodes)) {

@@ -3,7 +3,7 @@
 use meridian_bench::{Config, Load, Mix, Report, Workload};
 use meridian_engine::Symptom;
 use meridian_model::NodeId;
-use meridian_sim::Sickness::{Crowded, Late, Lossy};
+use meridian_sim::Sickness::{Crowded, Late, Lossy, Slow};
 use meridian_sim::{Costs, Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, World};
 use meridian_time::Span;
 
@@ -21,7 +21,16 @@ fn shape(nodes: u16, regions: u16) -> Shape {
 
 /// Work is dear, so that 5,000 a second load the nodes as a high rate would. Faults strike after 2 s.
 fn under_load(shape: Shape, mix: Mix, faults: impl IntoIterator<Item = Fault>) -> Report {
-    let costs = Costs { message: Span::from_micros(10), ..Costs::default() };
+    at_a_price(10, shape, mix, faults)
+}
+
+fn at_a_price(
+    message_micros: i64,
+    shape: Shape,
+    mix: Mix,
+    faults: impl IntoIterator<Item = Fault>,
+) -> Report {
+    let costs = Costs { message: Span::from_micros(message_micros), ..Costs::default() };
     let direct_peers = if shape.nodes > 8 { 4 } else { 8 };
     let hardware = Some(Hardware { costs, direct_peers, ..Hardware::default() });
     let config = Config { warmup: Default::default(), ..Config::new(Load::Workload(mix)) };
@@ -58,6 +67,15 @@ fn a_node_that_loses_packets_costs_little_after_five_seconds() {
     is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Lossy(5));
 }
 
+/// Its links stall one at a time, and each only once in a few seconds.
+#[test]
+fn nor_does_one_whose_stalls_are_spread_over_its_links() {
+    is_done_without(
+        Shape { lanes: 3, groups: 18, lan_delay: Span::from_millis(1), ..shape(6, 1) },
+        Lossy(2),
+    );
+}
+
 #[test]
 fn nor_does_one_whose_frames_are_late() {
     is_done_without(shape(3, 1), LATE);
@@ -68,6 +86,24 @@ fn nor_does_one_whose_frames_are_late() {
 fn nor_does_one_that_is_starved() {
     is_done_without(shape(3, 1), Crowded(5));
     is_done_without(Shape { lanes: 2, ..shape(6, 1) }, Crowded(5));
+}
+
+/// Its round trips stay far under 10 ms, since it sends nothing while it waits for the core.
+#[test]
+fn nor_one_that_is_starved_only_mildly() {
+    is_done_without(shape(3, 1), Crowded(2));
+}
+
+/// Three round trips are what the promise allows for a lead that has to go abroad.
+#[test]
+fn across_regions_it_costs_three_round_trips_at_most() {
+    let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
+    for sickness in [LATE, Late(Span::from_millis(120)), Lossy(5), Crowded(5)] {
+        let report = under_load(shape, peak(11.0), [sick(0, sickness, 100)]);
+        assert_eq!(report.missed, 0, "{report}");
+        let p99s = Vec::from_iter(report.timeline[..11].iter().map(|it| it.p99_ms.unwrap()));
+        assert!(p99s[7..].iter().all(|&p99| p99 <= p99s[1] + 180.0), "{sickness:?}: {p99s:?}");
+    }
 }
 
 /// These nodes reach most others through the grid.
@@ -91,6 +127,38 @@ fn a_hot_group_stays_among_equals_however_late_its_load_makes_it() {
     let report = under_load(shape(6, 1), mix, []);
     assert!(report.transfer_ms.p50.is_none_or(|it| it > 50.0), "it must be late: {report}");
     assert!(!has_moved_a_lead(&report));
+}
+
+/// Two of the machines are half as fast, and cannot carry their share. The rest have room.
+#[test]
+fn a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more() {
+    let mix = Mix::new(Workload::Peak, 100_000, 38_000.0, 10.0);
+    let faults = [0, 5].map(|node| sick(node, Sickness::Slow(200), 100));
+    let report = under_load(Shape { groups: 72, ..shape(12, 1) }, mix, faults);
+    let p99s = Vec::from_iter(report.timeline[..10].iter().map(|it| it.p99_ms.unwrap()));
+    assert!(p99s[3] > 50.0 && p99s[8..].iter().all(|&it| it < 25.0), "{p99s:?}");
+    assert!(report.servers.counters_per_s["handovers"] * 10.0 < 12.0);
+}
+
+/// On three nodes of one lane, the hot group's fellows are a quarter of its lane's records.
+#[test]
+fn nor_do_three_equals_lend_anything_for_their_load() {
+    for (workload, rate) in [(Workload::HotDebit, 8_000.0), (Workload::Peak, 7_000.0)] {
+        let mix = Mix::new(workload, 20_000, rate, 4.0);
+        let report = at_a_price(40, Shape { groups: 18, ..shape(3, 1) }, mix, []);
+        assert!(report.transfer_ms.p99.is_none_or(|it| it > 50.0), "it must be late: {report}");
+        assert!(!has_moved_a_lead(&report), "{workload:?}");
+    }
+}
+
+/// The run outlasts a probation, and the machine is still slow.
+#[test]
+fn what_it_has_lent_for_its_load_stays_away_while_it_has_no_room() {
+    let mix = Mix::new(Workload::Peak, 20_000, 6_000.0, 20.0);
+    let shape = Shape { groups: 36, ..shape(6, 1) };
+    let report = at_a_price(40, shape, mix, [sick(1, Slow(300), 100)]);
+    let p99s = Vec::from_iter(report.timeline[..20].iter().map(|it| it.p99_ms.unwrap()));
+    assert!(p99s[3] > 50.0 && p99s[7..].iter().all(|&it| it < 25.0), "{p99s:?}");
 }
 
 struct Stage(World);

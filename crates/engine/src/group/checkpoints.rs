@@ -64,6 +64,7 @@ impl<B: Book> Group<B> {
             ledger,
             comparison: Comparison::default(),
             has_reported_breach: false,
+            records_seen: 0,
             tenure: None,
             damage: None,
             checkpoints: Checkpoints { saved_index: index, ..Checkpoints::default() },

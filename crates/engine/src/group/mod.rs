@@ -44,6 +44,8 @@ pub struct Group<B> {
     comparison: Comparison,
     /// Whether the ledger's breach has been counted and noted.
     has_reported_breach: bool,
+    /// How many records the ledger had applied when the lane last looked at its health.
+    records_seen: u64,
     /// Lanes that are looking for the leader. They are told the moment that we start to serve.
     askers: Vec<Endpoint>,
     /// What came while we were taking over.

@@ -299,7 +299,7 @@ impl<D: Disk> Groups<D> {
         }
     }
 
-    fn examine(&self, lane: &mut Lane) {
+    fn examine(&mut self, lane: &mut Lane) {
         if lane.health.is_window_over(lane.now) {
             let (mut fellows, mut others) = (vec![], vec![]);
             for Group { replica, .. } in self.iter() {
@@ -309,7 +309,15 @@ impl<D: Disk> Groups<D> {
                     list.extend(lane.endpoint(voter.node(), replica.group));
                 }
             }
-            lane.end_window(fellows, others);
+            let mut led = vec![];
+            self.each(|group| {
+                let before =
+                    std::mem::replace(&mut group.records_seen, group.ledger.records_applied);
+                let records = group.records_seen.saturating_sub(before);
+                led.extend(group.tenure.as_ref().map(|_| (records, group.id())));
+                false
+            });
+            lane.end_window(fellows, others, &led);
         }
         let saving = self.iter().map(|group| group.saving_for(lane.now)).max();
         let books = saving.filter(|_| lane.books > Books::Current).unwrap_or(Span::ZERO);

@@ -6,30 +6,45 @@
 //! rule. One that is far later than its peers is *sick*: it gives up its leads, and others do without
 //! it where they can. If all are slow alike, none is sick.
 //!
+//! Round trips miss most of a wait for a core, since a lane sends and echoes only while it has one. So
+//! that wait is taken from the kernel, and judged in the same way.
+//!
+//! A lane that is flat out may be late only by its load, which would go along with the lead. So it keeps
+//! its busiest group, and lends others one by one, to peers with far less to do, until it is prompt.
+//!
 //! A lane that has been relieved may look well just for that. So it stays sick for a *probation*,
 //! which is longer after each relapse. Only cost depends on any of this. See docs/policy.md.
 
-use meridian_model::{Endpoint, NodeId};
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_time::{Monotonic, Span};
 
 use super::Lane;
-use crate::ports::{Sickness, Symptom};
+use crate::ports::{Percent, Sickness, Symptom};
+use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
 use crate::wire::{Brief, Message, Vitals};
 
 /// Round trips are averaged over this long.
 const WINDOW: Span = Span::from_millis(250);
 const WINDOWS: usize = 20;
-/// A link is late if it was in so many windows in a row, or has stalled in so many of them all.
+/// A link is late if it was in so many windows in a row.
 const LATE_WINDOWS: usize = 3;
 /// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
 const STALL: Span = Span::from_millis(150);
 /// A sick lane is this many times as late as its peers...
 const RATIO: i64 = 4;
-/// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`].
+/// ...and its answers are at least this late, or its writes [`timing::DISK_STALLED`]. Its turns are
+/// as late as twice this much of its work waits for a core, so a third of its time must be waiting.
 const LATE: Span = Span::from_millis(10);
 /// If its peers are this late too, all are short of something, and it may only have the most to do.
 const PEERS_LATE: Span = Span::from_millis(50);
+/// A lane that wants less of a core than this is neither starved nor short of room.
+const BUSY: Percent = 33;
+/// Beside a hot group, the others cost a lane about what its peers' groups cost them. They are worth
+/// lending only if that is this much of its own load. Under one hot payer it was 30% at most.
+const SPARE: u32 = 40;
 /// It triples with each relapse. One that has been well for the longest starts afresh.
 const PROBATION: Span = Span::from_secs(10);
 const PROBATION_MAX: Span = Span::from_secs(60);
@@ -103,16 +118,49 @@ impl Trips {
 
     /// `excused` has a bit for each window that is not to count.
     fn lateness(&self, excused: u32) -> Span {
-        let of = |mut windows: [Brief; WINDOWS]| {
-            (0..WINDOWS)
-                .filter(|at| excused >> at & 1 == 1)
-                .for_each(|at| windows[at] = Brief::ZERO);
-            let newest = windows[..LATE_WINDOWS].iter().map(|&it| self.excess(it));
-            let steady = newest.fold(Span::MAX, Span::min);
-            let stalls = self.excess(*windows.select_nth_unstable(WINDOWS - LATE_WINDOWS).1);
-            if stalls > STALL { stalls } else { steady }
+        let of = |windows: &[Brief]| windows[..LATE_WINDOWS].iter().copied().min();
+        let least = of(&self.ours).max(of(&self.theirs));
+        least
+            .filter(|_| excused % (1 << LATE_WINDOWS) == 0)
+            .map_or(Span::ZERO, |it| self.excess(it))
+    }
+
+    /// A bit for each window in which the link stalled.
+    fn stalls(&self) -> u32 {
+        let is_stall = |at: usize| self.excess(self.ours[at].max(self.theirs[at])) > STALL;
+        (0..WINDOWS).map(|at| u32::from(is_stall(at)) << at).sum()
+    }
+}
+
+/// By peer node: the windows in which a link to it stalled, and the longest stall. Lost packets stall
+/// one link at a time, each too seldom to tell by itself, so all are taken together.
+#[derive(Default)]
+struct Stalls(BTreeMap<NodeId, (u32, Span)>);
+
+impl Stalls {
+    fn add(&mut self, peer: NodeId, trips: &Trips) {
+        let longest = trips.longest_stall();
+        if longest > Span::ZERO {
+            let known = self.0.entry(peer).or_default();
+            *known = (known.0 | trips.stalls(), known.1.max(longest));
+        }
+    }
+
+    /// Zero unless there were stalls on so many `occasions`, whichever one peer is left out.
+    fn lateness(&self, occasions: usize, excused: u32) -> Span {
+        let without = |peer: &NodeId| {
+            let rest = self.0.iter().filter(|it| it.0 != peer).map(|it| it.1);
+            let (windows, longest) = rest.fold((0, Span::ZERO), |a, b| (a.0 | b.0, a.1.max(b.1)));
+            // The news of one pause takes a few windows to come in.
+            let after_one =
+                |it: u32, _| it.unbounded_shr(it.trailing_zeros() + LATE_WINDOWS as u32);
+            if (1..occasions).fold(windows & !excused, after_one) > 0 {
+                longest
+            } else {
+                Span::ZERO
+            }
         };
-        of(self.ours).max(of(self.theirs))
+        self.0.keys().map(without).min().unwrap_or(Span::ZERO)
     }
 }
 
@@ -126,14 +174,22 @@ pub struct Examination {
     pub is_returning: bool,
 }
 
+/// What the gauge showed at the ticks of one window, added up.
+#[derive(Default)]
+struct Ticks {
+    count: i64,
+    flat_out: i64,
+    wanted: i64,
+    withheld: i64,
+}
+
 #[derive(Default)]
 pub struct Health {
     /// What it tells its peers.
     pub vitals: Vitals,
     pub sickness: Option<Sickness>,
     window_ends: Monotonic,
-    /// Of this window: the ticks, and those at which it was flat out.
-    ticks: (u32, u32),
+    ticks: Ticks,
     /// A bit for each window, with the newest lowest.
     excused: u32,
     /// The lanes that it exchanges heartbeats with.
@@ -141,6 +197,16 @@ pub struct Health {
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
     answers: [Span; 3],
     unexcused: [Span; 2],
+    /// The same, excused or not, of those windows alone.
+    newest: [Span; LATE_WINDOWS],
+    /// How late its turns were in the last windows.
+    turns: [Span; LATE_WINDOWS + 1],
+    /// The busiest group, if it leads several, and whether that has twice the records of all the others.
+    busiest: Option<GroupId>,
+    has_hot_group: bool,
+    /// Whether its load is making it late, and whether it has lent a group in this window.
+    is_overloaded: bool,
+    pub has_lent: bool,
     sick_until: Option<Monotonic>,
     probation: Span,
     /// By node: until when to go by its word that a lane there is sick.
@@ -161,6 +227,21 @@ impl Health {
         now >= self.window_ends
     }
 
+    /// Whether `group` should go to a peer that is well, and tells this of itself.
+    pub fn would_lend(&self, group: GroupId, peer: Vitals) -> bool {
+        let is_spare = self.is_overloaded && !self.has_lent && self.busiest != Some(group);
+        self.sickness.is_some()
+            && (!self.is_sick_by_load() || is_spare && self.is_far_busier_than(peer.load))
+    }
+
+    fn is_sick_by_load(&self) -> bool {
+        self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
+    }
+
+    fn is_far_busier_than(&self, peer: u8) -> bool {
+        Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer) * 3 / 2)
+    }
+
     /// Returns whether it has just fallen sick.
     fn judge(&mut self, found: Option<Sickness>, now: Monotonic) -> bool {
         let was_well = self.sickness.is_none();
@@ -169,13 +250,15 @@ impl Health {
                 let is_relapse = self.sick_until.is_some_and(|it| now - it < PROBATION_MAX);
                 self.probation = match found.symptom {
                     _ if is_relapse => (self.probation * 3).clamp(PROBATION, PROBATION_MAX),
-                    Symptom::Answers => PROBATION,
                     // A follower writes as much as a leader, so relief hides nothing.
                     Symptom::Writes => Span::ZERO,
+                    _ => PROBATION,
                 };
             }
             // The worst counts, since it may well be less late once it leads nothing.
-            self.sickness = self.sickness.filter(|it| it.by > found.by).or(Some(found));
+            let gravity = |it: &Sickness| (it.symptom != Symptom::Load, it.by);
+            self.sickness =
+                self.sickness.filter(|it| gravity(it) > gravity(&found)).or(Some(found));
             self.sick_until = Some(now + self.probation);
         } else if Some(now) >= self.sick_until {
             self.sickness = None;
@@ -193,7 +276,13 @@ impl Lane {
     }
 
     /// `fellows` are the lanes that it exchanges heartbeats with, and `others` its groups' other voters.
-    pub fn end_window(&mut self, mut fellows: Vec<Endpoint>, others: Vec<Endpoint>) {
+    /// `led` has the groups that it leads, each with its records in this window.
+    pub fn end_window(
+        &mut self,
+        mut fellows: Vec<Endpoint>,
+        others: Vec<Endpoint>,
+        led: &[(u64, GroupId)],
+    ) {
         fellows.sort_unstable();
         fellows.dedup();
         // With one peer alone, neither could tell which of them is late.
@@ -210,51 +299,94 @@ impl Lane {
         let health = &mut self.health;
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
-        // A lane that is flat out is late by its load, which would go along with the lead.
-        let (ticks, flat_out) = std::mem::take(&mut health.ticks);
-        health.excused = health.excused << 1 | u32::from(flat_out * 2 > ticks);
+        let ticks = std::mem::take(&mut health.ticks);
+        health.excused = health.excused << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
+        let running = (100 * ticks.count - ticks.withheld).max(1);
+        health.turns.rotate_right(1);
+        health.turns[0] = Span::from_nanos(2 * LATE.as_nanos() * ticks.withheld / running);
+        health.vitals.turns = health.turns.into_iter().fold(Span::ZERO, Span::max).into();
+
+        let (all, busiest) = (led.iter().map(|it| it.0).sum::<u64>(), led.iter().max());
+        health.busiest = busiest.filter(|_| led.len() > 1).map(|it| it.1);
+        health.has_hot_group = busiest.is_some_and(|it| it.0 > 2 * (all - it.0));
+        health.has_lent = false;
+
         // The gauge tells of a window in the next, and so do the peers.
         let excused = health.excused | health.excused >> 1 | health.excused << 1;
         let median = |of: &dyn Fn(&Trips) -> Span| {
             let heard = fellows.iter().filter_map(|&it| self.links.trips(it, self.now));
             middle(heard.map(of).collect(), false).unwrap_or(Span::ZERO)
         };
+        // A relay's stalls would look like those of many peers.
+        let is_direct =
+            |peer| topology.nodes.len() <= DIRECT_PEERS_MAX + 1 || fellows.contains(&peer);
+        let mut stalls = Stalls::default();
+        let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
+        links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
-        let told = median(&|it| it.lateness(0).max(it.excess(it.newest())).max(it.longest_stall()));
+        let told =
+            median(&|it| it.lateness(0).max(it.excess(it.newest()))).max(stalls.lateness(1, 0));
         health.answers = [health.answers[1], health.answers[2], told];
         health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
-        health.unexcused = [health.unexcused[1], median(&|it| it.lateness(excused))];
+        // One that leads nothing sends fewer packets, and so stalls less often.
+        let occasions = if health.sickness.is_some() { 1 } else { 2 };
+        let unexcused = median(&|it| it.lateness(excused)).max(stalls.lateness(occasions, excused));
+        health.unexcused = [health.unexcused[1], unexcused];
+        health.newest.rotate_right(1);
+        health.newest[0] = median(&|it| it.excess(it.newest()));
         health.fellows = fellows;
     }
 
     pub fn examine(&mut self, examination: Examination) {
         let Examination { writes, is_store_stalled, is_returning } = examination;
         let health = &mut self.health;
-        health.ticks = (health.ticks.0 + 1, health.ticks.1 + u32::from(self.load.is_flat_out));
+        health.ticks.count += 1;
+        health.ticks.flat_out += i64::from(self.load.is_flat_out);
+        health.ticks.wanted += i64::from(self.load.wanted);
+        health.ticks.withheld += i64::from(self.load.withheld);
         // It fades, since a disk that is as slow as ours may just have finished a write.
         let faded = Span::from(health.vitals.writes) - timing::TICK;
         health.vitals.writes = writes.max(faded).into();
         if is_returning && health.sickness.is_none() {
-            (health.excused, health.unexcused) = (u32::MAX, [Span::ZERO; 2]);
+            (health.excused, health.unexcused, health.busiest) = (u32::MAX, [Span::ZERO; 2], None);
         }
-        let answers = health.unexcused[0].min(health.unexcused[1]);
-        let compare = |symptom, by: Span, theirs: fn(Vitals) -> Brief| {
-            let heard = health.fellows.iter().filter_map(|&it| self.links.trips(it, self.now));
-            let peers = middle(heard.map(|it| theirs(it.told).into()).collect(), true)?;
+        let heard = health.fellows.iter().filter_map(|&it| self.links.trips(it, self.now));
+        let told = Vec::from_iter(heard.map(|it| it.told));
+        let compare = |symptom, by: Span, theirs: fn(&Vitals) -> Brief| {
+            let peers = middle(told.iter().map(|it| theirs(it).into()).collect(), true)?;
             (by > peers * RATIO).then_some(Sickness { symptom, by, peers })
         };
-        let of_writes = is_store_stalled.then(|| compare(Symptom::Writes, writes, |it| it.writes));
-        let of_answers =
-            (answers > LATE).then(|| compare(Symptom::Answers, answers, |it| it.answers));
-        let found = of_writes.flatten().or(of_answers.flatten().filter(|it| it.peers < PEERS_LATE));
+        let if_late = |symptom, windows: &[Span], theirs| {
+            let by = windows.iter().copied().min().filter(|&by| by > LATE)?;
+            compare(symptom, by, theirs).filter(|it| it.peers < PEERS_LATE)
+        };
+        let of_writes =
+            compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
+        let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
+        let was_flat_out = health.excused % (1 << health.turns.len()) != 0;
+        let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
+            .filter(|_| !was_flat_out && (self.load.node > BUSY || health.sickness.is_some()));
+        let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
+        let is_busier = health.is_far_busier_than(peers_load);
+        let is_worth_it = !health.has_hot_group
+            || 100 * u32::from(peers_load) > SPARE * u32::from(health.vitals.load);
+        let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
+            .filter(|_| was_flat_out && is_busier && is_worth_it && health.busiest.is_some());
+        health.is_overloaded = of_load.is_some();
+        // It would be late again if it had back what it has lent.
+        let is_full =
+            was_flat_out || Percent::from(health.vitals.load) > BUSY.max(peers_load.into());
+        let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
+        let found = of_writes.or(of_answers).or(of_turns).or(of_load).or(lacks_room);
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }
 }
 
 /// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.
-fn middle(mut spans: Vec<Span>, is_upper: bool) -> Option<Span> {
-    spans.sort_unstable();
-    spans.get((spans.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
+fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
+    all.sort_unstable();
+    all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
 }

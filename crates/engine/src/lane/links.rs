@@ -279,6 +279,10 @@ impl Links {
         Some(&link.trips)
     }
 
+    pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &Trips)> {
+        self.links.iter().map(|(&peer, link)| (peer, &link.trips))
+    }
+
     pub fn has_stalled(&self, peer: Endpoint) -> bool {
         self.links.get(&peer).is_some_and(|link| link.trips.longest_stall() > Span::ZERO)
     }

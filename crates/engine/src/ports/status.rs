@@ -78,12 +78,18 @@ pub struct Sickness {
 pub enum Symptom {
     Answers,
     Writes,
+    /// Its threads wait for a core.
+    Turns,
+    /// Its answers, while it was flat out.
+    Load,
 }
 
 impl fmt::Display for Sickness {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (what, suspect) = match self.symptom {
             Symptom::Answers => ("answers", "network or its CPU"),
+            Symptom::Turns => ("turns", "CPU"),
+            Symptom::Load => ("answers", "load"),
             Symptom::Writes => ("writes", "disk"),
         };
         let [by, peers] = [self.by, self.peers].map(|it| it.as_micros() / 1_000);

@@ -63,10 +63,14 @@ impl Replica {
         &lane.config.topology.placement[self.group as usize].wanted
     }
 
+    fn trips<'a>(&self, lane: &'a Lane, node: NodeId) -> Option<&'a Trips> {
+        lane.links.trips(lane.endpoint(node, self.group)?, lane.now)
+    }
+
     /// How much later transfers would be with the lead on `node` than with it here. Each takes a round
     /// trip longer if the lead is away from its home region.
     fn loss_by_moving(&self, lane: &Lane, node: NodeId) -> Option<Span> {
-        let trips = lane.links.trips(lane.endpoint(node, self.group)?, lane.now)?;
+        let trips = self.trips(lane, node)?;
         let distance = trips.distance()?;
         let home = lane.region_of(self.line(lane)[0]);
         let cost = |node, sick_by: Brief| {
@@ -88,7 +92,8 @@ impl Replica {
         }
         // One follower alone should not get them all.
         let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;
-        let heirs = (0..).zip(well).filter(|_| lane.health.sickness.is_some());
+        let would_lend = |it: &Trips| lane.health.would_lend(self.group, it.told);
+        let heirs = (0..).zip(well).filter(|it| self.trips(lane, it.1).is_some_and(would_lend));
         let heirs =
             heirs.filter_map(|(at, node)| Some((loss(node), at != favoured, steady(node)?)));
         let relief = heirs.filter(|it| it.0 < Span::ZERO).min().map(|it| it.2);
@@ -106,9 +111,8 @@ impl Replica {
     /// A sick node is better only than one in the wrong region. It must be better by far, since it
     /// may measure the distance otherwise than we do, and would then hand the group back.
     fn may_return_to(&self, lane: &Lane, node: NodeId) -> bool {
-        let trips = lane.endpoint(node, self.group).and_then(|it| lane.links.trips(it, lane.now));
         let is_worth_it = |it: &Trips| Some(Span::from(it.told.sick_by) * 2) < it.distance();
-        !lane.is_sick(node) || trips.is_some_and(is_worth_it)
+        !lane.is_sick(node) || self.trips(lane, node).is_some_and(is_worth_it)
     }
 
     /// Whether nothing but its sickness keeps the group from the first in line.
@@ -127,6 +131,7 @@ impl Replica {
     /// Must follow the last proposal.
     pub fn hand_over(&mut self, lane: &mut Lane, to: ReplicaId) {
         lane.counters.handovers += 1;
+        lane.health.has_lent = true;
         lane.note(self.group, self.term(), "handing over the lead");
         let overdue_at = lane.now + self.handover_patience(lane, to);
         self.handover = Some(Handover { to, term: self.term(), at: lane.now, overdue_at });

@@ -70,6 +70,9 @@ pub struct Vitals {
     pub round_trip: Brief,
     pub answers: Brief,
     pub writes: Brief,
+    pub turns: Brief,
+    /// The percent of a core that it wants.
+    pub load: u8,
     /// The latest that it has been since it fell sick. Zero if it is well.
     pub sick_by: Brief,
 }
@@ -111,7 +114,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 64;
+    pub const BYTES: usize = 67;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
