@@ -238,6 +238,17 @@ fn a_lead_leaves_its_region_only_if_that_is_better_than_staying_and_comes_home()
     stage.seconds_until_settled();
 }
 
+/// The first round trips that it sees are far too short, so it has no better figure of its own.
+#[test]
+fn a_counter_that_is_slow_when_its_node_starts_does_not_keep_it_sick() {
+    let mut stage = Stage::new(Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) });
+    stage.0.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND });
+    stage.run(1);
+    stage.0.inject(Fault::Drift { node: 0, ppb: -500_000_000, length: SECOND * 6 });
+    stage.run(40);
+    assert_eq!((stage.symptoms(), stage.0.unsettled()), (vec![], None));
+}
+
 /// Round trips seem to take no time meanwhile, and the usual ones would then seem late for minutes.
 #[test]
 fn a_counter_that_stalls_or_leaps_does_not_make_another_region_seem_near() {

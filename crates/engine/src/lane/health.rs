@@ -77,12 +77,23 @@ impl Trips {
         self.count += i64::from(sample.is_some());
     }
 
-    pub fn newest(&self) -> Brief {
+    fn newest(&self) -> Brief {
         self.ours[0]
     }
 
+    /// Adds what concerns this peer alone.
+    #[inline]
+    pub fn tell(&self, vitals: Vitals) -> Vitals {
+        Vitals {
+            round_trip: self.newest(),
+            distance: self.distance.unwrap_or(Span::ZERO).into(),
+            ..vitals
+        }
+    }
+
+    /// The longer of the two ends' figures. One whose counter has lost time takes it for too short.
     pub fn distance(&self) -> Option<Span> {
-        self.distance
+        self.distance.map(|it| it.max(self.told.distance.into()))
     }
 
     pub fn end_window(&mut self, is_far: bool) {
@@ -113,7 +124,7 @@ impl Trips {
     }
 
     fn excess(&self, trip: Brief) -> Span {
-        self.distance.map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
+        self.distance().map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
     }
 
     /// `excused` has a bit for each window that is not to count.

@@ -329,7 +329,7 @@ impl Links {
                 heard: link.heard.1,
                 time,
                 fitness,
-                vitals: Vitals { round_trip: link.trips.newest(), ..vitals },
+                vitals: link.trips.tell(vitals),
                 echo,
                 backlog_ms,
                 has_sequel: link.streak == STREAM_FRAMES,

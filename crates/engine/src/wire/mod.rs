@@ -68,6 +68,8 @@ impl Echo {
 pub struct Vitals {
     /// To the receiver, as the sender has lately measured it.
     pub round_trip: Brief,
+    /// What it takes that to be usually, between regions.
+    pub distance: Brief,
     pub answers: Brief,
     pub writes: Brief,
     pub turns: Brief,
@@ -114,7 +116,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 67;
+    pub const BYTES: usize = 69;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
