@@ -35,7 +35,7 @@ Its kernel has no `netem`, so **real packet loss has not been tried.** The simul
 
 `hot-debit` at 300,000/s moved no lead in two runs. It was beyond what those 9 cores could carry, so we have no p99 to compare.
 
-## Lending for load did gain, and is gone all the same
+## Lending for load did gain
 We simulated twelve nodes of two cores under `peak`, of which two were half as fast. A cell is the p99 in ms after 5 s of warm-up. The last two rows make messages dear, so that they run quickly.
 
 | rate | by forecast (`3dd2768`) | never | when late and flat out (`c69538d`) |
@@ -47,10 +47,42 @@ We simulated twelve nodes of two cores under `peak`, of which two were half as f
 
     meridian sim --load peak --nodes 12 --cores 2 --cost message=10 --rate 38000 --seconds 9 --warmup 5 --sick 0,0,100,slow=200 --sick 5,0,100,slow=200
 
-So **near capacity on unequal machines, main is now much worse than it was.** A slow machine that is full is flat out, and so is excused. `meridian rebalance --watch` still deals such a node fewer groups, in minutes.
-The forecast cannot stay, since it harms equal machines. `c69538d` gets most of the gain from the one measure: a lane that is late while flat out keeps its busiest group, and lends the next busiest
-until it is no longer late. We reverted it because its own test fails. That has relays and a slower network, and its p99 stayed at 320 to 400 ms. A like run had one handover, and we did not find out why. Nor has it run on real processes.
-It is the next thing to finish.
+So for a while unequal machines were much worse off: a slow machine that is full is flat out, and was excused. The forecast could not stay, since it harms equal machines.
+In `c69538d` a lane that is late while flat out keeps its busiest group and lends the others. We reverted it because its test stayed at 320 to 400 ms. The slow node there led the merchant's
+group. It lent one other, the rest were then under the quarter of its records that the rule asked for, and it stopped.
+
+A share of records cannot tell that case from one hot payer on three equal nodes: it was about 26% in the first and 22% in the second. The peers' load can. It was about 53% of the late
+lane's in the first, and 14 to 28% in the second, on real processes too. That is the rule now, and a group goes only to a follower with far less to do.
+
+| case | before | with the rule |
+|---|---|---|
+| 480,000/s, as above † | 81,044 missed | 17 ms, none missed |
+| the test of `c69538d`, each second | 320 to 400 | 216, 202, 47, then 15 |
+| `hot-debit` at 300,000/s, three real nodes of two lanes | no lead moved | no lead moved |
+| `peak` at 330,000/s, beyond three real nodes of one lane | not run | no lead moved |
+
+† With the first version of the rule, which asked for a share of records. That version lent five groups under `hot-debit` on real nodes of one lane.
+At first a lane took its groups back when it was no busier than its peers, and was late again 12 s later. Their load had gone from 74 to 128%, we think by a shorter period. It now waits until its own has halved.
+
+## A starved node hides from its round trips
+With three busy loops on its core, a real node's mean round trip went only from 0.5 ms to between 1 and 4, while the p99 tripled. It sends and echoes only while it has the core.
+The kernel said that it waited for 57 to 69% of the time, and a peer for 1% at most. So late *turns* are a third symptom, judged like the others. It mostly lasts while the node only follows, so the node is not tried again.
+
+    scripts/bench.sh starved --rate 80000 --wallets 2000000 --seconds 36 -- --lanes 1      # or 2
+
+| lanes | healthy | before: from 5 s after the fault | now: the same |
+|---|---|---|---|
+| 1 | 7 to 29 | 15 to 35, and no lead moved | 8 to 13 in 16 seconds of 19, and 17, 25 and 50 |
+| 2 | 7 to 72 | 15 to 51, and no lead moved | 7 to 13 in 14 seconds of 19, and 23 to 61 in the rest |
+| 1, on a far busier host | 7 to 22 | not run | 7 to 11, but once 158 and 31 |
+| 2, on that host | 7 to 153 | not run | **19 to 145** |
+
+These are p99s of each second, on 9 cores of a shared VM. The healthy seconds have such peaks too, so the usual second meets the aim, and the worst cannot be judged here. In the last row the leads moved, and we do not know what was slow.
+In the simulator, two busy loops gave 29 ms for good, and now 4 as when healthy.
+
+## Stalls come on one link at a time
+On six VMs a node that lost 5% of its packets was never found. Its links stalled about once a second in all, so no one of them stalled three times in five seconds. Stalls are now counted over
+all of a lane's links, without any one peer. Six simulated nodes with 1% lost showed the same, with p99s of 60 to 190 ms for good, and now have 10 ms after four seconds.
 
 ## What went wrong on the way
 | what we had | what happened | now |
@@ -61,11 +93,12 @@ It is the next thing to finish.
 | The distance to a region was the least round trip. | A counter that stalled made it too short. The node stayed sick, and its group went to and fro for 100 terms. | It is a median, and a group returns only to a node that is better by far. |
 | Any three late windows in five seconds counted. | Pauses of 50 to 100 ms gave 29 new tenures in a healthy hour. | They must be in a row, or be stalls of over 150 ms. |
 | [Failover](failover.md) came after 130 ms on any link. | With loss on all of four nodes for 4 s, three seeds had 8, 24 and 10 new tenures. | A link that has stalled gets 110 ms more. A first version of that had 4, 0 and 0. |
+| A lane went by its own figure for the distance. | In three of 100,000 seeds it was far too short, in one because the counter ran slow, and the node stayed sick for over 90 s. | The longer of both ends' figures counts. |
 | Every sickness had a probation. | A store that had caught up got its groups back late. | A follower writes as much as a leader, so writes have none at first. |
 
 ## Not solved
-- **A node that is mildly starved is not found.** That is the last row of the first table. A guess: it keeps up by lengthening its batching period, which delays requests but not round trips.
-- We do not know whether the bad seconds in the row above it came from the host or from the starved follower.
-- Stalls that are rarer than three in five seconds on most links are not found either. A stall of the healthy nodes hides a sick one for five seconds.
+- A hot group never leaves a slow machine that it fills by itself, since a lane cannot tell a slow machine from much work. For the same reason a full lane among equals may lend its small groups, if its peers have between 40% and two thirds of its load.
+- A node that loses packets stalls less once it leads nothing, and may then be tried again. A stall of the healthy nodes hides a sick one for five seconds.
+- A node that is mildly starved lends all its groups, whether or not the others have room.
 - The first stalls on two links can still coincide, and cause an election.
 - A caller that cannot choose its node, or ignores the hint, stays slow.

@@ -28,6 +28,7 @@ last mends are in no model. The next step should be a design and not another pat
   but [the aim](bulk-beside-payers.md) was twice at most.
 - The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s lasts only until [the merges begin](main-job.md#why-it-collapses-and-the-bad-seconds). A host that steals much makes a light load wait for batches.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
+- Seeds 67594 and 70005 end with a node that does not lead. In the second, clocks refuse for over 90 s. The first looks alike, since its node is not sick.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
 - `batch-job` takes 8 to 53% longer than at `7f03ef9`. On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.

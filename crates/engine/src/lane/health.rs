@@ -40,7 +40,7 @@ const RATIO: i64 = 4;
 const LATE: Span = Span::from_millis(10);
 /// If its peers are this late too, all are short of something, and it may only have the most to do.
 const PEERS_LATE: Span = Span::from_millis(50);
-/// A lane that wants less of a core than this is neither starved nor short of room.
+/// A lane that wants less of a core than this is neither starved nor overloaded.
 const BUSY: Percent = 33;
 /// Beside a hot group, the others cost a lane about what its peers' groups cost them. They are worth
 /// lending only if that is this much of its own load. Under one hot payer it was 30% at most.
@@ -132,7 +132,7 @@ impl Trips {
         let of = |windows: &[Brief]| windows[..LATE_WINDOWS].iter().copied().min();
         let least = of(&self.ours).max(of(&self.theirs));
         least
-            .filter(|_| excused % (1 << LATE_WINDOWS) == 0)
+            .filter(|_| excused.trailing_zeros() as usize >= LATE_WINDOWS)
             .map_or(Span::ZERO, |it| self.excess(it))
     }
 
@@ -218,6 +218,7 @@ pub struct Health {
     /// Whether its load is making it late, and whether it has lent a group in this window.
     is_overloaded: bool,
     pub has_lent: bool,
+    load_when_late: u8,
     sick_until: Option<Monotonic>,
     probation: Span,
     /// By node: until when to go by its word that a lane there is sick.
@@ -376,7 +377,7 @@ impl Lane {
         let of_writes =
             compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
         let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
-        let was_flat_out = health.excused % (1 << health.turns.len()) != 0;
+        let was_flat_out = health.excused.trailing_zeros() as usize <= LATE_WINDOWS;
         let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
             .filter(|_| !was_flat_out && (self.load.node > BUSY || health.sickness.is_some()));
         let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
@@ -386,9 +387,12 @@ impl Lane {
         let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
             .filter(|_| was_flat_out && is_busier && is_worth_it && health.busiest.is_some());
         health.is_overloaded = of_load.is_some();
-        // It would be late again if it had back what it has lent.
-        let is_full =
-            was_flat_out || Percent::from(health.vitals.load) > BUSY.max(peers_load.into());
+        if health.is_overloaded {
+            health.load_when_late = health.vitals.load;
+        }
+        // It would be late again if it had back what it has lent. Its peers' load is no guide, since
+        // that doubles with a shorter period.
+        let is_full = was_flat_out || health.vitals.load > health.load_when_late / 2;
         let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
         let found = of_writes.or(of_answers).or(of_turns).or(of_load).or(lacks_room);
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
