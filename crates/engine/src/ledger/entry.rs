@@ -4,6 +4,9 @@
 //! all records are Prepares and their Commits, so those are packed by hand, each timestamp and
 //! number as its distance from the one before. An entry stands alone: the distances start afresh.
 //!
+//! A record's first byte has its kind in two bits. The other six hold a *short step*, if the record's
+//! number is just past that of the last of its kind, and all else that names it is the same.
+//!
 //! This is on disk: a change needs a new `FORMAT` in the store.
 
 use std::collections::VecDeque;
@@ -23,6 +26,9 @@ const BEGIN: u8 = 0;
 const PREPARE: u8 = 1;
 const COMMIT: u8 = 2;
 const OTHER: u8 = 3;
+const KIND_BITS: u32 = 2;
+/// Commits come a little out of order, so their short steps start this far back.
+const COMMIT_STEPS_BACK: u64 = 24;
 
 pub enum Item<'a> {
     /// The owner's Prepare.
@@ -50,9 +56,23 @@ pub enum Item<'a> {
 #[derive(Default)]
 struct Latest {
     stamp: u64,
-    sequence: u64,
+    own: Serial,
+    guest: Option<(AttemptId, Serial)>,
     prepare: u64,
     timestamp: u64,
+}
+
+/// Returns whether the step is in it.
+#[inline]
+fn put_kind(out: &mut Vec<u8>, kind: u8, step: Option<u64>) -> bool {
+    let step = step.filter(|step| *step < 256 >> KIND_BITS).unwrap_or(0);
+    out.push(kind | (step as u8) << KIND_BITS);
+    step > 0
+}
+
+#[inline]
+fn step_within_term(from: Serial, to: Serial) -> Option<u64> {
+    (from.term == to.term).then_some(to.sequence.wrapping_sub(from.sequence))
 }
 
 #[inline]
@@ -117,9 +137,11 @@ impl Draft {
         self.make_room();
         let Self { bytes, latest, .. } = self;
         prefetch_end(bytes);
-        bytes.push(BEGIN);
-        put_unsigned(bytes, serial.term);
-        put_step(bytes, &mut latest.sequence, serial.sequence);
+        if !put_kind(bytes, BEGIN, step_within_term(latest.own, serial)) {
+            put_unsigned(bytes, serial.term);
+            put_step(bytes, &mut latest.own.sequence, serial.sequence);
+        }
+        latest.own = serial;
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
         put_sized(&mut self.bytes, |out| body::pack_with_transfer(out, own, all));
     }
@@ -136,12 +158,16 @@ impl Draft {
         self.make_room();
         let (Self { bytes, latest, .. }, mut serial) = (&mut *self, attempt.serial);
         prefetch_end(bytes);
-        bytes.push(PREPARE);
-        put_unsigned(bytes, attempt.owner.into());
-        put_unsigned(bytes, serial.term);
-        put_unsigned(bytes, serial.sequence);
-        put_step(bytes, &mut serial.term, watermark.term);
-        put_step(bytes, &mut serial.sequence, watermark.sequence);
+        let last = latest.guest.replace((attempt, watermark));
+        let alike = last.filter(|last| (last.0.owner, last.1) == (attempt.owner, watermark));
+        if !put_kind(bytes, PREPARE, alike.and_then(|last| step_within_term(last.0.serial, serial)))
+        {
+            put_unsigned(bytes, attempt.owner.into());
+            put_unsigned(bytes, serial.term);
+            put_unsigned(bytes, serial.sequence);
+            put_step(bytes, &mut serial.term, watermark.term);
+            put_step(bytes, &mut serial.sequence, watermark.sequence);
+        }
         put_step(bytes, &mut latest.stamp, stamp.as_nanos() as u64);
         put_sized(&mut self.bytes, |out| body::pack(out, postings, identity));
     }
@@ -150,8 +176,11 @@ impl Draft {
     pub fn commit(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
         self.make_room();
         let Self { bytes, latest, .. } = self;
-        bytes.push(COMMIT);
-        put_step(bytes, &mut latest.prepare, prepare);
+        let step = prepare.wrapping_sub(latest.prepare).wrapping_add(COMMIT_STEPS_BACK);
+        if !put_kind(bytes, COMMIT, Some(step)) {
+            put_step(bytes, &mut latest.prepare, prepare);
+        }
+        latest.prepare = prepare;
         put_step(bytes, &mut latest.timestamp, timestamp.as_nanos() as u64);
     }
 
@@ -186,30 +215,45 @@ impl<'a> Items<'a> {
     pub fn next(&mut self) -> Option<Item<'a>> {
         let Self { input, latest } = self;
         let time = |nanos: u64| Timestamp::from_nanos(nanos as i64);
-        Some(match input.array()? {
-            [BEGIN] => Item::Begin {
-                serial: Serial {
-                    term: input.unsigned()?,
-                    sequence: step(input, &mut latest.sequence)?,
-                },
-                stamp: time(step(input, &mut latest.stamp)?),
-                body: input.sized()?,
-            },
-            [PREPARE] => {
-                let owner = input.small()?;
-                let serial = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
-                let mut watermark = serial;
-                step(input, &mut watermark.term)?;
-                step(input, &mut watermark.sequence)?;
-                let (attempt, stamp) =
-                    (AttemptId { owner, serial }, time(step(input, &mut latest.stamp)?));
-                Item::Prepare { attempt, watermark, stamp, body: input.sized()? }
+        let [first] = input.array()?;
+        Some(match (first % (1 << KIND_BITS), u64::from(first >> KIND_BITS)) {
+            (BEGIN, short) => {
+                if short == 0 {
+                    latest.own.term = input.unsigned()?;
+                    step(input, &mut latest.own.sequence)?;
+                }
+                latest.own.sequence = latest.own.sequence.wrapping_add(short);
+                let stamp = time(step(input, &mut latest.stamp)?);
+                Item::Begin { serial: latest.own, stamp, body: input.sized()? }
             }
-            [COMMIT] => Item::Commit {
-                prepare: step(input, &mut latest.prepare)?,
-                timestamp: time(step(input, &mut latest.timestamp)?),
-            },
-            [OTHER] => Item::Other(input.sized()?),
+            (PREPARE, short) => {
+                if short == 0 {
+                    let owner = input.small()?;
+                    let serial = Serial { term: input.unsigned()?, sequence: input.unsigned()? };
+                    let mut watermark = serial;
+                    step(input, &mut watermark.term)?;
+                    step(input, &mut watermark.sequence)?;
+                    latest.guest = Some((AttemptId { owner, serial }, watermark));
+                }
+                let (attempt, watermark) = latest.guest.as_mut()?;
+                attempt.serial.sequence = attempt.serial.sequence.wrapping_add(short);
+                let stamp = time(step(input, &mut latest.stamp)?);
+                Item::Prepare {
+                    attempt: *attempt,
+                    watermark: *watermark,
+                    stamp,
+                    body: input.sized()?,
+                }
+            }
+            (COMMIT, short) => {
+                latest.prepare = match short {
+                    0 => step(input, &mut latest.prepare)?,
+                    _ => latest.prepare.wrapping_add(short).wrapping_sub(COMMIT_STEPS_BACK),
+                };
+                let timestamp = time(step(input, &mut latest.timestamp)?);
+                Item::Commit { prepare: latest.prepare, timestamp }
+            }
+            (OTHER, 0) => Item::Other(input.sized()?),
             _ => return None,
         })
     }
@@ -253,4 +297,35 @@ fn a_draft_is_cut_into_bounded_entries_but_never_before_an_attached_record() {
         }
     }
     assert_eq!(next, count);
+}
+
+#[test]
+fn numbers_come_back_on_both_sides_of_a_short_step() {
+    use meridian_model::{Leg, scatter};
+    let legs = [(1, -5), (2, 5)].into_iter().map(|(wallet, change)| Leg { wallet, change });
+    let transfer = Transfer::new(7, None, legs.collect(), None, "".into()).unwrap();
+    let (mut draft, mut written, mut number) = (Draft::default(), vec![], 0u64);
+    for random in (0..2_000).map(scatter) {
+        number = number.wrapping_add(random % 140).wrapping_sub(70);
+        let rarely = |shift: u32| u64::from((random >> shift).is_multiple_of(8));
+        let serial = Serial { term: rarely(8), sequence: number };
+        let attempt = AttemptId { owner: rarely(16) as u32, serial };
+        let (watermark, at) = (Serial { term: rarely(24), sequence: rarely(32) }, Timestamp::MAX);
+        draft.begin(serial, at, &[], &transfer);
+        draft.prepare(attempt, watermark, at, &[], transfer.identity);
+        draft.commit(number, at);
+        written.push((attempt, watermark));
+    }
+    let entry = draft.take();
+    let mut items = Items::of(&entry);
+    for it @ (AttemptId { serial: own, .. }, _) in written {
+        assert!(matches!(items.next(), Some(Item::Begin { serial, .. }) if serial == own));
+        let guest = items.next();
+        assert!(
+            matches!(guest, Some(Item::Prepare { attempt, watermark, .. }) if (attempt, watermark) == it)
+        );
+        assert!(
+            matches!(items.next(), Some(Item::Commit { prepare, .. }) if prepare == own.sequence)
+        );
+    }
 }
