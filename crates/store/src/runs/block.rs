@@ -8,14 +8,14 @@
 //!
 //! ```text
 //! rows: u16, optional columns: u16, a bit for each row that has them (if there are any),
-//! N + 1 columns (lowest: u64, width: u8, shift: u8, distances), the tails
+//! N + 1 columns (lowest, width: u8, shift: u8, distances), the tails
 //! ```
 //!
 //! The last column tells where each tail ends. It has no width in a block that has no tails.
 
 use std::io;
 
-use crate::codec::Input;
+use crate::codec::{Input, put_unsigned};
 use crate::failure::ensure;
 
 /// Every distance is moved as a whole word, which may reach this far past the last.
@@ -116,7 +116,7 @@ fn pack_column(numbers: impl ExactSizeIterator<Item = u64> + Clone, packed: &mut
     let shift = varying.trailing_zeros() % u64::BITS;
     let width = u64::BITS - ((highest - lowest) >> shift).leading_zeros();
     let width = if width > NARROW_BITS_MAX { u64::BITS } else { width };
-    packed.extend(lowest.to_le_bytes());
+    put_unsigned(packed, lowest);
     packed.extend([width as u8, shift as u8]);
     let (start, bytes) = (packed.len(), (numbers.len() * width as usize).div_ceil(8));
     packed.resize(start + bytes + SLACK, 0);
@@ -148,7 +148,7 @@ struct Column {
 impl Column {
     /// `input` is what is left of a block of `block_bytes`.
     fn parse(input: &mut Input, rows: usize, block_bytes: usize) -> io::Result<Self> {
-        let (lowest, [width, shift]) = (u64::from_le_bytes(input.array()?), input.array()?);
+        let (lowest, [width, shift]) = (input.unsigned()?, input.array()?);
         let is_possible = (u32::from(width) <= NARROW_BITS_MAX || width == 64) && shift < 64;
         ensure(is_possible, "a column is too wide")?;
         let (mask, width) = (u64::MAX.unbounded_shr(64 - u32::from(width)), usize::from(width));

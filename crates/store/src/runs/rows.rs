@@ -200,26 +200,26 @@ impl DecisionRow {
     }
 }
 
-/// The table of identities tells roughly when a decision was made: in which *period*, of a power of
+/// The table of identities tells roughly when a decision was made: in which *bracket*, of a power of
 /// two of nanoseconds. That is written as its middle, whose trailing zeros give its length and take no room.
 #[derive(Clone, Copy)]
-pub struct Periods {
+pub struct Brackets {
     half: u64,
 }
 
-impl Periods {
-    /// A lookup goes through a period's decisions, which should lie in a block or two.
-    const DECISIONS_MAX: usize = 64;
+impl Brackets {
+    /// A lookup goes through a bracket's decisions: this many on average, and at most so many of a burst.
+    const DECISIONS_USUAL: u64 = 32;
+    const DECISIONS_MAX: usize = 1_024;
 
     /// The longest that suit decisions at these timestamps, which are in order.
     pub fn suiting(timestamps: &[Timestamp]) -> Self {
-        let spans = timestamps.iter().zip(timestamps.iter().skip(Self::DECISIONS_MAX));
-        let span = |(first, last): (&Timestamp, &Timestamp)| {
-            last.as_nanos().wrapping_sub(first.as_nanos()) as u64
-        };
-        // Merges bring in the decisions of other runs, so even a few get no more than a millisecond.
-        let shortest = spans.map(span).min().unwrap_or(1 << 20);
-        Self { half: 1 << (shortest.max(2).ilog2() - 1) }
+        let span =
+            |(first, last): (&Timestamp, &Timestamp)| last.as_nanos().abs_diff(first.as_nanos());
+        let whole = timestamps.first().zip(timestamps.last()).map_or(0, span);
+        let usual = whole.saturating_mul(Self::DECISIONS_USUAL) / timestamps.len().max(1) as u64;
+        let bursts = timestamps.iter().zip(timestamps.iter().skip(Self::DECISIONS_MAX)).map(span);
+        Self { half: 1 << (bursts.fold(usual, u64::min).max(2).ilog2() - 1) }
     }
 
     #[inline]
@@ -227,10 +227,10 @@ impl Periods {
         unsign(timestamp.as_nanos()) & self.half.wrapping_neg() | self.half
     }
 
-    pub fn timestamps(period: u64) -> RangeInclusive<Timestamp> {
-        let below = period.wrapping_sub(1);
+    pub fn timestamps(bracket: u64) -> RangeInclusive<Timestamp> {
+        let below = bracket.wrapping_sub(1);
         let timestamp = |number| Timestamp::from_nanos(sign(number));
-        timestamp(period & below)..=timestamp(period | below)
+        timestamp(bracket & below)..=timestamp(bracket | below)
     }
 }
 
@@ -280,15 +280,17 @@ mod tests {
     }
 
     #[test]
-    fn a_period_has_its_timestamps_and_few_others() {
-        for (first, step) in [(i64::MIN, 0), (-700, 1), (-9_000, 37), (0, i64::MAX / 999)] {
-            let all: Vec<_> = (0..999).map(|n| Timestamp::from_nanos(first + n * step)).collect();
-            let periods = Periods::suiting(&all);
+    fn a_bracket_has_its_timestamps_and_few_others() {
+        for (first, step) in [(i64::MIN, 0), (-700, 1), (-9_000, 37), (0, i64::MAX / 4_000)] {
+            // A burst, and one long after it.
+            let all = (0..3_000).map(|n| first + n * step).chain([i64::MAX]);
+            let all: Vec<_> = all.map(Timestamp::from_nanos).collect();
+            let brackets = Brackets::suiting(&all);
             for timestamp in &all {
-                let period = Periods::timestamps(periods.of(*timestamp));
-                let count = all.iter().filter(|it| period.contains(it)).count();
-                assert!(period.contains(timestamp));
-                assert!(step == 0 || count <= Periods::DECISIONS_MAX);
+                let bracket = Brackets::timestamps(brackets.of(*timestamp));
+                let count = all.iter().filter(|it| bracket.contains(it)).count();
+                assert!(bracket.contains(timestamp));
+                assert!(step == 0 || count <= Brackets::DECISIONS_MAX);
             }
         }
     }

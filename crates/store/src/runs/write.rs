@@ -10,7 +10,7 @@ use meridian_time::Timestamp;
 use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter;
-use super::rows::{DecisionRow, Periods, PostingRow};
+use super::rows::{Brackets, DecisionRow, PostingRow};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
@@ -224,9 +224,10 @@ pub fn from_memtable(
         })
     })?;
     run.table(IDENTITIES, |table, run| {
-        let (periods, pairs) = (Periods::suiting(&timestamps), memtable.decisions.by_hash(hasher));
+        let (brackets, pairs) =
+            (Brackets::suiting(&timestamps), memtable.decisions.by_hash(hasher));
         let mut pairs = pairs.into_iter();
-        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, periods.of(at)], &[]))
+        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, brackets.of(at)], &[]))
     })?;
     run.finish()
 }
