@@ -97,12 +97,13 @@ fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() 
     let cluster = Cluster::start();
     cluster.open(2, 1_000);
     let payer = token(&cluster, Role::Payer);
-    // All on one thread, so that each call leaves in one piece.
+    // On one thread and one after another, so that each call leaves in one piece. Of calls that begin
+    // together, a client sends all the headers first.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (_channel, mut unread) = runtime.block_on(async {
         let channel = endpoint(&cluster).initial_stream_window_size(4).connect().await.unwrap();
         let call = |id| begin(channel.clone(), &payer, vec![payment(id as u128, 2, 1)]);
-        (channel.clone(), join_all((0..CALLS).map(call)).await)
+        (channel.clone(), stream::iter(0..CALLS).then(call).collect::<Vec<_>>().await)
     });
     let bytes = charged(&cluster);
     assert!((CALLS * SHORT_CALL_BYTES..CALLS * CALL_BYTES / 2).contains(&bytes), "{bytes}");
