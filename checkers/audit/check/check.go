@@ -41,13 +41,15 @@ const (
 	Opening       Rule = "a wallet is opened once, and exists from then on"
 	TurnedAway    Rule = "just the wrong requests are invalid or denied"
 	Serves        Rule = "a majority serves while a fault lasts"
+	Pauses        Rule = "one sick node or link costs only a pause"
+	Truthful      Rule = "status tells what is wrong, and when nothing is"
 	Minority      Rule = "a node that is cut off decides nothing"
 	Recovers      Rule = "the cluster recovers, and its streams keep their form"
 )
 
 var rules = []Rule{Durable, ReadsInclude, Ordered, NotEarly, NotLate, Whole, WholeLong, RightSnapshot, Honest,
 	Once, Asked, Limit, Justified, Conserved, Conflicts, Lookups, NowTrue, NowPast, Opening, TurnedAway,
-	Serves, Minority, Recovers}
+	Serves, Pauses, Truthful, Minority, Recovers}
 
 type tally struct {
 	checked, broken int
@@ -71,6 +73,7 @@ type checker struct {
 	uncertain []*record.Event
 	serving   []*record.Event
 	cutOff    []*record.Event
+	pauses    []*record.Event
 }
 
 func Check(events []*record.Event) Report {
@@ -91,6 +94,10 @@ func Check(events []*record.Event) Report {
 			c.serving = append(c.serving, e)
 		case record.OpCutOff:
 			c.cutOff = append(c.cutOff, e)
+		case record.OpPause:
+			c.pauses = append(c.pauses, e)
+		case record.OpStatus:
+			c.require(Truthful, e.Result == record.OK, e, nil)
 		case record.OpLine, record.OpStep:
 		case record.OpReached:
 			c.reached[e.Detail] += e.Count
@@ -119,6 +126,7 @@ func Check(events []*record.Event) Report {
 	c.audits(requests)
 	c.existence()
 	c.serves(requests)
+	c.waits(requests)
 	c.modes(requests)
 	return c.Report
 }

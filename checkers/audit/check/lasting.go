@@ -1,7 +1,9 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"meridian/checkers/audit/record"
 )
@@ -31,6 +33,40 @@ func (c *checker) serves(requests []*record.Event) {
 			c.require(Serves, s.sent > 0 && 100*s.unserved <= unservedPercentMax*s.sent, period,
 				[]any{fmt.Sprintf("%s: %d of %d not served", op, s.unserved, s.sent), example})
 		}
+	}
+}
+
+// waits judges each patient transfer that was first sent while a fault lasted, if its time ran out before
+// the healing. So no answer counts that needed the healing.
+func (c *checker) waits(requests []*record.Event) {
+	type wait struct {
+		first *record.Event
+		ended int64
+	}
+	waits := map[record.Identity]*wait{}
+	for _, e := range requests {
+		if !e.Patient {
+			continue
+		}
+		w := cmp.Or(waits[e.Transfer.Identity], &wait{e, math.MaxInt64})
+		if waits[e.Transfer.Identity] = w; e.Start < w.first.Start {
+			w.first = e
+		}
+		if e.Result.IsOutcome() {
+			w.ended = min(w.ended, e.End)
+		}
+	}
+	for _, period := range c.pauses {
+		judged, longest := 0, "ms was the longest wait in "+period.Detail
+		for _, w := range waits {
+			if sent := w.first.Start; w.first.Node == period.Node && period.Start <= sent && sent+period.Nanos <= period.End {
+				judged++
+				waited := min(w.ended, period.End+1) - sent
+				c.reached[longest] = max(c.reached[longest], uint64(waited/1e6))
+				c.require(Pauses, waited <= period.Nanos, w.first, fmt.Sprintf("a wait of %d ms or more", waited/1e6))
+			}
+		}
+		c.require(Pauses, judged > 0, period, "the node took no patient transfer")
 	}
 }
 

@@ -44,7 +44,7 @@ type Process struct {
 }
 
 type File struct {
-	Secrets                 string
+	ID, Secrets             string
 	Epoch                   uint32
 	Regions, Shards, Groups int
 	References              []struct {
@@ -161,6 +161,17 @@ func (c *Cluster) Note(op record.Op, node string, start int64, detail string) {
 // NoteServing records that the node owed by now an answer to what it was sent in a period.
 func (c *Cluster) NoteServing(node string, from, to int64) {
 	c.out.Add(&record.Event{Op: record.OpServing, Node: node, Start: from, Nanos: to, End: c.Now()})
+}
+
+// NotePause records that from then until now the node owed each patient transfer its outcome within a limit.
+func (c *Cluster) NotePause(node string, from int64, limit time.Duration, episode string) {
+	c.out.Add(&record.Event{Op: record.OpPause, Node: node, Start: from, Nanos: int64(limit), End: c.Now(), Detail: episode})
+}
+
+// NoteStatus records whether `meridian status` made a claim that was true, and what it said.
+func (c *Cluster) NoteStatus(from int64, claim string, wasMade bool, said string) {
+	result := map[bool]record.Result{true: record.OK, false: record.Nothing}[wasMade]
+	c.out.Add(&record.Event{Op: record.OpStatus, Start: from, End: c.Now(), Expect: claim, Result: result, Detail: said})
 }
 
 // NoteReached adds to a count in the report, on which no verdict rests.

@@ -28,6 +28,7 @@ type scene struct {
 	*fleet
 	random  *rand.Rand
 	a, b, c *member
+	playing string
 }
 
 var withinModel = []episode{
@@ -140,9 +141,10 @@ var beyondModel = []episode{
 
 type Plan struct {
 	Binary   string
-	Episodes string // "all", "aimed", "crowded", or names with commas between.
+	Episodes string // "all", "aimed", "crowded", "sick", "healing", or names with commas between.
 	Rounds   int
 	Seed     uint64
+	Reboots  bool // Every start of a node is as after a reboot.
 	// Runs that differ only in Part play each episode once between them.
 	Part, Parts int
 }
@@ -157,9 +159,13 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = slices.Concat(aimed, spreading), aimedAcrossRegions
 	case "crowded":
 		episodes, forRegions = crowded, nil
+	case "sick":
+		episodes, forRegions = sick, nil
+	case "healing":
+		episodes, forRegions = healing, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, beyondModel)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, sick, healing, beyondModel, wrongHopes)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -178,7 +184,7 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 			err = failed
 		}
 	}()
-	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, dials: dials}, random: rand.New(rand.NewPCG(p.Seed, 0))}
+	s := &scene{fleet: &fleet{binary: p.Binary, cluster: cluster, dials: dials, reboots: p.Reboots}, random: rand.New(rand.NewPCG(p.Seed, 0))}
 	s.awaitWhole()
 	if slices.ContainsFunc(s.nodes, func(m *member) bool { return m.Region >= 2 }) {
 		episodes = append(episodes, forRegions...)
@@ -201,6 +207,7 @@ func (s *scene) play(e episode) {
 	s.pause(1.5, 2)
 	order := s.random.Perm(len(s.nodes))
 	s.a, s.b, s.c = s.nodes[order[0]], s.nodes[order[1]], s.nodes[order[2]]
+	s.playing = e.name
 	start, began := s.cluster.Now(), time.Now()
 	story := fmt.Sprintf("%s a=%s b=%s masters=%s", e.name, s.a.Name, s.b.Name, s.troubleMasters(e))
 	log.Print(story)
@@ -218,6 +225,8 @@ func (s *scene) play(e episode) {
 // troubleMasters sets the backdrop for an episode.
 func (s *scene) troubleMasters(e episode) string {
 	switch kind := s.random.IntN(4); {
+	case slices.ContainsFunc(slices.Concat(sick, wrongHopes), func(other episode) bool { return other.name == e.name }):
+		return "well"
 	case e.name == "too-uncertain" || e.name == "all-masters-lie" || e.name == "sources-step" || kind == 0:
 		return "well"
 	case kind == 1:

@@ -33,6 +33,7 @@ type fleet struct {
 	nodes      []*member // Without the retired.
 	masters    []*member
 	references []*member
+	reboots    bool
 }
 
 type failure struct{ error }
@@ -106,8 +107,20 @@ func (m *member) hasEnded() bool {
 
 func (f *fleet) start(members ...*member) {
 	for _, m := range members {
+		// Only nodes have a mark, and not if they were killed before they made it.
+		if f.reboots && f.dropMark(m) == nil {
+			f.cluster.NoteReached("starts that lost their mark, as in a reboot", 1)
+		}
 		f.startFrom(f.fileOf(m), m)
 	}
+}
+
+// dropMark takes from a dead node what a reboot would: the proof that its disk has lost nothing.
+func (f *fleet) dropMark(m *member) error {
+	file, err := f.cluster.File()
+	must(err)
+	place := slices.IndexFunc(file.Nodes, func(n client.Process) bool { return n.Name == m.Name })
+	return os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%d.mark", file.ID, place))
 }
 
 func (f *fleet) startFrom(file string, m *member) {

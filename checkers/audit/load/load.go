@@ -41,6 +41,7 @@ type Rates struct {
 // Dials are how an episode steers the load.
 type Dials struct {
 	Surge     atomic.Bool   // Multiplies the rate on the streams while it is set.
+	Patient   atomic.Bool   // Adds patient transfers while it is set.
 	Favourite atomic.Uint64 // The wallet that the crowded load pays and reads. It may be counted up.
 }
 
@@ -125,6 +126,7 @@ func (l *Load) Run(ctx context.Context) {
 	every(2, false, l.auditTogether)
 	every(10, false, l.openLatecomer)
 	every(10, false, l.misbehave)
+	every(200, false, l.payPatiently)
 	every(2, false, func() { _ = l.cluster.Refresh() }) // A failure is mended by the next.
 	if l.rates.Aimed > 0 {
 		every(l.rates.Aimed/2, true, l.payPlainly)
@@ -189,10 +191,14 @@ func (l *Load) exchange(node *client.Node) *client.Exchange {
 }
 
 func (l *Load) intend(t *record.Transfer, aimed bool) *intent {
+	return l.list(&intent{Transfer: t, aimed: aimed})
+}
+
+func (l *Load) list(i *intent) *intent {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.intents = append(l.intents, &intent{Transfer: t, aimed: aimed})
-	return l.intents[len(l.intents)-1]
+	l.intents = append(l.intents, i)
+	return i
 }
 
 func (l *Load) anIntent(recent bool) *intent {
@@ -247,6 +253,26 @@ func (l *Load) try(i *intent, streamed bool, retries int) {
 		}
 		if retries > 0 && chance(0.4) {
 			l.try(i, streamed, retries-1)
+		}
+	})
+}
+
+// payPatiently sends a transfer to one node until it has an outcome, which shows how long a fault makes callers wait.
+func (l *Load) payPatiently() {
+	if !l.Patient.Load() {
+		return
+	}
+	// No rival picks it, since it is listed only at the end, so a conflict cannot end its wait.
+	node, i := l.cluster.Any(), &intent{Transfer: among(distinct(2, crowd))}
+	i.doubted.Store(true)
+	l.underWay.Go(func() {
+		defer l.list(i)
+		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(20 * time.Millisecond) {
+			if e := node.Try(record.Event{Op: record.OpTransfer, Transfer: i.Transfer, Patient: true}); e.Result.IsOutcome() {
+				i.final.Store(true)
+				i.declined.Store(e.Result == record.Declined)
+				return
+			}
 		}
 	})
 }

@@ -30,6 +30,8 @@ const (
 	OpUncertain Op = "uncertain" // Node's error bound was over 10 ms from Start to End.
 	OpServing   Op = "serving"   // Node must answer by End what it was sent from Start to Nanos.
 	OpCutOff    Op = "cut-off"   // Node could reach no majority of any group from Start to End.
+	OpPause     Op = "pause"     // From Start to End Node could keep a patient transfer waiting for Nanos at most.
+	OpStatus    Op = "status"    // The Result is OK if `meridian status` said what Expect names, which was true.
 	OpLine      Op = "line"      // From Start to End the active reference's line was Nanos above the recorder's clock.
 	OpStep      Op = "step"      // From Start to End all sources may have been off by Nanos.
 	OpReached   Op = "reached"   // The nodes did what Detail names Count times.
@@ -141,6 +143,8 @@ type Event struct {
 	Nanos    int64     `json:",omitzero"`
 	After    Position  `json:",omitzero"`
 	Listing  bool      `json:",omitzero"`
+	// The transfer is sent to this node again and again, until it has an outcome.
+	Patient bool `json:",omitzero"`
 	// What must become of a request that is wrong on purpose: "denied", or an Invalid.Kind.
 	Expect string `json:",omitzero"`
 	// The last journal, from the beginning, when no transfer is in doubt any more.
