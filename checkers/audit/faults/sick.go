@@ -50,13 +50,7 @@ var sick = []episode{
 		s.costsAPause(2*time.Second, func() {}, s.missed(s.a), s.a)
 		s.start(s.a)
 	}},
-	{"slow-masters", func(s *scene) {
-		s.toAll(s.masters, "slow", "50ms")
-		s.othersServe(0, 20)
-		s.statusSays(claim{"every node serves", func(st status) bool {
-			return !st.failed && !slices.ContainsFunc(st.Nodes, func(n nodeStatus) bool { return !n.Retired && !n.Serving })
-		}})
-	}},
+	{"slow-masters", (*scene).slowMasters},
 }
 
 // Each expects what only the other's restart allows, so they must fail the audit.
@@ -134,6 +128,35 @@ func (s *scene) late() {
 		s.cluster.NoteReached("late nodes that were found sick", 1)
 	}
 	s.fault(s.a, "heal")
+}
+
+// slowMasters follows clock.md: nodes serve on their last agreement, which ages by 900 ppm, until it
+// passes 10 ms after some 11 s. From then on they must refuse.
+func (s *scene) slowMasters() {
+	const bound, ageing = 10 * time.Millisecond, 900e-6
+	from := s.cluster.Now()
+	s.toAll(s.masters, "slow", "50ms")
+	slowed := time.Now()
+	s.pause(1, 1)
+	asked, widest := time.Now(), time.Duration(0)
+	for _, node := range s.nodes {
+		widest = max(widest, time.Duration(s.node(node).Status(false).GetErrorBoundNanos()))
+	}
+	if widest > bound/2 {
+		must(fmt.Errorf("a bound is %v a second after the masters became slow", widest))
+	}
+	time.Sleep(time.Until(asked.Add(time.Duration(float64(bound-widest) / ageing))))
+	s.noteServing(from, s.cluster.Now()-int64(answerTime))
+
+	time.Sleep(time.Until(slowed.Add(12 * time.Second)))
+	from = s.cluster.Now()
+	s.pause(2, 2)
+	s.statusSays(claim{"no node serves, and it exits with 1", func(st status) bool {
+		return st.failed && !slices.ContainsFunc(st.Nodes, func(n nodeStatus) bool { return n.Serving })
+	}})
+	for _, node := range s.nodes {
+		s.cluster.Note(record.OpUncertain, node.Name, from, "")
+	}
 }
 
 // restartBesideDead returns when b is up again.
