@@ -163,8 +163,11 @@ func (s *stream) finish(tag uint64, end int64, answer func(*record.Event)) {
 	}
 	answer(it.event)
 	it.event.End = end
-	s.node.cluster.out.Add(it.event)
-	it.done(it.event)
+	// These take locks that the whole load shares. On a busy host the reader would fall behind, and blame the node.
+	go func() {
+		s.node.cluster.out.Add(it.event)
+		it.done(it.event)
+	}()
 }
 
 // watch returns when the stream should be given up.
