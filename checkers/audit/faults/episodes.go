@@ -141,7 +141,7 @@ var beyondModel = []episode{
 
 type Plan struct {
 	Binary   string
-	Episodes string // "all", "aimed", "crowded", "sick", "healing", or names with commas between.
+	Episodes string // "all", "aimed", "crowded", "pauses", "healing", or names with commas between.
 	Rounds   int
 	Seed     uint64
 	Reboots  bool // Every start of a node is as after a reboot.
@@ -159,13 +159,13 @@ func (p Plan) Play(ctx context.Context, cluster *client.Cluster, dials *load.Dia
 		episodes, forRegions = slices.Concat(aimed, spreading), aimedAcrossRegions
 	case "crowded":
 		episodes, forRegions = crowded, nil
-	case "sick":
-		episodes, forRegions = sick, nil
+	case "pauses":
+		episodes, forRegions = pauses, nil
 	case "healing":
 		episodes, forRegions = healing, nil
 	default:
 		forRegions = nil
-		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, sick, healing, beyondModel, wrongHopes)
+		known := slices.Concat(withinModel, timekeeping, badCopies, acrossRegions, aimed, spreading, aimedAcrossRegions, sickness, crowded, pauses, healing, beyondModel, wrongHopes)
 		episodes = nil
 		for name := range strings.SplitSeq(p.Episodes, ",") {
 			i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
@@ -225,7 +225,7 @@ func (s *scene) play(e episode) {
 // troubleMasters sets the backdrop for an episode.
 func (s *scene) troubleMasters(e episode) string {
 	switch kind := s.random.IntN(4); {
-	case slices.ContainsFunc(slices.Concat(sick, wrongHopes), func(other episode) bool { return other.name == e.name }):
+	case slices.ContainsFunc(slices.Concat(pauses, wrongHopes), func(other episode) bool { return other.name == e.name }):
 		return "well"
 	case e.name == "too-uncertain" || e.name == "all-masters-lie" || e.name == "sources-step" || kind == 0:
 		return "well"

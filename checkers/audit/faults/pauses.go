@@ -17,7 +17,7 @@ import (
 const slack = 2 * time.Second
 
 // The rows of "One sick node or link", in which the rest is healthy, the masters too.
-var sick = []episode{
+var pauses = []episode{
 	{"link-cut", func(s *scene) { s.cutLink(true, true) }},
 	{"link-cut-out", func(s *scene) { s.cutLink(true, false) }},
 	{"link-cut-in", func(s *scene) { s.cutLink(false, true) }},
