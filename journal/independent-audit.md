@@ -6,7 +6,7 @@ and the `.proto` files.
 
 It found no wrong answer. It confirmed one failure of progress, which its first version had missed.
 It was [repeated](#the-repeat-on-the-final-code), and then [again after the new log, waves and handover](#after-the-new-log-waves-and-handover),
-[after haste, riding and lending](#after-haste-riding-and-lending), and [after shared reads and shedding](#after-shared-reads-and-shedding), which is the run on today's code.
+[after haste, riding and lending](#after-haste-riding-and-lending), and [after shared reads and shedding](#after-shared-reads-and-shedding). The newest run is [after sick nodes, restart proofs and healing](#after-sick-nodes-restart-proofs-and-healing).
 
 ## Method
 
@@ -348,3 +348,61 @@ played twice: at `f9870ad` it had 2,372,285 tries and one of the early reads.
 ## Again, after the reviews and the new flow control
 `checkers/audit/at-once` at `0e0d4e2` played 157 episodes on ten clusters side by side, on one machine of 32 cores. No rule was broken in 10,584,948 tries.
 It was repeated at `c650047` with the same verdict.
+
+## After sick nodes, restart proofs and healing
+
+A seventh outsider listed what the documents had come to promise, added 21 episodes and two rules, and played everything. **No answer was wrong.**
+Rules about progress were broken, in runs that are told below. The causes that could be found were the audit's own.
+
+| promise | check |
+|---|---|
+| A cut link, a ring, a hung or slow disk, or a killed, paused or late node costs only a pause | While the fault lasts, 200 transfers a second are each sent to one node until they have an outcome. None may wait 2 s longer than is promised, and after that time each node must answer 99% of all its load. |
+| A restart beside a dead node serves within 2 s | The same, from when the process answers. |
+| An old folder waits, and so does a reboot | The old folder is put back within one boot, beside its mark. On three nodes nobody may decide anything meanwhile. After the reboot, `release` must end the wait. |
+| Recovery and `release` lose nothing | A kill no longer reaches them, so 16 episodes are also played with `-reboots`, which removes the mark before each start. |
+| A node that is gone is stood in for, in its own region | Then a second node dies, and the rest must serve. The first returns midway on its own or an old disk, or afterwards on an empty one, or wakes from a pause, or is replaced midway. A stand-in reboots, and a peer forgets. The stand-ins must go in the end. |
+| Slow masters cost no more than silent ones | All nodes serve until their last agreement has aged to 10 ms, and all refuse after 12 s. |
+| `status` tells the truth | It names the link, disk or node, exits with 1 just when shards are stopped, and names nothing once the fault is mended. |
+
+**They can fail.** The self-test expects service after a reboot, and a wait after a mere restart. That broke the rule on pauses 642 times of 644, both claims of `status`,
+and the rule on deciding 9,366 times. With `--heal-after-s 0`, `gone-returns-empty` failed after 30 s.
+
+### The longest waits
+
+These are in milliseconds, from one play each at 1,000 transfers a second. The quiet runs were at `616a5f3`, four clusters on 9 cores of a shared VM. The busy ones were at `81bd19a`,
+on 14 cores that were shared with builds, at a load average of 200. The regions were 20 ms apart.
+
+| fault | promised in one region | five nodes, quiet | three regions, quiet | five nodes, busy | three regions, busy |
+|---|---|---|---|---|---|
+| link cut, worst of three ways | 1,000 | 644 | 691 | 1,740 | 2,962 |
+| ring | 1,000 | 660 | 739 | 820 | 835 |
+| hung disk | 1,000 | 43 | 139 | 768 | 484 |
+| slow disk | 1,000 | 86 | 289 | 1,197 | 676 |
+| killed | 250 | 169 | 444 | 787 | 1,047 |
+| paused | 250 | 160 | 352 | 180 | 709 |
+| 20 ms late | none stated | 124 | 193 | 345 | 993 |
+| restart beside a dead node | 2,000 | 480 | 515 | 852 | 559 |
+
+So the quiet runs kept every promised figure, and the busy ones did not. During the wait of 2,962 ms the recorder itself stalled: it sent 7 transfers in a half second, of 100.
+
+### Runs, and what failed
+
+| commit | runs of `at-once` | episodes | tries | broken |
+|---|---|---|---|---|
+| 81bd19a | `pauses`, `healing` and `reboots` | 87 | 5,861,994 | 31, all in `slow-masters` |
+| 81bd19a | the ten older ones | 157 | 13,985,083 | 42, all of progress |
+| 616a5f3 | `pauses` on five nodes and in regions, quiet | 26 | 1,220,664 | 0 |
+
+- **`slow-masters` first demanded 20 s of service.** Nodes refused after about 11 s. That is what [clock.md](../docs/clock.md) says, since under the references a reading ages by 900 ppm.
+  The episode now demands service for as long as that allows, and refusal afterwards. So masters that are slow for 20 s do stop payments, unless they follow real servers.
+- **The recorder fell behind its streams.** The load average was up to 412, and ten recorders had one session's share of the cores between them. Six runs broke the rule on serving, or left items unanswered for 40 s.
+  In the one that we examined, transfers were mostly stamped within seconds and their answers were read up to 35 s later, while unary calls on the same connection were prompt. One stream's messages held a median of three answers,
+  and none was under 18 s old. A node packs all that it has into one message, so these had waited for the reader. The reader now does nothing but read, and each run has a session of its own. No limit changed.
+- **One run ended early,** because an episode gave an order to a node that it had only just started. It now waits for the node.
+
+### Not covered
+
+- Loss of packets, any p99, the Rust client's own waits, and the header by which a node says that it is sick.
+- A restored snapshot of memory, a mark that has expired, a folder that has moved, and a write-off.
+- That healing holds back when much of a region is silent or no spare has room, and its rate.
+- Power loss, separate machines, the health check, the console and the alerts.
