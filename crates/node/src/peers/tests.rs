@@ -67,7 +67,6 @@ impl End {
             (listener, Port::new("peer", 64, Arc::default())),
             credentials,
             peers,
-            SharedPeriod::default(),
             Collect(sender),
         );
         Self { transport: transport.unwrap(), port, received }
