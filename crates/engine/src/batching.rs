@@ -78,7 +78,7 @@ impl Period {
         self.sixteenths(2)
     }
 
-    /// The same for a thread that serves clients, and the least time between a client's packets.
+    /// The same for a thread that serves clients.
     pub fn client_pace(self) -> Span {
         self.sixteenths(2)
     }

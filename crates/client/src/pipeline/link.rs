@@ -61,8 +61,6 @@ pub struct Link {
     /// Sent, oldest first.
     pub flying: VecDeque<Try>,
     pub sent_at: Monotonic,
-    /// The gap between batches that the node has asked for.
-    pub gather: Span,
     /// Its transfers and reads, as a guess at the next.
     pub last_batch: (usize, usize),
     pub routes_asked_at: Monotonic,

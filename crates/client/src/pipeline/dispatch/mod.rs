@@ -34,9 +34,6 @@ const TICK: Span = Span::from_millis(10);
 /// A gap between turns this much longer than asked for means that this process was not running.
 const STALL: Span = Span::from_millis(50);
 
-/// The most that a node may ask for.
-const GATHER_MAX: Span = Span::from_millis(20);
-
 /// Routes are asked of one node at a time, so that their cost does not grow with the cluster.
 const ROUTES_GAP: Span = Span::from_millis(100);
 const ROUTES_GAP_PER_NODE: Span = Span::from_millis(500);
@@ -268,9 +265,9 @@ impl<T> Dispatcher<T> {
         if link.take_ping(now) && wires.has_room(node) {
             wires.send(node, pb::Batch { ping: true, ..Default::default() });
         }
-        let linger = self.linger.max(link.gather);
-        if !link.queued.is_empty() && !link.flying.is_empty() && now < link.sent_at + linger {
-            return Some(link.sent_at + linger);
+        let due = link.sent_at + self.linger;
+        if !link.queued.is_empty() && !link.flying.is_empty() && now < due {
+            return Some(due);
         }
         while !link.queued.is_empty() && wires.has_room(node) {
             link.sending(now);
@@ -338,8 +335,6 @@ impl<T> Dispatcher<T> {
             Event::Answers(answers) => {
                 self.link(node).heard(now);
                 self.link(node).is_sick = answers.sick;
-                self.link(node).gather =
-                    Span::from_micros(answers.gather_micros.into()).min(GATHER_MAX);
                 let each = |tag, reply| self.answered(node, Key(tag), reply);
                 if let Err(malformed) = answers.for_each_reply(each) {
                     self.disconnect(node, malformed.into(), wires);

@@ -316,16 +316,17 @@ fn a_slow_node_keeps_its_work_through_a_failover_but_not_for_ever() {
 }
 
 #[test]
-fn batches_gather_for_as_long_as_a_node_asks_within_a_limit() {
-    for (gather_micros, batches) in [(0, 100), (10_000, 10), (u32::MAX, 5)] {
-        let mut world = World::new();
+fn batches_to_a_busy_node_gather_for_the_linger() {
+    for (millis, batches) in [(0, 100), (10, 10)] {
+        let linger = std::time::Duration::from_millis(millis);
+        let options = Options { linger, ..Options::default() };
+        let mut world = World::with(LocalLayout::default(), options);
         world.set(0, Mood::Holding);
         let item = world.transfer_to(0);
         world.submit(item.clone());
-        let (before, asking) =
-            (world.wires.batches, pb::Answers { gather_micros, ..Default::default() });
+        let before = world.wires.batches;
         for _ in 0..100 {
-            world.wires.events = vec![(0, Event::Answers(Box::new(asking.clone())))];
+            world.wires.events = vec![(0, Event::Answers(Box::default()))];
             world.run(1, || vec![item.clone()]);
         }
         assert_eq!(world.wires.batches - before, batches);
