@@ -5,7 +5,8 @@
 //!
 //! There it waits, because a burst or a hiccup passes and a late answer is better than a refusal.
 //! A load above capacity does not pass, and would only make every item wait. The two differ in that
-//! the backlog of the first stops growing.
+//! the backlog of the first stops growing. A hiccup is given longer to show that, and is known by
+//! the cluster answering less than it lately did.
 
 use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
@@ -14,6 +15,8 @@ use meridian_time::{Monotonic, Span};
 const CALM: Span = Span::from_secs(1);
 /// A backlog may grow for one such part of the deadline. The rest is for working it off.
 const GROWTH_SHARE: i64 = 4;
+/// That is cut short once nodes have called their overload lasting for this long, at their full speed.
+const SURGE_MAX: Span = Span::from_secs(1);
 /// A window grows by one for so many answers, so about one try in as many is refused by its node.
 const ANSWERS_PER_PLACE: usize = 16;
 
@@ -23,7 +26,23 @@ struct Run {
     /// The backlog's height, and since when it has not been well below that.
     height: usize,
     growing_since: Monotonic,
+    /// Since the first refusal in that time which was called lasting.
+    surge: Option<Answers>,
     is_lasting: bool,
+}
+
+#[derive(Default)]
+struct Answers {
+    since: Monotonic,
+    count: i64,
+}
+
+impl Answers {
+    /// `None` until they have been counted for [`SURGE_MAX`].
+    fn per_second(&self, now: Monotonic) -> Option<i64> {
+        let took = now - self.since;
+        (took >= SURGE_MAX).then(|| self.count * 1_000_000 / took.as_micros())
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -36,6 +55,9 @@ struct Window {
 pub struct Refusals {
     pub growth_max: Span,
     run: Option<Run>,
+    recent: Answers,
+    /// The most answers in a second, less a sixteenth for each second since.
+    best_per_s: i64,
     /// By group.
     windows: Vec<Window>,
 }
@@ -45,15 +67,21 @@ impl Refusals {
         Self {
             growth_max: Span::from_nanos(deadline.as_nanos() / GROWTH_SHARE),
             run: None,
+            recent: Answers::default(),
+            best_per_s: 0,
             windows: vec![Window { out: 0, size: usize::MAX }; groups as usize],
         }
     }
 
     /// `backlog` is all the items that have not completed, and `any_waits` whether one waits for room.
     pub fn begin_turn(&mut self, now: Monotonic, backlog: usize, any_waits: bool) {
+        if let Some(rate) = self.recent.per_second(now) {
+            self.best_per_s = rate.max(self.best_per_s * 15 / 16);
+            self.recent = Answers { since: now, count: 0 };
+        }
         let Some(run) = &mut self.run else { return };
         if backlog < run.height - run.height / 4 {
-            (run.height, run.growing_since) = (backlog, now);
+            (run.height, run.growing_since, run.surge) = (backlog, now, None);
         }
         if now - run.last >= CALM && (run.is_lasting || !any_waits) {
             self.run = None;
@@ -81,15 +109,26 @@ impl Refusals {
         *out -= 1;
     }
 
+    #[inline]
+    pub fn answered(&mut self) {
+        self.recent.count += 1;
+        self.run.iter_mut().flat_map(|run| &mut run.surge).for_each(|surge| surge.count += 1);
+    }
+
     /// A node was too busy for an item. Returns whether such refusals have just become final.
-    pub fn note(&mut self, now: Monotonic, backlog: usize) -> bool {
-        let new = Run { last: now, height: 0, growing_since: now, is_lasting: false };
+    pub fn note(&mut self, now: Monotonic, backlog: usize, is_called_lasting: bool) -> bool {
+        let new = Run { last: now, height: 0, growing_since: now, surge: None, is_lasting: false };
         let run = self.run.get_or_insert(new);
         let was_lasting = run.is_lasting;
+        if is_called_lasting {
+            run.surge.get_or_insert(Answers { since: now, count: 0 });
+        }
         // Smaller changes are only those of the items that are under way.
         if backlog > run.height + run.height / 16 {
             run.height = backlog;
-            run.is_lasting |= now - run.growing_since >= self.growth_max;
+            let rate = run.surge.as_ref().and_then(|surge| surge.per_second(now));
+            run.is_lasting |= now - run.growing_since >= self.growth_max
+                || rate.is_some_and(|rate| rate >= self.best_per_s * 7 / 8);
         }
         run.last = now;
         run.is_lasting && !was_lasting

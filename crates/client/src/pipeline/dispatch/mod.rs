@@ -360,6 +360,7 @@ impl<T> Dispatcher<T> {
             }
         };
         self.budget.succeeded(current && pending.paid);
+        self.refusals.answered();
         self.courtesy.out -= usize::from(pending.resumed);
         let took = self.now + self.deadline - pending.deadline;
         if pending.failures == 0 {

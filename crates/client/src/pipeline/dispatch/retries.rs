@@ -41,7 +41,7 @@ impl<T> Dispatcher<T> {
         if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
             pending.open_tries = pending.open_tries.saturating_sub(1);
         }
-        if is_excess(&cause) && self.refusals.note(now, self.table.len()) {
+        if is_excess(&cause) && self.refusals.note(now, self.table.len(), is_lasting(&cause)) {
             mem::take(&mut self.refused).into_iter().for_each(|key| self.resume(key));
         }
         if cause.blames_node() {

@@ -34,9 +34,8 @@ fn the_excess_of_a_lasting_surge_is_refused_at_once_and_new_items_are_quick_when
     world.set(0, Mood::Finishing(100));
     let item = world.transfer_to(0);
     world.run(2_000, || vec![item.clone(); 50]);
-    // A quarter of the deadline goes by before it is known to be no hiccup.
-    let lasting_from = world.now + Span::from_millis(2_800);
-    world.run(3_500, || vec![item.clone(); 200]);
+    let lasting_from = world.now + Span::from_millis(1_300);
+    world.run(2_000, || vec![item.clone(); 200]);
     let calm_from = world.now + Span::from_millis(250);
     world.run(4_500, || vec![item.clone(); 50]);
     assert!(world.dispatcher.len() < 1_000);
@@ -48,7 +47,7 @@ fn the_excess_of_a_lasting_surge_is_refused_at_once_and_new_items_are_quick_when
     );
     let failed = world.done.iter().filter_map(|(_, done)| done.result.as_ref().err());
     assert!(failed.clone().all(|error| matches!(error, Error::Refused(_))));
-    assert!(failed.count() <= 350_000, "the node had room for the rest");
+    assert!(failed.count() <= 200_000, "the node had room for the rest");
 }
 
 #[test]
@@ -90,6 +89,19 @@ fn a_node_that_is_slow_for_two_seconds_now_and_then_misses_nothing() {
     }
     assert!(world.dispatcher.len() < 1_000);
     world.slowest_success();
+}
+
+/// A quarter of the deadline goes by before it is known to be no hiccup.
+#[test]
+fn the_excess_is_refused_too_if_a_node_stays_slow() {
+    let (mut world, item) = busy_world();
+    world.run(2_000, || vec![item.clone(); 75]);
+    world.set(0, Mood::Finishing(40));
+    let lasting_from = world.now + Span::from_millis(2_800);
+    world.run(5_000, || vec![item.clone(); 75]);
+    assert!(world.dispatcher.len() < 2_500);
+    let later = world.done.iter().filter(|(_, done)| done.tag > lasting_from);
+    assert!(later.map(|&(took, _)| took).max() < Some(Span::from_millis(60)));
 }
 
 /// Its new items always find the node full, and must not starve those that were refused before.
