@@ -129,13 +129,12 @@ fn a_node_whose_disk_hangs_hands_over_once_and_goes_on_as_a_front() -> Result<()
 }
 
 #[test]
-fn no_lead_moves_when_all_disks_are_slow_alike() -> Result<(), Violation> {
-    // A sync that outlasts a lease lets little through, whoever leads.
-    for (millis, unserved_max) in [(100, 0), (300, 2_500), (600, 5_000)] {
+fn all_is_served_and_no_lead_moves_when_all_disks_are_slow_alike() -> Result<(), Violation> {
+    for millis in [100, 300, 600] {
         let mut stage = Stage::new(quick(), 1)?;
         let handovers = stage.count("handovers");
         (0..4).for_each(|node| stage.0.inject(slow(node, millis, 7)));
-        assert!(stage.load(0, SECOND * 5)?.1 <= unserved_max, "at {millis} ms");
+        assert_eq!(stage.load(0, SECOND * 5)?.1, 0, "at {millis} ms");
         assert_eq!(stage.count("handovers"), handovers, "at {millis} ms");
         stage.judge()?;
     }

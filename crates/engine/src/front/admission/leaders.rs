@@ -58,7 +58,8 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
         // Followers serve the past, and the rest is rare or part of something longer.
         _ => None,
     };
-    let delay = worst.unwrap_or(Span::ZERO);
+    // Where all disks are slow, a leader is late by a sync however little it is asked.
+    let delay = (worst.unwrap_or(Span::ZERO) - lane.disk_wait()).max(Span::ZERO);
     // A share alone swings: the delay is old news by the time that it is heard.
     if is_full && delay > timing::DELAY_BEARABLE {
         return true;
