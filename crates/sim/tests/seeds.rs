@@ -18,6 +18,7 @@ const RARE_PATHS: [&str; 34] = [
     "detours found",
     "client: refused",
     "client: unknown",
+    "fell_sick",
     "installs",
     "votes_withheld",
     "vouches",

@@ -161,6 +161,21 @@ fn what_it_has_lent_for_its_load_stays_away_while_it_has_no_room() {
     assert!(p99s[3] > 50.0 && p99s[7..].iter().all(|&it| it < 25.0), "{p99s:?}");
 }
 
+#[test]
+fn nobody_searches_for_the_leaders_that_a_sick_node_has_made() {
+    let report = under_load(shape(6, 1), peak(6.0), [sick(0, LATE, 100)]);
+    assert!(has_moved_a_lead(&report) && report.missed == 0, "{report}");
+    assert_eq!(report.servers.counters_per_s["leader_searches"], 0.0);
+}
+
+#[test]
+fn a_node_that_restarts_under_a_high_load_gets_all_its_groups_back() {
+    let crash = Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND * 3 };
+    let report = under_load(shape(6, 1), Mix::new(Workload::Peak, 20_000, 20_000.0, 12.0), [crash]);
+    let handovers = report.servers.counters_per_s["handovers"] * 12.0;
+    assert_eq!((handovers.round(), report.missed), (2.0, 0), "{report}");
+}
+
 struct Stage(World);
 
 impl Stage {
@@ -206,6 +221,19 @@ fn only_the_sick_node_is_named_and_each_relapse_keeps_it_out_for_longer() {
     });
     assert!(absences[0] < 20 && absences[1] > 30 && absences[2] > 60, "{absences:?}");
     assert_eq!(stage.0.coverage()["fell_sick"], 3);
+}
+
+#[test]
+fn a_sick_nodes_groups_are_spread_and_every_lane_knows_where_they_are() {
+    let mut stage = Stage::new(Shape { groups: 36, ..shape(6, 1) });
+    stage.0.inject(sick(0, LATE, 5));
+    stage.run(5);
+    let led = [0, 1, 2, 3, 4, 5].map(|node| stage.led_by(node));
+    assert!(led[0] == 0 && led.iter().all(|&count| count <= 9), "{led:?}");
+    for lane in stage.0.node_ids().flat_map(|node| stage.0.lanes_of(node)) {
+        let known = lane.leaders.iter().map(|it| it.map(|(leader, _)| leader));
+        assert!(known.eq((0..36).map(|group| stage.0.leader_of(group))));
+    }
 }
 
 #[test]

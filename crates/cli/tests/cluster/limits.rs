@@ -245,50 +245,64 @@ fn a_flood_of_wide_transfers_takes_no_room_from_ordinary_ones_and_what_is_refuse
     assert_eq!(cluster.balances(&[2, 1_002]), [MONEY + paid, MONEY + 80 * rounds as i64]);
 }
 
-/// A busy machine only makes the journals slower, so it cannot fail this.
+const PAYROLLS: usize = 200;
+const READERS: usize = 8;
+
+/// Reads whole journals beside a payer. Returns how long that took, unless the payer was held up for
+/// so long that the node may have had none, since nothing is limited then.
+async fn read_beside_a_payer(cluster: &Cluster, period: Period, id: &mut u128) -> Option<Duration> {
+    let channel = channel(cluster).await;
+    let mut payer = ledger(cluster, channel.clone(), Role::Payer);
+    let mut pay = async || {
+        let sent = Instant::now();
+        *id += 1;
+        payer
+            .transfer(pb::Transfer::from(&transfer(*id, &[(1_001, -1), (1_002, 1)])))
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        sent
+    };
+    let read = async |_| {
+        let mut auditor = ledger(cluster, channel.clone(), Role::Auditor);
+        let request = pb::JournalRequest { period: Some(period.into()) };
+        let parts = auditor.journal(request).await.unwrap().into_inner();
+        let count = parts.try_fold(0, async |sum, part| Ok(sum + part.commits.len()));
+        assert_eq!(count.await.unwrap(), PAYROLLS);
+    };
+    let (mut sent, start) = (pay().await, Instant::now());
+    let until_held_up = async {
+        loop {
+            let next = pay().await;
+            if sent.elapsed() >= limits::PAYERS_LINGER {
+                break;
+            }
+            sent = next;
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..READERS).map(read)) => {}
+        () = until_held_up => return None,
+    }
+    (sent.elapsed() < limits::PAYERS_LINGER).then(|| start.elapsed())
+}
+
+/// The limit is a rate, so this bounds the speed from above. A slow machine cannot exceed it.
 #[test]
 fn beside_payers_a_tokens_journals_share_one_rate_and_are_whole() {
-    const PAYROLLS: u128 = 200;
-    const READERS: usize = 8;
     let cluster = Cluster::start();
     cluster.open(1_002, 1_000_000_000);
-    let until = (0..PAYROLLS).map(|id| cluster.pay(id, &payroll()).timestamp).max().unwrap();
-    let period = Period { until: ReadAt::Timestamp(until), ..Period::all() };
-    let (start, mut had_gap) = (Instant::now(), false);
-    let mut payments = 0;
-    block_on(async {
-        let channel = channel(&cluster).await;
-        let mut payer = ledger(&cluster, channel.clone(), Role::Payer);
-        let pay = async {
-            let mut sent = start;
-            loop {
-                let (before, id) = (std::mem::replace(&mut sent, Instant::now()), 1_000 + payments);
-                let payment = transfer(id, &[(1_001, -1), (1_002, 1)]);
-                payer.transfer(pb::Transfer::from(&payment)).await.unwrap();
-                // The node may have had no payer for a while, and then nothing is limited.
-                had_gap |= before.elapsed() > limits::PAYERS_LINGER;
-                payments += 1;
-                tokio::time::sleep(Duration::from_millis(10)).await;
-            }
-        };
-        let read = async |_| {
-            tokio::time::sleep(limits::PAYERS_LINGER * 2).await;
-            let mut auditor = ledger(&cluster, channel.clone(), Role::Auditor);
-            let request = pb::JournalRequest { period: Some(period.into()) };
-            let parts = auditor.journal(request).await.unwrap().into_inner();
-            let count = parts.try_fold(0, async |sum, part| Ok(sum + part.commits.len()));
-            assert_eq!(count.await.unwrap(), PAYROLLS as usize);
-        };
-        tokio::select! {
-            _ = join_all((0..READERS).map(read)) => {}
-            never = pay => never,
-        }
+    let until = (0..PAYROLLS as u128).map(|id| cluster.pay(id, &payroll()).timestamp).max();
+    let period = Period { until: ReadAt::Timestamp(until.unwrap()), ..Period::all() };
+    let (mut id, mut took) = (1_000, None);
+    eventually("the payer is not held up during a whole reading", || {
+        took = block_on(read_beside_a_payer(&cluster, period, &mut id));
+        took.is_some()
     });
-    let rows = READERS * PAYROLLS as usize * limits::journal_rows(1_000);
+    let rows = READERS * PAYROLLS * limits::journal_rows(1_000);
     // A page may run over by one transfer, which is a quarter more here.
     let least = 0.75 * rows as f64 / limits::rows_beside_payers(100, 3) as f64;
-    let took = start.elapsed() - limits::PAYERS_LINGER * 2;
-    assert!(took.as_secs_f64() > least || had_gap, "{took:?}");
+    assert!(took.unwrap().as_secs_f64() > least, "{took:?}");
 }
 
 #[test]
