@@ -168,6 +168,7 @@ fn nobody_searches_for_the_leaders_that_a_sick_node_has_made() {
     assert_eq!(report.servers.counters_per_s["leader_searches"], 0.0);
 }
 
+/// It leads two, which it loses by elections.
 #[test]
 fn a_node_that_restarts_under_a_high_load_gets_all_its_groups_back() {
     let crash = Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND * 3 };

@@ -317,10 +317,8 @@ impl Stream for Exchange {
         let bytes = ITEM_BYTES * self.unanswered + self.wide.as_ref().map_or(0, |it| it.bytes);
         self.charge.set(bytes);
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
-            let gather_micros =
-                self.caller.meters.lanes.period.get().client_pace().as_micros() as u32;
             let sick = self.caller.meters.lanes.are_best_avoided();
-            Poll::Ready(Some(Ok(pb::Answers { gather_micros, sick, ..answers.take() })))
+            Poll::Ready(Some(Ok(pb::Answers { sick, ..answers.take() })))
         } else if self.batches.is_none() && self.unanswered == 0 {
             Poll::Ready(None)
         } else {

@@ -140,7 +140,6 @@ impl World {
             let lane = self.lane_for(node, &request);
             self.happen_in(node, self.now + took, Inside::Request { lane, caller, request, time });
         }
-        let gather_micros = self.period(node).client_pace().as_micros() as u32;
         let sick = self.is_best_avoided(node);
         for (stream, replies) in work.replies {
             let (mut replies, mut answers) =
@@ -150,7 +149,7 @@ impl World {
                     answers.push(tag, reply);
                 }
                 took += costs.packet + costs.batch;
-                let answers = Box::new(pb::Answers { gather_micros, sick, ..answers.take() });
+                let answers = Box::new(pb::Answers { sick, ..answers.take() });
                 self.send_to_client(stream, Event::Answers(answers), took);
                 if replies.peek().is_none() {
                     break;
