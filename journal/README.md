@@ -69,6 +69,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [lending](lending.md): leaders that moved off slow and hot nodes by a forecast of load, which has been removed.
 - [health](health.md): the one measure by which a lead leaves a node that loses packets, is starved or has a hung disk.
 - [pruning](pruning.md): each rule for thin wallets and for lending, switched off in turn.
+- [second-pruning](second-pruning.md): an outsider tries the page on flow control, judges the changed tests, takes seven more mechanisms out, and counts again.
 - [spreading-the-file](spreading-the-file.md): new epochs that reach every node, and a watcher that writes them.
 - [tail-across-regions](tail-across-regions.md): where the p99 across regions goes.
 - [one-round-trip](one-round-trip.md): followers that vote for their leader, and a participant as the second clock.

@@ -11,6 +11,8 @@ transfers a second. About 5% of `--rate` is not counted as confirmed even when a
 - **Each lull bought a new second of queueing**, since half a second of calm ended an overload and the next began from nothing.
 
 ## The designs
+*The client has since [gone back to a second](second-pruning.md#the-changed-tests) unless the cluster has slowed down.*
+
 [flow-control.md](../docs/flow-control.md#admission) states the one that we kept. All of these give the client a window of first tries for each group, and a quarter of the deadline in place of a second.
 In all, the lane's runs of late requests, with their gap and their calm, are one number, its strain.
 

@@ -30,6 +30,9 @@ last mends are in no model. The next step should be a design and not another pat
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
 - Seeds 67594 and 70005 end with a node that does not lead. In the second, clocks refuse for over 90 s. The first looks alike, since its node is not sick.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
-- `batch-job` takes 8 to 53% longer than at `7f03ef9`. On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
+- The excess of an overload is [not refused at once](../docs/flow-control.md#admission), but after 2 to 3.5 s.
+- The engine, node and client are [two fifths larger](second-pruning.md#counts) than at `7f03ef9`, where the aim was smaller.
+- By reading: a front with a healthy disk still refuses most requests for a leader whose group has two disks at over 400 ms a sync, however light the load.
+- `batch-job` takes 8 to 53% longer than at `7f03ef9`, [partly for the cost of checking each posting](second-pruning.md#batch-job). On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.
 - [Unary callers](unary-calls.md) miss three aims: one caller waits 0.9 to 1.5 ms and not 0.8, a thousand get 22,000 a core-second and not 30,000, and 10,000 connections have not been seen to hold 25 ms at 120,000/s.

@@ -73,7 +73,7 @@ on the shared disk took 2 ms in place of 0.5. In the other run it reached 22 ms.
 **The healthy tail hardly moved.** We expected a gain from waiting for the quickest two disks of three. In the simulator p99 went from 8.18 to 8.17 ms with syncs of 0.25 ms, and from 13.6 to 13.3 with 3 ms.
 The leader's own sync begins a hop before its followers', so it is seldom the last. On one host all nodes share a disk, so nothing can be seen there. Disks that stall apart from each other should gain more, and we have not measured any.
 
-**When all disks are slow alike** no lead moves, at 100, 300 or 600 ms a sync. At 600 ms most requests are not served in time, since a lease lasts less than that. The version before could not open its wallets with such disks either.
+**When all disks are slow alike** no lead moves, at 100, 300 or 600 ms a sync. At 600 ms most requests were not served. We blamed the lease, but [it was admission](second-pruning.md#the-changed-tests), and is mended. The version before could not open its wallets with such disks either.
 
 The engine grew by about 130 lines and three constants. The stalled disk is a new input to the rule that a slow store already had, and no new mechanism.
 
