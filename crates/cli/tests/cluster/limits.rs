@@ -248,9 +248,9 @@ fn a_flood_of_wide_transfers_takes_no_room_from_ordinary_ones_and_what_is_refuse
 const PAYROLLS: usize = 200;
 const READERS: usize = 8;
 
-/// Reads whole journals beside a payer. Returns how long that took, unless the payer was held up for
-/// so long that the node may have had none, since nothing is limited then.
-async fn read_beside_a_payer(cluster: &Cluster, period: Period, id: &mut u128) -> Option<Duration> {
+/// Reads whole journals beside a payer. Returns how long that took, and whether the payer was held up
+/// for so long that the node may have had none. Nothing is limited then.
+async fn read_beside_a_payer(cluster: &Cluster, period: Period, id: &mut u128) -> (Duration, bool) {
     let channel = channel(cluster).await;
     let mut payer = ledger(cluster, channel.clone(), Role::Payer);
     let mut pay = async || {
@@ -270,21 +270,18 @@ async fn read_beside_a_payer(cluster: &Cluster, period: Period, id: &mut u128) -
         let count = parts.try_fold(0, async |sum, part| Ok(sum + part.commits.len()));
         assert_eq!(count.await.unwrap(), PAYROLLS);
     };
-    let (mut sent, start) = (pay().await, Instant::now());
-    let until_held_up = async {
+    let (mut sent, start, mut had_gap) = (pay().await, Instant::now(), false);
+    let keep_paying = async {
         loop {
             let next = pay().await;
-            if sent.elapsed() >= limits::PAYERS_LINGER {
-                break;
-            }
-            sent = next;
+            had_gap |= std::mem::replace(&mut sent, next).elapsed() >= limits::PAYERS_LINGER;
         }
     };
     tokio::select! {
         _ = join_all((0..READERS).map(read)) => {}
-        () = until_held_up => return None,
+        never = keep_paying => never,
     }
-    (sent.elapsed() < limits::PAYERS_LINGER).then(|| start.elapsed())
+    (start.elapsed(), had_gap || sent.elapsed() >= limits::PAYERS_LINGER)
 }
 
 /// The limit is a rate, so this bounds the speed from above. A slow machine cannot exceed it.
@@ -294,15 +291,16 @@ fn beside_payers_a_tokens_journals_share_one_rate_and_are_whole() {
     cluster.open(1_002, 1_000_000_000);
     let until = (0..PAYROLLS as u128).map(|id| cluster.pay(id, &payroll()).timestamp).max();
     let period = Period { until: ReadAt::Timestamp(until.unwrap()), ..Period::all() };
-    let (mut id, mut took) = (1_000, None);
-    eventually("the payer is not held up during a whole reading", || {
-        took = block_on(read_beside_a_payer(&cluster, period, &mut id));
-        took.is_some()
-    });
     let rows = READERS * PAYROLLS * limits::journal_rows(1_000);
     // A page may run over by one transfer, which is a quarter more here.
     let least = 0.75 * rows as f64 / limits::rows_beside_payers(100, 3) as f64;
-    assert!(took.unwrap().as_secs_f64() > least, "{took:?}");
+    let mut id = 1_000;
+    eventually("the journals keep to their rate", || {
+        let (took, had_gap) = block_on(read_beside_a_payer(&cluster, period, &mut id));
+        let is_within = took.as_secs_f64() > least;
+        assert!(is_within || had_gap, "{took:?}");
+        is_within
+    });
 }
 
 #[test]
