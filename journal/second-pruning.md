@@ -29,7 +29,7 @@ The page now begins with a table of all the reasons, and has a worked example of
 | `status` with a group that has no sound majority: exit code 1 in place of 0 | Stricter, and it checks the same text | Nothing |
 | `lending.rs` deleted | Right for lending by load, which is gone. But it alone checked that the heirs are spread, that every lane learns of them without a search, and that a node which restarts under load gets its groups back | Those are in `sick_node.rs` again, and passed at once |
 | Seeds delay a node in place of loading it | As strict, but nothing showed that any seed still made a node sick | The seeds must now reach `fell_sick` |
-| The journals' rate beside payers | It passed unchecked if the payer was ever held up for 250 ms | A reading that is too quick now fails it, or is repeated if the payer was held up, so it passes only on one that kept to the rate. It still times the reading, since the limit is a rate, and on a very slow machine that shows nothing. Our first try demanded a reading with no hold-up, and failed on an overloaded host |
+| The journals' rate beside payers | It passed unchecked if the payer was ever held up for 250 ms | A reading that is too quick now fails it, or is repeated if the payer was held up, so it passes only on one that kept to the rate. It still times the reading, since the limit is a rate, and on a very slow machine that shows nothing. With no payer the reading takes 0.1 s, against a bound of about 3. Our first try demanded a reading with no hold-up, and failed on an overloaded host |
 | The deposed leader in `paused_leader.rs`, with new timings for the shorter lease | As strict: it still must fail without its safeguard | Nothing |
 | `write_off.rs` lost the test of a delay, and says its word twice | Both follow [the new design](write-offs.md), which has no such delay and keeps no word | Nothing |
 
