@@ -38,7 +38,7 @@ pub enum Goal {
     Serving,
     /// Every group votes on just the nodes that the file wants, and none of them is recovering, behind or on a hung disk.
     Whole,
-    /// Every leader is the preferred one, or has the group on loan because that one is sick.
+    /// Every leader is the preferred one, or has the group on loan because that one is too loaded.
     Settled,
 }
 

@@ -1,7 +1,8 @@
 //! `meridian rebalance`: tells placement which groups are hot, once or for as long as it runs.
 //!
-//! A lead leaves a sick node by itself, but not a busy one. This moves replicas, which copies their
-//! data, so the watcher is slow to act. Nothing depends on it: if it stops, groups stay where they are.
+//! Leaders even out load among a group's replicas by themselves. This is for what that cannot mend,
+//! as across regions, where only one replica is at home. It moves replicas, which copies their data,
+//! so the watcher is slow to act. Nothing depends on it: if it stops, groups stay where they are.
 
 use std::time::Duration;
 
