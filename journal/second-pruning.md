@@ -27,7 +27,7 @@ The page now begins with a table of all the reasons, and has a worked example of
 | The client's lasting surge: 1.3 s of grace had become 2.8 s, with a longer surge and more failures allowed | Looser, and the old test was not wrong. It failed because the client could not tell a surge from a hiccup | The old test is back, unchanged, and the client is mended. See below |
 | All disks slow alike | At 600 ms it allowed 5,000 of 5,000 requests to fail, and at 300 ms half, where none did | It now allows none. See below |
 | `status` with a group that has no sound majority: exit code 1 in place of 0 | Stricter, and it checks the same text | Nothing |
-| `lending.rs` deleted | Right for lending by load, which is gone. But it alone checked that the heirs are spread, that every lane learns of them without a search, and that a node which restarts under load gets its groups back | Those are in `sick_node.rs` again, and passed at once |
+| `lending.rs` deleted | Right for the old rule of lending, which is gone. The new one has stories of its own. But the file also checked that the heirs are spread, that every lane learns of them without a search, and that a node which restarts under load gets its groups back. Nothing checks that a hot group goes to a much larger node, since it no longer does | Those are in `sick_node.rs` again, and passed at once |
 | Seeds delay a node in place of loading it | As strict, but nothing showed that any seed still made a node sick | The seeds must now reach `fell_sick` |
 | The journals' rate beside payers | It passed unchecked if the payer was ever held up for 250 ms | A reading that is too quick now fails it, or is repeated if the payer was held up, so it passes only on one that kept to the rate. It still times the reading, since the limit is a rate, and on a very slow machine that shows nothing. With no payer the reading takes 0.1 s, against a bound of about 3. Our first try demanded a reading with no hold-up, and failed on an overloaded host |
 | The deposed leader in `paused_leader.rs`, with new timings for the shorter lease | As strict: it still must fail without its safeguard | Nothing |
@@ -81,19 +81,19 @@ These are for `crates/{engine,node,client}/src`, by [the same commands](pruning.
 
 | | `7f03ef9` | `9bf85c6` | before this page | after |
 |---|---|---|---|---|
-| lines | 21,753 | 27,438 | 30,592 | 30,597 |
-| without tests | 19,638 | 24,775 | 27,327 | 27,320 |
-| named numeric constants | 307 | 320 | 352 | 351 |
-| adaptive mechanisms | 29 | 19 | 21 | 21 |
+| lines | 21,753 | 27,438 | 30,848 | 30,853 |
+| without tests | 19,638 | 24,775 | 27,530 | 27,523 |
+| named numeric constants | 307 | 320 | 355 | 354 |
+| adaptive mechanisms | 29 | 19 | 22 | 22 |
 
-**The aim of smaller code is missed by two fifths.** What this page removed, its mends put back. By the subjects of the commits, the 8,839 lines that had been added before this page are:
+**The aim of smaller code is missed by two fifths.** What this page removed, its mends put back. By the subjects of the commits, the 9,095 lines that had been added before this page are:
 
 | for | lines |
 |---|---|
-| mending faults, with the limits on callers | 6,396 |
-| a sick machine, quick failover, proved restarts and healing | 1,779 |
+| mending faults, with the limits on callers | 6,400 |
+| a sick machine, quick failover, proved restarts and healing | 1,957 |
 | flow control, the rules of money and all pruning, net | 344 |
-| unary callers and the store | 320 |
+| unary callers, the store and smaller records | 394 |
 
-The count of mechanisms is a matter of judgment. Health replaced lending, and detours the old way round relays. The client's window and healing are new. The two gaps had been counted as parts of the rule for batching, so their removal does not show.
+The count of mechanisms is a matter of judgment. Detours replaced the old way round relays. Health, the client's window and healing are new, and lending for load has come back as a part of health. The two gaps had been counted as parts of the rule for batching, so their removal does not show.
 We found no unused public item or counter, and no twins but the signatures of traits and one list of flags in `wire/packed.rs`. The longest file of these crates has 539 lines, so none was split.
