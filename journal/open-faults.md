@@ -26,7 +26,9 @@ last mends are in no model. The next step should be a design and not another pat
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
-- The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s lasts only until [the merges begin](main-job.md#why-it-collapses-and-the-bad-seconds). A host that steals much makes a light load wait for batches.
+- The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s has not been seen to last. Its [merges](main-job.md#why-it-collapses-and-the-bad-seconds) are now [smaller and spread out](fewer-bytes.md), which has not been tried on a quiet disk. A host that steals much makes a light load wait for batches.
+- [An aged ledger](aged-ledger.md) held 120,000/s within 25 ms only in a short run at half the size, and missed it on a busy disk. After a start its first seconds are slow, and we expect the same after a change of leader.
+- A transfer is written in [233 bytes](fewer-bytes.md) only while history has two levels, and without the log's zeros and part-filled pages. Packing costs the store about an eighth more CPU.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
 - Seeds 67594 and 70005 end with a node that does not lead. In the second, clocks refuse for over 90 s. The first looks alike, since its node is not sick.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
