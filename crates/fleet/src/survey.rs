@@ -95,7 +95,8 @@ impl Surveyor {
         let mut successor = None;
         let deadline = Instant::now() + patience;
         // Under load no follower is ever level with its leader. So it must reach where the leader
-        // was when all else first looked well.
+        // was when all else began to look well. After a relapse there is more to save: a stand-in
+        // may have come and gone.
         let mut log_ends = None;
         loop {
             let surveyor = successor.as_ref().unwrap_or(self);
@@ -104,9 +105,9 @@ impl Surveyor {
                 (successor, log_ends) = (Some(next), None);
                 continue;
             }
+            let shortfall = survey.shortfall(goal).inspect(|_| log_ends = None);
             let laggard = || survey.laggard(log_ends.get_or_insert_with(|| survey.log_ends()));
-            let shortfall =
-                survey.shortfall(goal).or_else(|| (goal >= Goal::Whole).then(laggard)?);
+            let shortfall = shortfall.or_else(|| (goal >= Goal::Whole).then(laggard)?);
             let Some(shortfall) = shortfall else { return Ok(()) };
             watch(&survey)?;
             if Instant::now() >= deadline {
@@ -136,7 +137,16 @@ impl Survey<'_> {
     /// The replicas of `group` that answered.
     pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &GroupStatus)> {
         let nodes = self.topology.placement[group as usize].holders();
-        nodes.filter_map(move |node| Some((node, self.replica(node, group)?)))
+        let listed = nodes.filter_map(move |node| Some((node, self.replica(node, group)?)));
+        listed.chain(self.unlisted(group))
+    }
+
+    /// Those on nodes that the file has never listed for `group`, where one that had parted from it put them.
+    pub fn unlisted(&self, group: GroupId) -> impl Iterator<Item = (NodeId, &GroupStatus)> {
+        let placement = &self.topology.placement[group as usize];
+        let nodes = 0..self.nodes.len() as NodeId;
+        let all = nodes.filter_map(move |node| Some((node, self.replica(node, group)?)));
+        all.filter(|&(node, _)| placement.holders().all(|holder| holder != node))
     }
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.

@@ -62,7 +62,8 @@ pub fn run(args: Args) -> Result<()> {
     let mut waiting: BTreeMap<NodeId, Vec<Replica>> = BTreeMap::new();
     let mut awaited = BTreeSet::new();
     for &group in &stuck {
-        for (node, replica) in survey.replicas(group).filter(|it| is_concerned(it.1, &write_off)) {
+        let concerned = survey.replicas(group).filter(|it| is_concerned(it.1, &write_off));
+        for (node, replica) in concerned.filter(|it| !would_overlook_a_copy(&survey, it.1)) {
             waiting
                 .entry(node)
                 .or_default()
@@ -165,6 +166,17 @@ fn is_concerned(replica: &GroupStatus, write_off: &[u32]) -> bool {
                 && unnamed.all(|peer| !replica.voters.contains(peer))
         }
     }
+}
+
+/// A replica asks only its members and the nodes that its file lists. If a better copy is on another
+/// node, the word is for that one alone.
+fn would_overlook_a_copy(survey: &Survey, replica: &GroupStatus) -> bool {
+    survey.unlisted(replica.group).any(|(node, copy)| {
+        let mut members = replica.voters.iter().chain(&replica.learners);
+        copy.role() != Role::Damaged
+            && copy.applied_index > replica.applied_index
+            && members.all(|&member| member != u32::from(node))
+    })
 }
 
 fn check_the_nodes(

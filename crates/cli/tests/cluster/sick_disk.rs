@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use meridian_client::{Client, Options};
 use meridian_cluster::LocalLayout;
-use meridian_fleet::{Goal, block_on};
+use meridian_fleet::{Goal, Survey, Surveyor, block_on};
 use tonic_health::pb::health_check_response::ServingStatus;
 
 use crate::harness::{Cluster, assert_sound, eventually, small, transfer};
@@ -48,6 +48,35 @@ fn a_group_is_not_whole_while_a_replica_has_a_commit_only_in_memory() {
     cluster.run("status --wait whole --timeout-s 1").fails(1, "node2");
     cluster.run("fault node2 heal").succeeds();
     cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
+/// A stand-in can come and go during a long wait, so where the log ended before that says nothing.
+#[test]
+fn a_wait_for_whole_does_not_go_by_the_log_as_it_was_before_a_fault() {
+    let cluster = Cluster::start();
+    cluster.open(2, 5);
+    let commit_only_in_memory = |id: u32| {
+        cluster.fleet.wait_for(Goal::Settled).unwrap();
+        cluster.run("fault node2 hang-disk").succeeds();
+        cluster.run(&format!("transfer --id {id} 1:-1 2:1")).succeeds();
+    };
+    let surveyor = Surveyor::new(cluster.fleet.cluster()).unwrap();
+    commit_only_in_memory(1);
+    let mut shortfalls = 0;
+    let watch = |_: &Survey| {
+        shortfalls += 1;
+        match shortfalls {
+            1 => drop(once_it_shows(&["node2 has a disk that has hung"], || status(&cluster))),
+            2 | 3 => drop(cluster.run("fault node2 heal").succeeds()),
+            _ => {}
+        }
+        if shortfalls == 2 {
+            commit_only_in_memory(2);
+        }
+        Ok(())
+    };
+    surveyor.wait_for(Goal::Whole, Duration::from_secs(120), watch).unwrap();
+    assert!(shortfalls >= 3, "the wait ended while node2's disk lacked the second transfer");
 }
 
 /// What it had applied was never on its disk.
