@@ -167,6 +167,9 @@ impl Scene {
             if self.replica.has_rejoined() {
                 break;
             }
+            let wanted = self.replica.line(&self.lane);
+            let is_moving = voters.iter().any(|it| !wanted.contains(&it.node()));
+            assert!(is_moving, "one round is enough where the file wants every voter");
         }
         assert!(self.replica.has_rejoined());
     }
