@@ -18,6 +18,9 @@
 //!    then are dropped once they are two polls old, so the agreement is soon of later ones alone.
 //! 2. That agreement holds true time, as does the honest answer, so the two overlap.
 //! 3. The last agreement is never kept against an answer that has left the line and overlaps the new one.
+//! 4. If step 1 leaves too few samples to agree on, as it does when all are slow, the clock refuses.
+//!
+//! Step 1 misses what a master that steps late says after the first has stepped. See `journal/open-faults.md`.
 //!
 //! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
 //! it stands still. The ledger's second clock covers that.
@@ -331,7 +334,11 @@ impl Client {
             }
         }
         let expected = self.estimate.map(|estimate| estimate.project(now));
+        let since = now - self.options.window();
+        let answering = self.sources.iter().filter(|it| it.has_told_time_since(since)).count();
         match (self.rule)(&heard[..count], self.options.liars) {
+            // Enough have answered, so what they said was dropped because it may be from before a step.
+            Agreement::TooFew if answering > self.options.liars => self.estimate = None,
             // The last agreement was sound, and stays so as it ages.
             Agreement::TooFew => {}
             Agreement::Within(interval) if expected.and_then(|e| gap(e, interval)).is_none() => {

@@ -137,6 +137,10 @@ impl Source {
         })
     }
 
+    pub fn has_told_time_since(&self, since: Monotonic) -> bool {
+        self.last_answer.is_some_and(|(at, claim)| at >= since && claim != Claim::Unsynchronised)
+    }
+
     pub fn expire(&mut self, received_before: Monotonic, asked_before: Option<Monotonic>) {
         self.samples.retain(|&(asked, it)| it.at >= received_before && Some(asked) >= asked_before);
     }

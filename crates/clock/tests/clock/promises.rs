@@ -353,6 +353,38 @@ fn what_masters_said_before_a_step_does_not_hide_it() {
     }
 }
 
+/// Each answer is over two polls old when it comes, but it is far from fitting both lines.
+#[test]
+fn answers_that_take_over_two_polls_still_show_a_step() {
+    for step in ["1s", "-1s"] {
+        let mut world = node_with_slow_masters(&[0, 1, 2, 3, 4], &[], Span::from_millis(105));
+        (0..5).for_each(|it| world.fault(it, "lie", step));
+        world.run(POLL * 4);
+        assert_eq!(world.run(SECOND * 5).served, 0, "{step}: it serves the old line");
+        world.remotes.iter_mut().for_each(|it| it.delay = [Span::from_micros(20); 2]);
+        world.run(SECOND);
+        assert!(world.read().is_ok(), "{step}");
+    }
+}
+
+/// Two masters step at once and one never. The last two die just before they would have stepped.
+#[test]
+#[ignore = "an open fault: see journal/open-faults.md"]
+fn what_late_masters_said_during_a_step_does_not_hide_it() {
+    let mut world = node_with_slow_masters(&[], &[], Span::ZERO);
+    (0..2).for_each(|it| world.fault(it, "lie", "1s"));
+    world.run(Span::from_millis(270));
+    world.remotes[3..].iter_mut().for_each(|it| it.dead = true);
+    world.run(Span::from_millis(130));
+    let mut served_until = Span::ZERO;
+    for millis in 400..2_000 {
+        if world.run(Span::from_millis(1)).served > 0 {
+            served_until = Span::from_millis(millis);
+        }
+    }
+    assert_eq!(served_until, Span::ZERO, "it serves the old line");
+}
+
 /// The three that are slow rule out the liars' time, so nothing has stepped.
 #[test]
 fn liars_whom_slow_masters_outvote_cause_no_refusal() {
