@@ -1,19 +1,28 @@
 # What is known to be open
 
 The faults that were known at `7f03ef9` are mended, and each review of the mends then found rarer ones. This is what was left when the last ended.
-No case here is known to lose data or give a wrong answer.
+No case here is known to lose data. [Three](#wrong-answers-after-steps-of-all-sources) give a wrong answer, and each needs a step of all time sources and other faults with it.
 
 ## The reviews have not converged
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
 | [Replication](reviews-of-replication.md) | 7 | 5, 2, 0, 2, 3, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh: the moment at which a bad disk stops counting. |
-| [The clock](reviews-of-the-clock.md) | 8 | 1, 2, 1, 2, 2, 2, 4, 4 | All sources step back while some nodes are away. |
+| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 5 | All sources step, once or twice, while some nodes or masters are away. Three of the last five are open. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
 
 - Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
-- The clock now has [one rule, with a model](two-bounds.md). Its three reviews found two, four and four wrong answers. The last made the rule simpler, has not been attacked, and left [three suspicions](reviews-of-the-clock.md#not-proved-and-not-mended).
+- The clock now has [one rule, with a model](two-bounds.md). Its four reviews found two, four, four and five wrong answers. The model has one step and no masters, and all of the last five lie outside it.
+
+## Wrong answers after steps of all sources
+Each breaks a promise as it is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the stories and what might mend them.
+
+| what happens | the test |
+|---|---|
+| All sources step forward, and back just after the first nodes have resumed. Two nodes that are cut off from their peers were still pausing, and then answer from below the higher line. | `a_node_that_paused_through_all_of_a_higher_line_waits_for_it` in `sim/tests/clocks.rs` |
+| All sources step forward by over 1.4 s, and back within half a second. Two such nodes wait only for 1.4 s past the time that they knew, although that is recent. | `a_recent_time_from_before_a_far_step_forward_is_no_bound`, beside it |
+| Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.

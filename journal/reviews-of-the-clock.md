@@ -370,3 +370,36 @@ A strong read under a blind majority has no machine in it that knows better.
 | The rules of `step.pml` | They matched the code. But the excuse `misled` kept a lane blind after it had seen a recent proof, which the promise does not, and `owed` was set under the rule's own conditions. The first is gone, and every proof seen ahead now sets the second. |
 | `VOTE_STOPS_THE_BOUND` | Sound. It changes the rule and leaves the excuse. |
 | `blind_machines_do_not_outvote_one_that_has_seen_the_step` | Its text is unchanged, but node 5 did not serve before the wait was over, so there was no second vote. `blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step` gives it the time. |
+
+## Round 9, at `b54a988`: five wrong answers, of which three are open
+
+This round attacked round 8's two arguments. All proofs are simulated, and none was tried on real processes.
+
+### Mended: slow masters hid a step of any size
+Round 8 caused this one. An answer that took over two polls was dropped as it arrived, by the very suspicion that it raised. Too few samples were then left, so the node kept its last agreement.
+With all five masters 210 ms away it went on serving the old line after a step of a second. The argument had assumed that there would be an agreement.
+A clock now refuses if enough masters answer and too few samples are left. The price is that one liar can stop a node whose masters are all that slow.
+The test is `answers_that_take_over_two_polls_still_show_a_step`.
+
+### Mended: the reach left out a line that the node had followed
+The reach was said to be sound whenever the counter is right. But a lane followed a clock that had leapt ahead only once a proof bore it out. Two nodes that heard their masters and no peer followed a step forward of 800 ms,
+and then the step back. Their `Now` was 253 to 341 ms too low in 14 phases of 20. A lane now always follows the line on which a pause ends, as `step.pml` already did.
+Following every leap is simpler, but three scenarios of one wrong clock then failed. The scenario is `a_node_that_followed_a_step_forward_without_a_proof_waits_for_that_line`.
+
+### Open
+- **The node never sees the higher line.** The same, but the step back comes after 425 ms, when some nodes have resumed and these two still pause. `Now` was 306 to 331 ms too low in 5 phases of 150.
+  The clock knows that line and the lane does not. A mend would pass on the highest line of a pause with the reading that ends it.
+- **The step forward is 4 s.** The reach is now right, but the second bound rests on a proof from before both steps, which the promise calls recent. `Now` was about 1.68 s too low in 14 phases of 20.
+  That bound would have to grow by every step forward that no proof has borne out. It is also what limits the wait of a wrong clock, so this needs a model with two steps first.
+- **Masters that step late and die.** This was round 8's first suspicion, and it is worse than was thought. What they said after the first answer left the line counts for all eight polls. The node served the old line until 1,155 ms after the step.
+  Keeping samples for only two polls while any master is off the line would shorten that, but not to 400 ms, and one lasting liar would then end a node's holdover. The pause may have to be longer than 275 ms and the life of a suspect sample together.
+
+### What held
+- **Round 8's second suspicion,** a sleeper that misses both steps, is by reading a node that does not hear of a step. Its neighbours that do hear are above.
+- **The third** was tried in five timings. The waiting node never blamed its counter, and its answer was right. So the story did not reach that path, and it stays a suspicion.
+- **Leases, by reading.** A tenure reads only under a lease that it has committed itself, and begins above every earlier one. It raises its floor before it serves a read. It cuts its lease to that floor only as it ends, and drops that record if it no longer leads.
+- **By reading,** votes cannot lower the bar below `kept_bound`, as steps 1 to 3 of the argument say.
+
+### The check that round 8 changed
+`step.pml` is stricter. Without `misled` a lane stops being excused in more states, and `owed`, which takes an excuse away, is set in more and never lower. No assertion changed, and no planted fault was removed.
+It differs from the code in two ways that can hide a fault: it follows every leap of a clock, and it never drops the bound for a counter that has lost time.

@@ -812,3 +812,51 @@ fn blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step() {
     ];
     assert!(rises.iter().all(|it| it.as_ref().is_ok_and(|&it| it > ms(400))), "{rises:#?}");
 }
+
+/// Nodes 3 and 4 hear their masters, but no peer, while all sources step forward and back again. The time that they know
+/// is from less than half a second before the step back. If node 0 told the time meanwhile, how far above that is node 3's?
+fn rise_after_a_brief_step_forward(
+    by: Span,
+    [length, asked]: [Span; 2],
+    phase: Span,
+) -> Result<Option<Span>, Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.world.run_for(phase)?;
+    for node in [3, 4] {
+        bank.insist(node, &Request::Now)?;
+    }
+    bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
+    bank.part(&[3], &[4], ms(700));
+    bank.world.inject(Fault::StepSources { offset: by, within: Span::ZERO });
+    let back = Fault::StepSources { offset: Span::ZERO, within: Span::ZERO };
+    bank.world.inject(Fault::Later { after: length, fault: Box::new(back) });
+    bank.world.run_for(asked)?;
+    let call = bank.send(0, Request::Now);
+    bank.world.run_for(ms(300))?;
+    let said = bank.world.calls()[call].reply().cloned();
+    let told = bank.insist(3, &Request::Now)?;
+    Ok(if let Some(Reply::Now(said)) = said { Some(told - said.earliest) } else { None })
+}
+
+fn assert_order_after_a_brief_step_forward(by: Span, times: [Span; 2], phases: i64) {
+    let rise = |phase| rise_after_a_brief_step_forward(by, times, ms(phase * 37)).unwrap();
+    let rises: Vec<Span> = (0..phases).filter_map(rise).collect();
+    assert!(!rises.is_empty() && rises.iter().all(|&it| it > Span::ZERO), "{rises:?}");
+}
+
+#[test]
+fn a_node_that_followed_a_step_forward_without_a_proof_waits_for_that_line() {
+    assert_order_after_a_brief_step_forward(ms(800), [ms(490), ms(485)], 20);
+}
+
+#[test]
+#[ignore = "an open fault: see journal/open-faults.md"]
+fn a_node_that_paused_through_all_of_a_higher_line_waits_for_it() {
+    assert_order_after_a_brief_step_forward(ms(800), [ms(425), ms(430)], 150);
+}
+
+#[test]
+#[ignore = "an open fault: see journal/open-faults.md"]
+fn a_recent_time_from_before_a_far_step_forward_is_no_bound() {
+    assert_order_after_a_brief_step_forward(ms(4_000), [ms(490), ms(485)], 20);
+}

@@ -13,6 +13,9 @@
 //! A lane for which either is not sound is *blind*, and a wrong answer takes two blind machines.
 //! Only the proof is passed on, so no counter can hold up another machine.
 //!
+//! Known gap: both bounds can be too low if the sources stepped forward just before they stepped back,
+//! and no proof from the higher line has come. See `journal/open-faults.md`.
+//!
 //! A counter that has jumped leaves a reach that is too high, so others' *votes* can end a wait early.
 //! The voters may be blind. That cannot mislead a lane that has seen its clock below a proof, because:
 //!
@@ -187,9 +190,9 @@ impl Past {
             self.kept_bound = Timestamp::ZERO;
         }
         if !self.is_adrift {
-            // A clock that leaps ahead of its counter is followed only once a proof bears it out.
-            let is_borne_out = own.latest <= self.proved + timing::SLEEP_MAX;
-            self.line = if is_borne_out { own.latest } else { own.latest.min(self.line) };
+            // Others may serve the line that a pause ends on. A leap with no pause needs a proof to bear it out.
+            let is_followed = was_adrift || own.latest <= self.proved + timing::SLEEP_MAX;
+            self.line = if is_followed { own.latest } else { own.latest.min(self.line) };
         }
         let is_steady = ran_on.is_some_and(|(last, _)| {
             // Whoever gives us our first proof after a wait has then seen that we serve.
