@@ -70,6 +70,7 @@ histories sooner. Slowing merges to the pace of checkpoints would leave every bo
 
 A test shows that books which fill together now merge one at a time. **We have not shown that this lifts the sustained rate.** One pair of runs of `peak` at 500,000 a second for 42 s, on 18 cores of a very busy VM,
 missed 1.8 million requests before these changes, all in its last seconds, and 11.4 million after them. The second missed from its first second on, before any merge, and the two builds differ in other ways too. That is unexplained.
+In four runs of `uniform` at 300,000 a second for 7 s just afterwards, the same new build missed none, and the old one missed 216,000, from its first second on. Two less optimised builds with these changes missed 680,000 and 825,000.
 
 ## Wrong guesses
 - *Fewer bytes to checksum, copy and write will pay for the packing.* Those were a small part of a checkpoint. Sorting and cache misses are most of it.
