@@ -352,7 +352,7 @@ It was repeated at `c650047` with the same verdict.
 ## After sick nodes, restart proofs and healing
 
 A seventh outsider listed what the documents had come to promise, added 21 episodes and two rules, and played everything. **No answer was wrong.**
-Rules about progress were broken, in runs that are told below. The causes that could be found were the audit's own.
+It found one fault: `status` called shards stopped that were serving. Rules about progress were broken too, and the causes that could be found for those were the audit's own.
 
 | promise | check |
 |---|---|
@@ -392,13 +392,17 @@ So the quiet runs kept every promised figure, and the busy ones did not. During 
 | 81bd19a | `pauses`, `healing` and `reboots` | 87 | 5,861,994 | 31, all in `slow-masters` |
 | 81bd19a | the ten older ones | 157 | 13,985,083 | 42, all of progress |
 | 616a5f3 | `pauses` on five nodes and in regions, quiet | 26 | 1,220,664 | 0 |
+| 616a5f3 | the six older ones that had failed, with the mended recorder, at a load average of 80 to 160 | 84 | 8,164,886 | 1, the early end below |
+| 792fd54 | `pauses` on three nodes, and the six `sick` episodes | 19 | 1,174,967 | 1, of `status` |
 
+- **`status` said that four shards were stopped, and exited with 1, while one disk hung.** They served: the longest wait was 523 ms. A lead was handed to that node 29 ms after its disk hung.
+  We infer that the heir raised its term in memory only, and `Survey::leader` accepts no leader below the newest term of any replica. It is an [open fault](open-faults.md).
 - **`slow-masters` first demanded 20 s of service.** Nodes refused after about 11 s. That is what [clock.md](../docs/clock.md) says, since under the references a reading ages by 900 ppm.
   The episode now demands service for as long as that allows, and refusal afterwards. So masters that are slow for 20 s do stop payments, unless they follow real servers.
 - **The recorder fell behind its streams.** The load average was up to 412, and ten recorders had one session's share of the cores between them. Six runs broke the rule on serving, or left items unanswered for 40 s.
   In the one that we examined, transfers were mostly stamped within seconds and their answers were read up to 35 s later, while unary calls on the same connection were prompt. One stream's messages held a median of three answers,
   and none was under 18 s old. A node packs all that it has into one message, so these had waited for the reader. The reader now does nothing but read, and each run has a session of its own. No limit changed.
-- **One run ended early,** because an episode gave an order to a node that it had only just started. It now waits for the node.
+- **One run ended early, both times,** because an episode gave an order to a node that it had only just started. It now waits for the node.
 
 ### Not covered
 

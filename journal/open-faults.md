@@ -47,3 +47,7 @@ Each breaks a promise as it is written, and has an ignored test. [Round 9](revie
 - `batch-job` takes 8 to 53% longer than at `7f03ef9`, [partly for the cost of checking each posting](second-pruning.md#batch-job). On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.
 - [Unary callers](unary-calls.md) miss three aims: one caller waits 0.9 to 1.5 ms and not 0.8, a thousand get 22,000 a core-second and not 30,000, and 10,000 connections have not been seen to hold 25 ms at 120,000/s.
+
+## `status` can call a group stopped while its heir's disk hangs
+[The audit](independent-audit.md#runs-and-what-failed) saw it once, in `sick-disk-hung`, when a lead was handed to a node just after its disk hung. The group served, but `status` exited with 1 for as long as it was asked.
+The likely cause is that `Survey::leader` goes by a term which that node has not saved. It should pass over the term of a replica whose disk hangs, unless that replica leads.
