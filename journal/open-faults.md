@@ -6,8 +6,8 @@ No case here is known to lose data. [Three](#wrong-answers-after-steps-of-all-so
 ## The reviews have not converged
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
-| [Replication](reviews-of-replication.md) | 7 | 5, 2, 0, 2, 3, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh: the moment at which a bad disk stops counting. |
 | [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 5 | All sources step, once or twice, while some nodes or masters are away. Three of the last five are open. |
+| [Replication](reviews-of-replication.md) | 10 | 5, 2, 0, 2, 3, 1, 2, 1, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh, ninth and tenth: evidence from different moments. The tenth's two were in the operator's commands, which no seed runs, and one needed a lost majority. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
@@ -25,6 +25,7 @@ Each breaks a promise as it is written, and has an ignored test. [Round 9](revie
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
+- After parted cluster files are mended, and until the cluster is whole, a write-off [cannot know](reviews-of-replication.md#a-stand-in-that-the-chosen-file-never-listed) of a copy that the other file put on a node which is now down.
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.
 - A node whose counter jumps while only one other machine hears it, even by a detour, waits for up to 2.8 s, where it [used not to](two-bounds.md#what-it-costs).
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.

@@ -502,3 +502,63 @@ Not tried: parted files on real processes. Noticed and not counted: after a writ
 | The simulator's check on words also takes a leap of the term for having acted | As strict, by reading. Only a write-off that acts makes that leap. To adopt a peer's in the same turn would excuse a false claim, as any change of role in that turn always did. |
 
 This round found lost data, so another is due.
+
+## Tenth round
+
+A reviewer who did not write the code read 8812b62, with the ninth round's mend, and went through every place that combines several peers' answers. Two ways to lose a confirmed transfer were found, each in one run on real processes.
+Both were in the operator's commands, which the simulator does not run. The first is within the limit on disks. The second is beyond it, but broke the promise that a write-off passes over no better copy.
+
+### A wait for `whole` went by the log as it was before a healing
+
+1. `status --wait whole` finds all well, except that B's disk is slow. It notes where the log ends, and waits for B to save that much.
+2. C dies. S stands in, C returns, and S is removed. B has applied all that, and has not yet saved C's promotion.
+3. The wait passes, since B has long saved what was noted. So S no longer counts. B is killed, and A and C confirm a transfer.
+4. A and S come back on old disks while C is down. They agree with B, and a strong read misses the transfer.
+
+With a wait that was begun after C's return, the same run lost nothing. The seventh round's mend noted the ends again for a new cluster file, which was then the only cause of a move.
+**The mend** is to note them again after any survey that falls short. The test is `a_wait_for_whole_does_not_go_by_the_log_as_it_was_before_a_fault`. With the mend, A and S went on waiting for C.
+A command that is itself paused speaks of the time before its pause, as one whose output is read late does.
+
+### A stand-in that the chosen file never listed
+
+1. C is gone. One of two parted files has retired the group's spares, so S stands in, which the other file has never listed for that group.
+2. The files are mended to that other one, as the runbook allows. `status` no longer shows S.
+3. A and B lose their disks, and C returns. The operator writes off A and B. C asks every node that its file lists, and takes over, although S is up and has every commit.
+
+An ordinary move can do the same, but a stand-in stays for as long as C is away. **The mend** is in the command, since it alone asks every node. A survey now shows replicas wherever they are,
+and no replica is given the word if it would overlook a better copy. That copy is given it instead. The test is `a_write_off_does_not_pass_over_a_stand_in_that_a_parted_file_chose`.
+
+If S is down too, nobody can tell it from a node that never had the group, short of making every write-off wait for every node of the cluster. The promises and the runbook now say so.
+With a file that was only outdated on C and with the operator, the command fetched the newer one, and nothing was lost.
+
+### Where answers from different moments are combined
+
+All of this is by reading.
+
+| place | why it is safe |
+|---|---|
+| A recovery among three | If our disk is bad, it counts all the while, so the others are good. A replaced replica does not count, and can end its recovery on two disks that are old in turn. But it needs a second voter, which counts and so hears the good third, or is replaced too, and then both search. |
+| A recovery among five, a search, a write-off | Each takes two answers from one life. A search may end long before the last voter reports, and the group move meanwhile. But a move takes a majority of the old voters, and those search anew if they go back to old disks. |
+| A vouch | It is one commit, proposed after the start was known. Crash vectors void the acknowledgements of earlier starts. |
+| A release | Its bar rests on the operator's word about our own disk. The reports only show that a majority once saved our incarnation, and one that loses that must recover. |
+| Erasing a removed copy | Each voter had saved the removal when it reported. One that has lost it since counts as a bad disk, just as if that had happened after the erasure. |
+| "Most voters want" and "the other voters list the spare" | They guard against a parted file, and a node's file only grows, unless it goes back with a disk that counts or is replaced by hand. The second fault above was that last case. |
+| Healing's "the others are well" | Nothing rests on it. Each step is a commit, and the count of stand-ins comes from the leader's own log. |
+| A majority of digests | Each is a fact about one index of one history, whenever it was said, and earlier terms do not count. The outvoted replica is dropped only after a vouch or its removal. |
+| The end of a quarantine on a node that is not wanted | It goes by one report, which a stale voter can give. But only damaged files go, of a replica that was already dropped. |
+| `whole` | It was not safe: see above. It now shows that each voter has saved all that came before the last survey that fell short. The commit of the last removal may be unsaved, but its entry came with the commit of the promotion, so a start waits for the new voter. |
+
+After the mends, three replicas on six nodes took the ninth round's load and faults for 120 s, in one run on a busy shared VM: 2,000 checked transfers and as many reads a second, through 13 healings.
+Every group became whole unaided, nothing was missed, there was no violation, and every balance matched the journal. The longest gap was 5.7 s. Five replicas were not run, and restart proofs were not attacked again.
+
+### The tests that were changed
+
+| change | verdict |
+|---|---|
+| `Scene::rejoin` answers twice | Weaker, since it allowed any start a second round. It now allows that only where the file does not want some voter. |
+| `voters_that_may_all_have_been_replaced…` answers twice | As strict. It still shows that neither the voters nor a release are enough. |
+| `FIRST_ANSWERS_COUNT` and `ANSWERS_NAME_NO_LIFE` for `ONE_ROUND_TOO_FEW` | Both are caught, and the model holds without them. But no case showed any longer that moves alone evade one round, so `models/check` has that again. |
+| Healing seeds allow a twin on a spare only where each of its groups has slack | Justified, since a spare can become a voter at any moment, and then its twin counts. Other seeds draw what they did. |
+| In the simulator a group with a stand-in is not whole | Justified, as is the paragraph on stand-ins in the promises. A, B and S on backups cannot be told from a healed group that has restarted while C is dead, which must serve. It is the old exception for a voter that missed a move, but it now arises with no operator's act. |
+
+This round found lost data, so another is due.
