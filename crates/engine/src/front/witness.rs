@@ -91,6 +91,15 @@ impl Witnesses {
                 lane.send(other, Message::Ping);
             }
         }
+        if age == Span::MAX && lane.clock.is_err() {
+            // Our witnesses may all wait too, while other lanes of theirs serve and keep the proof rising.
+            let node = self.candidates.next(self.favourite, false, None).node;
+            let lanes = lane.config.topology.nodes[usize::from(node)].lanes;
+            if lanes > 1 {
+                let any = Endpoint { node, lane: lane.rng.random_range(0..lanes) };
+                lane.send(any, Message::Ping);
+            }
+        }
     }
 
     /// Only for a near one that is known to be there. The others are pinged, to find that out.

@@ -200,7 +200,9 @@ impl Past {
                 (last.latest..=own.latest).contains(&(self.high_water() - Span::NANOSECOND));
             own.earliest - last.latest <= timing::LEAP_MAX && !resumes
         });
-        if !is_steady || was_adrift != self.is_adrift {
+        // Votes may have ended the drift, but the old line is behind everyone only once the pause is over.
+        let has_outlasted_pause = reading.may_witness && self.left_line_at < Timestamp::MAX;
+        if !is_steady || was_adrift != self.is_adrift || has_outlasted_pause {
             let has_left = self.is_adrift && self.line > own.latest;
             self.left_line_at =
                 if has_left { self.line - ERROR_BOUND_MAX * 2 } else { Timestamp::MAX };
@@ -300,5 +302,21 @@ fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
         }
         past.raise(at(now - 70));
         assert!(now < 1_200 || past.bar() <= at(now), "after {now} ms");
+    }
+}
+
+/// Its counter jumps, and two votes end that wait within its pause. Later it sees its clock low.
+#[test]
+fn votes_still_count_after_a_pause_that_votes_cut_short() {
+    let (mut past, ms) = (Past::default(), Span::from_millis);
+    let at = |millis| Timestamp::ZERO + ms(10_000 + millis);
+    for now in (0..6_000).step_by(50) {
+        let counter = Monotonic::ZERO + ms(now + if now > 100 { 1_000 } else { 0 });
+        let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
+        let may_witness = !(150..550).contains(&now);
+        past.watch(Reading { counter, interval, may_witness, load: Default::default() }, 1);
+        [1, 2].into_iter().for_each(|machine| past.hear(machine, 1, at(now)));
+        past.raise(at(if now == 2_000 { now + 10 } else { now }));
+        assert!(now < 5_000 || past.bar() <= at(now + 1), "after {now} ms");
     }
 }
