@@ -150,8 +150,12 @@ impl Survey<'_> {
     }
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.
+    /// But a candidate whose disk hangs has not saved its term, and so has told nobody of it.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
-        let newest = self.replicas(group).map(|(_, it)| it.term).max()?;
+        let is_heard = |(node, it): &(NodeId, &GroupStatus)| {
+            it.role() == Role::Leader || !self.has_hung_disk((*node).into())
+        };
+        let newest = self.replicas(group).filter(is_heard).map(|(_, it)| it.term).max()?;
         self.replicas(group).find(|(_, it)| it.role() == Role::Leader && it.term == newest)
     }
 
