@@ -410,3 +410,5 @@ So the quiet runs kept every promised figure, and the busy ones did not. During 
 - A restored snapshot of memory, a mark that has expired, a folder that has moved, and a write-off.
 - That healing holds back when much of a region is silent or no spare has room, and its rate.
 - Power loss, separate machines, the health check, the console and the alerts.
+
+`Survey::leader` now passes over the term of a replica whose disk hangs, unless it leads. That follows the likely cause of the false alarm above. The race was not staged again.

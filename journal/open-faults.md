@@ -1,12 +1,12 @@
 # What is known to be open
 
 The faults that were known at `7f03ef9` are mended, and each review of the mends then found rarer ones. This is what was left when the last ended.
-No case here is known to lose data. [Three](#wrong-answers-after-steps-of-all-sources) give a wrong answer, and each needs a step of all time sources and other faults with it.
+No case here is known to lose data. [One](#a-wrong-answer-after-a-step-of-all-sources) gives a wrong answer. It needs a step of all time sources, one master that lies and two that die during the step.
 
 ## The reviews have not converged
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
-| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 5 | All sources step, once or twice, while some nodes or masters are away. Three of the last five are open. |
+| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 5 | All sources step, once or twice, while some nodes or masters are away. One of the last five is open. |
 | [Replication](reviews-of-replication.md) | 10 | 5, 2, 0, 2, 3, 1, 2, 1, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh, ninth and tenth: evidence from different moments. The tenth's two were in the operator's commands, which no seed runs, and one needed a lost majority. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
@@ -15,13 +15,11 @@ last mends are in no model. The next step should be a design and not another pat
 - Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
 - The clock now has [one rule, with a model](two-bounds.md). Its four reviews found two, four, four and five wrong answers. The model has one step and no masters, and all of the last five lie outside it.
 
-## Wrong answers after steps of all sources
-Each breaks a promise as it is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the stories and what might mend them.
+## A wrong answer after a step of all sources
+It breaks a promise as that is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the story and what might mend it.
 
 | what happens | the test |
 |---|---|
-| All sources step forward, and back just after the first nodes have resumed. Two nodes that are cut off from their peers were still pausing, and then answer from below the higher line. | `a_node_that_paused_through_all_of_a_higher_line_waits_for_it` in `sim/tests/clocks.rs` |
-| All sources step forward by over 1.4 s, and back within half a second. Two such nodes wait only for 1.4 s past the time that they knew, although that is recent. | `a_recent_time_from_before_a_far_step_forward_is_no_bound`, beside it |
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
@@ -40,7 +38,6 @@ Each breaks a promise as it is written, and has an ignored test. [Round 9](revie
 - [An aged ledger](aged-ledger.md) held 120,000/s within 25 ms only in a short run at half the size, and missed it on a busy disk. After a start its first seconds are slow, and we expect the same after a change of leader.
 - A transfer is written in [233 bytes](fewer-bytes.md) only while history has two levels, and without the log's zeros and part-filled pages. Packing costs the store about an eighth more CPU.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
-- Seeds 67594 and 70005 end with a node that does not lead. In the second, clocks refuse for over 90 s. The first looks alike, since its node is not sick.
 - One hot payer is slower than before the new [batching](batching.md). That was mostly when its group was lent between equal machines, which [no longer happens](health.md).
 - The excess of an overload is [not refused at once](../docs/flow-control.md#admission), but after 2 to 3.5 s.
 - The engine, node and client are [two fifths larger](second-pruning.md#counts) than at `7f03ef9`, where the aim was smaller.
@@ -48,7 +45,3 @@ Each breaks a promise as it is written, and has an ignored test. [Round 9](revie
 - `batch-job` takes 8 to 53% longer than at `7f03ef9`, [partly for the cost of checking each posting](second-pruning.md#batch-job). On a host whose speed varies, a load just past capacity has a p99 of over 100 ms. [Admission](excess.md#what-it-costs-and-what-is-still-poor) has other weak spots too.
 - The simulator's [median near capacity](simulated-costs.md#a-third-round) is up to five times too low.
 - [Unary callers](unary-calls.md) miss three aims: one caller waits 0.9 to 1.5 ms and not 0.8, a thousand get 22,000 a core-second and not 30,000, and 10,000 connections have not been seen to hold 25 ms at 120,000/s.
-
-## `status` can call a group stopped while its heir's disk hangs
-[The audit](independent-audit.md#runs-and-what-failed) saw it once, in `sick-disk-hung`, when a lead was handed to a node just after its disk hung. The group served, but `status` exited with 1 for as long as it was asked.
-The likely cause is that `Survey::leader` goes by a term which that node has not saved. It should pass over the term of a replica whose disk hangs, unless that replica leads.

@@ -403,3 +403,19 @@ Following every leap is simpler, but three scenarios of one wrong clock then fai
 ### The check that round 8 changed
 `step.pml` is stricter. Without `misled` a lane stops being excused in more states, and `owed`, which takes an excuse away, is set in more and never lower. No assertion changed, and no planted fault was removed.
 It differs from the code in two ways that can hide a fault: it follows every leap of a clock, and it never drops the bound for a counter that has lost time.
+
+### After round 9: two of the three, and two waits without end
+These mends are by the project's own hand. No reviewer has attacked them, and the model has none of them.
+
+**A step forward and back.** The first two open faults have one cause: the clock saw a higher line of which its lanes had no proof. So the clock now waits for it. A step back within 1.4 s of a step forward
+lengthens the pause by as much as it takes back. It only ever refuses more. Both scenarios pass, and are no longer ignored. A wrong counter can cause that wait only for as long as it had first stood still.
+The price, by reasoning, is that a lane which did have a proof now waits out its second bound, so such a step back costs its size and about 1.5 s. To hand the higher line to the lanes with each reading would avoid that, and was not built.
+
+**Two of 100,000 seeds at `1c65ad6` never came to rest,** with a right clock that refused as `Behind` for good. A lane's wait ends only once a machine that serves has voted, since the proofs go on rising.
+
+| seed | why no vote counted | the mend |
+|---|---|---|
+| 67594 | Two votes had ended an earlier wait within its pause. The mark above which an answer may be from the old line was then never cleared, and every later vote was above it. | It is cleared when the pause ends. The test is `votes_still_count_after_a_pause_that_votes_cut_short`. |
+| 70005 | The first lane of every node waited, and those are each other's witnesses. The second lanes served, and kept the proof rising. | A lane that waits also pings any lane of a witness. |
+
+Both seeds pass when replayed with these mends switched on after 20 s. Three tries at a scenario for the second did not reach the fault, so only seeds guard it.

@@ -850,13 +850,11 @@ fn a_node_that_followed_a_step_forward_without_a_proof_waits_for_that_line() {
 }
 
 #[test]
-#[ignore = "an open fault: see journal/open-faults.md"]
 fn a_node_that_paused_through_all_of_a_higher_line_waits_for_it() {
     assert_order_after_a_brief_step_forward(ms(800), [ms(425), ms(430)], 150);
 }
 
 #[test]
-#[ignore = "an open fault: see journal/open-faults.md"]
 fn a_recent_time_from_before_a_far_step_forward_is_no_bound() {
     assert_order_after_a_brief_step_forward(ms(4_000), [ms(490), ms(485)], 20);
 }

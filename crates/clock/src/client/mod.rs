@@ -48,6 +48,9 @@ const STEP_PAUSE_POLLS: i64 = 4;
 /// Asking more often does not bring the steps of two regions' sources closer together.
 const STEP_PAUSE_MIN: Span = Span::from_millis(400);
 
+/// For so long after a step forward, the ledger may have no proof of how far the new line has come.
+const UNPROVED_RISE: Span = Span::from_millis(1_400);
+
 /// With the jittered round that notices, this is within the pause. It lets a master lose one answer.
 const SUSPECT_POLLS: i64 = 2;
 
@@ -153,6 +156,8 @@ pub struct Client {
     is_new: bool,
     steps: u64,
     last_step: Option<Span>,
+    /// What steps forward have lately added and none back has taken away, and when the last came.
+    rise: (Span, Monotonic),
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
     /// Sources from this place on are yet to be asked in the current round.
@@ -180,6 +185,7 @@ impl Client {
             is_new: true,
             steps: 0,
             last_step: None,
+            rise: (Span::ZERO, now),
             counter: now,
             next_source: sources.len(),
             last_round: now,
@@ -383,7 +389,9 @@ impl Client {
         let step = gap(line, agreed.interval);
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
-            self.pause_ends = self.end_of_pause(agreed.at);
+            let undone = self.undo_rise(by, agreed.at);
+            let ends = self.end_of_pause(agreed.at).map(|end| end + undone);
+            self.pause_ends = self.pause_ends.max(ends);
         } else if std::mem::take(&mut self.is_new) {
             // The sources may have stepped just before we started.
             self.pause_ends = self.end_of_pause(agreed.at);
@@ -392,6 +400,16 @@ impl Client {
         }
         let interval = overlap(line, agreed.interval).unwrap_or(agreed.interval);
         (self.estimate, self.line) = (Some(agreed), Some(Estimate { interval, ..agreed }));
+    }
+
+    /// How much of a recent step forward this step takes back. Other nodes may have answered from the
+    /// higher line while ours paused or heard none of them, so only the clock knows to wait for it.
+    fn undo_rise(&mut self, step: Span, now: Monotonic) -> Span {
+        let (rise, at) = self.rise;
+        let rise = if now - at <= UNPROVED_RISE { rise } else { Span::ZERO };
+        let undone = (Span::ZERO - step).clamp(Span::ZERO, rise);
+        self.rise = if step > Span::ZERO { (rise + step, now) } else { (rise - undone, at) };
+        undone
     }
 
     fn end_of_pause(&self, now: Monotonic) -> Option<Monotonic> {
