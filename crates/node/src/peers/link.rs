@@ -130,7 +130,9 @@ impl Link {
                 backoff = Duration::ZERO;
             }
             if let Err(error) = ended {
-                transport.router.lock().broke(self.peer);
+                if transport.router.lock().broke(self.peer) {
+                    transport.receiver.closed(self.peer);
+                }
                 if backoff.is_zero() {
                     let peer = &transport.peers()[usize::from(self.peer)].name;
                     tracing::warn!(peer, %error, "no connection to a peer");
@@ -188,9 +190,9 @@ impl Link {
             }
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
-            let mut has_frames = bytes > RECEIPT.len();
+            let mut frames = 0;
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
-                has_frames = true;
+                frames += 1;
                 if !is_cut {
                     transport.arrived(self.peer, frame);
                 } else if frame.to.lane != ROUTER {
@@ -199,7 +201,8 @@ impl Link {
             }
             let has_receipt = std::mem::take(&mut decoder.has_receipt);
             if !is_cut {
-                transport.router.lock().read(self.peer, has_receipt, has_frames);
+                let frames = frames.max(usize::from(bytes > RECEIPT.len()));
+                transport.router.lock().read(self.peer, has_receipt, frames);
             }
         }
     }
