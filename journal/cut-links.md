@@ -41,35 +41,6 @@ A healthy simulated cluster of 150 nodes in three regions sent 533,947 packets a
 ## What failed
 - A relay of the grid whose last link is cut seeks through its row, and each node of that row handed the seek straight back, since that relay was its first choice.
   The test of every single cut in small grids found it. A frame now never goes to the relay that it has just come from.
-- **A ring in which every working link crosses between regions missed the aim** of 1.18 s. At 3,000/s the longest wait was 1.28 s for a transfer and 1.61 s for a read.
-  Two nodes of one region are then three crossings apart. The second round mended it.
-
-## A second round
-The wait had two parts: 300 ms to find a link late, and a lane's 600 ms before it asks again, which a long detour stretches because it counts as lag.
-
-**A busy link is late as soon as a busy leader is missed.** A receipt could wait 150 ms for company, which keeps an idle cluster quiet. Now it is due at once when four frames have come,
-and the link is late when it is overdue by the 110 ms that a leader gets, rounded up to ticks.
-
-| what the cut swallowed | why or why not |
-|---|---|
-| The router keeps frames until their receipt, and sends them again by the detour | It needs a copy of all traffic, and does not help with what a dead relay had already taken. Not built. |
-| A shorter timeout for questions | A live leader may rightly sit on a question, and slow work would be done twice. Not built. |
-| **Lanes count their frames to each other** | Chosen. It costs three bytes in a header and no timer, and shows a loss anywhere on the way. |
-
-These are simulated, with `meridian sim --load peak --wallets 10000 --seconds 2.5 --warmup 0.7` and a `--sick A,1,5,cut=B` for each link.
-
-| the longest wait for a transfer | before | now |
-|---|---|---|
-| One link of 3 nodes, at 30,000/s | 658 ms | 162 ms |
-| One link of 6 nodes in three regions, at 30,000/s | 716 ms | 424 ms |
-| A ring of 6, at 3,000/s | 652 ms | 242 ms |
-| That ring in three regions | 1,292 ms | 1,034 ms, and 1,050 for a read |
-
-The last has little room: over three seeds of a nearly final build the longest was 1,153 ms. With detours sought 100 ms later, all three missed the aim.
-
-**What failed.** The quicker detours made a node that loses 5% of its packets worse. Each lost packet stalls a link for 200 ms, frames went round it, and the stalled ones were dropped as overtaken.
-That hid the stalls from the measure of health, and once it saw them the lead still did not leave, so p99 stayed near 200 ms. An overtaken frame now counts as a stall, and a link that has
-stalled and come back gets twice as long for five seconds, as a leader does.
-
-**Copies** take no detour, since gigabytes would then stand in front of two more nodes' heartbeats. A replica that gets nothing from its leader for 2 s asks the others in turn.
-A copy from a follower was already allowed for. A follower that has no checkpoint yet makes one when its group gets a learner.
+- **A ring in which every working link crosses between regions misses the aim** of 1.18 s. At 3,000/s the longest wait was 1.28 s for a transfer and 1.61 s for a read.
+  Two nodes of one region are then three crossings apart. Our guess is that such a round trip counts as lag, which stretches the 600 ms. The router could keep what has had no receipt and
+  send it again by the detour, which should also halve the other waits. That has not been tried.

@@ -26,7 +26,7 @@ We printed the simulator's counters every 10 ms round the fault, at 120,000/s on
 | A busy group sends a heartbeat every 50 ms, so it is missed after 160 ms. The client waits as long. | 245 ms | 304 ms |
 | **Each frame of a steady stream promises the next within 20 ms.** This row has the last three steps above too. | 189 ms | 212 ms |
 
-The promise is one flag. A stream that ends costs one more frame for at least sixteen, and an idle cluster sends nothing new. At first we did not use a closed connection as a hint.
+The promise is one flag. A stream that ends costs one more frame for at least sixteen, and an idle cluster sends nothing new. We did not use a closed connection as a hint.
 A paused node gives none and must meet the same aim, and the lease would still have to run out.
 
 The price is more leases, 2,600 in 9 s against 800. A strong read also waits for a commit if its group has had no read for 150 ms, where that was 450.
@@ -56,40 +56,4 @@ The aim is 430 ms with round trips of 60 ms. The longest wait is 570 ms at 120,0
 the last frame's crossing. Pre-vote, vote and first commit take three round trips. News of the leader and the resent request take one, and its commit and answer one and a half.
 
 A second design announced the leader as soon as it was elected, so that requests travelled during its first commit. At 30,000/s the worst second's p99 fell from 457 to about 420 ms, but the longest wait
-was 508 ms. It is commit `f709346`, and was reverted. The second round took it up again.
-
-## A second round
-| change | why |
-|---|---|
-| A closed connection makes the leader's next frame overdue at once | It saves 130 ms after a kill. Only a link that was working counts, since a cut one is hung up too. A wrong hint costs a pre-vote. |
-| The lease across regions is 250 ms, and was 350 | The hint alone gained only 23 ms there. We had blamed the election, but the successor was waiting out the lease. A strong read now waits for a commit if its group has had none for 250 ms. |
-| A leader announces itself when it is elected | With the two above, a kill across regions still cost up to 480 ms at some moments. With this, and a candidate that looks again in 10 ms if its log is not yet synced, the four moments of the test are within 430. |
-| Each group has its own order of succession | All of a dead node's groups went to one survivor, which doubled its work as a leader. |
-| What a dead relay swallowed [is asked again at once](cut-links.md#a-second-round) | It waited for the timeout of 600 ms. |
-| A leader that falls silent together with another node gets 110 ms longer | When all of four nodes began to lose packets, a leader was unseated in four seeds of eight. The test of that had passed by its seed. |
-| Calls that go one by one share their probes, and go by the time that connecting took | They gave a paused node 400 ms, and now 160 to 210 and that time. This follows from the constants, and has not been timed. |
-
-| simulated, with `--sick N,AT,5,process=…`: the longest wait for a transfer | killed, before and now | paused, before and now |
-|---|---|---|
-| 3 nodes at 120,000/s | 197 and 180 ms | 209 and 224 ms |
-| 6 nodes in three regions at 30,000/s | 503 and 400 ms | 506 and 530 ms |
-| 66 nodes, which use the grid, at 20,000/s | 641 and 100 ms | 777 and 252 ms, or 300 for a read |
-
-Two aims are still missed, both for a paused node. Across regions the silence, three round trips of election and the resent request do not fit into 430 ms. In the grid each
-neighbour finds out for itself, and a link that carries fewer than four frames takes 300 ms to be late.
-
-The waits of seconds with one lane are a lack of CPU. The simulator shows them only when a survivor is full: with `--lanes 1` and one heir, a kill cost 165 ms at 150,000/s, 328 at 190,000 and 1,846 at 230,000.
-
-On real processes, with the first command above and `--seconds 6`, a build that had the hint and still one heir gave these, in one run each. Nothing was missed.
-
-| lanes | killed | paused |
-|---|---|---|
-| One | 137 ms | 222 ms |
-| Three | 139 ms, where the build before had 198 | 224 ms |
-
-The final build, while the rest of the host was far over its capacity, had 225 ms for a kill with one lane, and 290 ms for a pause with three, which misses the aim. What sharing the groups
-gains when a survivor is full has not been measured. With `meridian sim --large --nodes 75 --groups 250 --rate 1500` an idle node sends 73 frames a second before and after, and 1% more bytes.
-A run of the full 600 nodes, on the build before, was stopped after 11 minutes of CPU and 8 GB.
-
-**A late hasty Prepare** is safe to take. Its stamp is still at least both machines' `latest`, so rule 1 is untouched. The check that was loosened only keeps a clock that is far ahead out of a log,
-and a proof is a better bound for that than the front's stamp, since one wrong clock cannot raise it. `sim/tests/second_clock.rs` tells it with either clock wrong.
+was 508 ms. It is commit `f709346`, and was reverted.

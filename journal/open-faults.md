@@ -28,10 +28,10 @@ It breaks a promise as that is written, and has an ignored test. [Round 9](revie
 - A node whose counter jumps while only one other machine hears it, even by a detour, waits for up to 2.8 s, where it [used not to](two-bounds.md#what-it-costs).
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.
 - A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.
-- A paused node [costs more than the aim](failover.md#a-second-round) across regions (530 to 570 ms against 430), and where it was a relay of the grid (about 300 ms against 250).
-  So does one whose machine has lost power, since it closes no connection. If the survivors have no room for its work, the wait is seconds.
-- `meridian sim --large` has not been seen to finish at its full 600 nodes since the failover was changed.
+- A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
+- A copy of a replica takes no detour, so a repair or a move can wait for a cut link.
 - Two nodes that sleep across a step of all sources, and wake at the same moment, serve the old time until their masters answer. The promises leave that outside, but each could tell that it had slept.
+- In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
 - The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s has not been seen to last. Its [merges](main-job.md#why-it-collapses-and-the-bad-seconds) are now [smaller and spread out](fewer-bytes.md), which has not been tried on a quiet disk. A host that steals much makes a light load wait for batches.

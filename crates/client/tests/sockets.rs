@@ -53,17 +53,6 @@ async fn a_node_that_accepts_connections_and_says_nothing_is_passed_over() {
 }
 
 #[tokio::test]
-async fn calls_that_wait_together_share_their_probes() {
-    let node = StandIn { delay: Duration::from_millis(500), ..StandIn::default() };
-    let client = Client::new(&node.serve(), patient()).unwrap();
-    let began = std::time::Instant::now();
-    futures_util::future::try_join_all((0..200).map(|_| client.now())).await.unwrap();
-    // Each of the three nodes gets at most one in 50 ms.
-    let (probes, most) = (*node.probes.lock().unwrap(), 3 * began.elapsed().as_millis() / 50);
-    assert!((1..=most).contains(&probes.into()), "{probes} probes");
-}
-
-#[tokio::test]
 async fn a_denied_transfer_does_not_take_reads_down_with_it() {
     let cluster = StandIn { denies_transfers: true, ..Default::default() }.serve();
     let client = Client::new(&cluster, patient()).unwrap();

@@ -219,10 +219,6 @@ impl<D: Disk> Engine<D> {
                 self.front.accept(lane, ticket, request, time)
             }
             Input::Frame { from, frame } => self.take_frame(from, &frame),
-            Input::Closed { node } => {
-                lane.links.give_up(node, lane.now);
-                lane.tick_at = lane.now;
-            }
             Input::Persisted { batch } => self.groups.persisted(lane, batch),
             Input::Fetched { group, book } => self.groups.fetched(lane, group, book),
             Input::Topology(topology) if topology.epoch > lane.config.topology.epoch => {

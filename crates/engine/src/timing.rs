@@ -46,8 +46,8 @@ impl Profile {
         starving: ms(300),
         admitted_latency: ms(250),
         stagger: ELECTION_STAGGER,
-        lease: ms(250),
-        lease_renewal: ms(160),
+        lease: ms(350),
+        lease_renewal: ms(230),
     };
 
     const fn has_sound_lease(self) -> bool {

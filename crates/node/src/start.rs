@@ -9,7 +9,7 @@ use anyhow::Context;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, ClusterFile};
-use meridian_engine::{Config, Engine, Input, Limits, Proof, Stored};
+use meridian_engine::{Config, Engine, Limits, Proof, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId, Topology, limits};
 use meridian_store::{Book, Disk, Label, Store};
 use ring::rand::SystemRandom;
@@ -209,10 +209,6 @@ impl Receiver for Inbound {
 
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()> {
         self.store.send_copy(group, stream)
-    }
-
-    fn closed(&self, node: NodeId) {
-        (0..self.lanes.count()).for_each(|lane| self.lanes.tell(lane, Input::Closed { node }));
     }
 
     fn is_sick(&self) -> bool {

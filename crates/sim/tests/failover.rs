@@ -56,31 +56,6 @@ fn across_regions_or_as_a_relay_it_costs_the_longer_pause_that_is_promised() {
     assert!(report.longest_gap_ms <= 1_000.0, "{report}");
 }
 
-/// Its closed connections save the time in which silence would tell.
-#[test]
-fn a_killed_node_costs_only_three_round_trips_more_across_regions() {
-    let killed = Fault::Crash { node: 1, loss: Loss::Unsynced, length: SECOND * 60 };
-    let shape = Shape { regions: 3, ..cluster(6) };
-    // The lease may just have been renewed, or be about to be.
-    for at in [1_200, 1_230, 1_260, 1_290] {
-        let report = under_load(shape, 5_000.0, 2.0, vec![(ms(at), killed.clone())]);
-        assert!(report.longest_gap_ms <= 250.0 + 3.0 * 60.0, "{report}");
-    }
-}
-
-#[test]
-fn what_a_dead_relay_swallowed_is_sent_again_without_waiting_for_a_timeout() {
-    let (node, length) = (1, SECOND * 60);
-    for fault in
-        [Fault::Crash { node, loss: Loss::Unsynced, length }, Fault::Pause { node, length }]
-    {
-        let hardware = Some(Hardware { direct_peers: 2, ..Hardware::default() });
-        let shape = Shape { hardware, ..cluster(16) };
-        let report = under_load(shape, 10_000.0, 2.0, vec![(ms(1_200), fault)]);
-        assert!(report.longest_gap_ms <= 400.0, "{report}");
-    }
-}
-
 #[test]
 fn nodes_that_are_100_ms_late_under_load_keep_their_groups_and_their_clients() {
     let late = |turn: i64| {
@@ -133,16 +108,5 @@ fn elections_on_a_noisy_host(shape: Shape, seconds: i64) -> Result<u64, Violatio
 fn a_healthy_hour_on_a_noisy_host_has_no_election() -> Result<(), Violation> {
     assert_eq!(elections_on_a_noisy_host(Shape { groups: 3, ..cluster(3) }, 3_600)?, 0);
     assert_eq!(elections_on_a_noisy_host(Shape { regions: 3, ..cluster(3) }, 300)?, 0);
-    Ok(())
-}
-
-#[test]
-fn a_dead_nodes_groups_are_shared_among_the_survivors() -> Result<(), Violation> {
-    let mut world = World::new(Shape { groups: 18, ..cluster(3) }, 1, Options::default());
-    world.run_for(SECOND * 8)?;
-    world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: SECOND * 60 });
-    world.run_for(SECOND * 8)?;
-    let led = [1, 2].map(|node| (0..18).filter(|&it| world.leader_of(it) == Some(node)).count());
-    assert!(led[0] + led[1] == 18 && led[0].abs_diff(led[1]) <= 2, "{led:?}");
     Ok(())
 }

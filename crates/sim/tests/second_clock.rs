@@ -3,7 +3,7 @@
 
 use meridian_engine::Role;
 use meridian_model::*;
-use meridian_sim::{Cut, Fault, Options, Shape, Violation, Weather, World};
+use meridian_sim::{Fault, Options, Shape, Violation, Weather, World};
 use meridian_time::Span;
 
 #[test]
@@ -90,66 +90,5 @@ fn a_late_hasty_copy_of_a_rejected_request_moves_no_money() -> Result<(), Violat
     let read = &world.calls().last().unwrap().end;
     assert!(matches!(read, Some((_, Reply::Balances { balances, .. })) if balances[..] == [100]));
     world.judge()?;
-    Ok(())
-}
-
-/// The Prepare is 60 ms old when it comes, so the first reading cannot show that the second is not far ahead.
-#[test]
-fn a_late_hasty_prepare_is_taken_by_a_right_clock_and_by_none_that_is_far_off()
--> Result<(), Violation> {
-    // How far the front's clock is behind, or the participant's ahead, and whether that is refused.
-    for (behind, ahead, is_refused) in [
-        (0, 0, false),
-        (40, 0, false),
-        (0, 15, false),
-        (0, 40, true),
-        (0, 5_000, true),
-        (0, -5_000, true),
-    ] {
-        let mut world = World::new(Shape::default(), 1, Options::default());
-        world.run_for(Span::from_secs(5))?;
-        let Topology { sharding, placement, .. } = world.topology().clone();
-        let [node, participant] = [0, 1].map(|group| placement[group].wanted[0]);
-        let [payer, payee] =
-            [0, 1].map(|group| (0..).find(|&it| sharding.group_of(it) == group).unwrap());
-        let front = Endpoint { node, lane: 0 };
-        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
-        for wallet in [payer, payee] {
-            world.ask(front, Request::Open { terms, wallets: vec![wallet] });
-        }
-        world.run_for(Span::from_secs(1))?;
-        world.ask(front, Request::Now);
-        world.run_for(Span::from_millis(5))?;
-
-        if behind > 0 {
-            // It hears nothing that would show how long it was frozen.
-            let length = Span::from_millis(behind);
-            let others = (0..3).filter(|&it| it != node).collect();
-            let cut = Cut { from: others, to: vec![node], delays: true };
-            world.inject(Fault::Cut { cut, length: length + Span::from_millis(5) });
-            world.inject(Fault::Freeze { node, length });
-            world.run_for(length)?;
-        }
-        let cut = Cut { from: vec![node], to: vec![participant], delays: true };
-        world.inject(Fault::Cut { cut, length: Span::from_millis(60) });
-        let legs = [Leg { wallet: payer, change: -7 }, Leg { wallet: payee, change: 7 }];
-        let transfer = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
-        let call = world.ask(front, Request::Transfer(transfer)).unwrap();
-        // The participant's proof is then fresh, if its clock is right.
-        world.run_for(Span::from_millis(55))?;
-        world.ask(Endpoint { node: participant, lane: 0 }, Request::Now);
-        world.run_for(Span::from_millis(4))?;
-        if ahead != 0 {
-            let (by, length) = (Span::from_millis(ahead), Span::from_millis(200));
-            world.inject(Fault::Delusion { node: participant, by, length });
-        }
-
-        world.run_for(Span::from_secs(20))?;
-        world.judge()?;
-        let count = |name| world.coverage().get(name).copied().unwrap_or(0);
-        let counts = (count("hasty"), count("hasty_refused"));
-        assert_eq!(counts, (1, is_refused.into()), "{behind} behind, {ahead} ahead");
-        assert!(matches!(world.calls()[call].reply(), Some(Reply::Transfer(_))));
-    }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use meridian_engine::{Limits, Role};
 use meridian_model::*;
-use meridian_sim::{Cut, Fault, Hardware, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 const GAP: Span = Span::from_millis(4);
@@ -17,13 +17,9 @@ struct Rebuild {
 impl Rebuild {
     /// The log reaches back under a second. There are 20 s of history, and a copy takes 5 s for that.
     fn begin() -> Result<Self, Violation> {
-        Self::begin_on(None)
-    }
-
-    fn begin_on(hardware: Option<Hardware>) -> Result<Self, Violation> {
         let limits = Limits { unsaved_bytes: 40_000, retained_bytes: 80_000, ..Limits::default() };
         let copy_delay = Span::from_millis(1);
-        let shape = Shape { groups: 1, limits, copy_delay, hardware, ..Shape::default() };
+        let shape = Shape { groups: 1, limits, copy_delay, ..Shape::default() };
         let mut world = World::new(shape, 1, Options::default());
         world.run_for(SECOND * 3)?;
         let [source, other, lost] = world.topology().placement[0].wanted[..] else { panic!() };
@@ -87,21 +83,6 @@ fn a_copy_stays_with_its_source_when_that_stops_leading() -> Result<(), Violatio
     rebuild.world.inject(Fault::Pin { group: 0, node: rebuild.other });
     rebuild.keep_paying(SECOND * 15)?;
     assert_eq!(rebuild.world.leader_of(0), Some(rebuild.other));
-    rebuild.assert_rebuilt();
-    Ok(())
-}
-
-/// The leader's offer takes a detour, which needs the daemon's transport, and a copy cannot.
-#[test]
-fn a_copy_comes_from_a_follower_if_the_link_to_the_leader_is_cut() -> Result<(), Violation> {
-    let mut rebuild = Rebuild::begin_on(Some(Hardware::default()))?;
-    let (leader, lost) = (rebuild.world.leader_of(0).unwrap(), rebuild.lost);
-    for (from, to) in [(leader, lost), (lost, leader)] {
-        let cut = Cut { from: vec![from], to: vec![to], delays: false };
-        rebuild.world.inject(Fault::Cut { cut, length: SECOND * 60 });
-    }
-    rebuild.keep_paying(SECOND * 20)?;
-    assert_eq!(rebuild.world.leader_of(0), Some(leader));
     rebuild.assert_rebuilt();
     Ok(())
 }

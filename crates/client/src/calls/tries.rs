@@ -1,7 +1,7 @@
 //! Deadlines, retries and failover for the calls that go one by one.
 //!
-//! A call may rightly take seconds, so its duration says nothing of the node. If no call has had an
-//! answer for a while, one of them asks the node for its routes, which it answers from memory, and silence on that ends their tries.
+//! A call may rightly take seconds, so its duration says nothing of the node. While it waits the
+//! node is asked for its routes, which it answers from memory, and silence on that ends the try.
 //! Each caller has one try under way and backs off, so these calls need no retry budget.
 
 use std::sync::Mutex;
@@ -15,13 +15,13 @@ use tonic::{Response, Status};
 
 use super::Client;
 use crate::dial::Connection;
-use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, SILENCE, backoff};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, backoff};
 use crate::routes::Destination;
 use crate::{Cause, Error};
 
-/// How long a connection is taken to need until one has been made, and at most.
-const CONNECTING_MAX: Duration = Duration::from_millis(200);
-const PROBE_GAP: Duration = Duration::from_millis(50);
+/// For a connection or a probe. Unlike a pipeline, a call does not know how far away its node is.
+const PATIENCE: Duration = Duration::from_millis(300);
+const PROBE_GAP: Duration = Duration::from_millis(100);
 /// A node that says it is sick is passed over for this long. The next call finds out if it still is.
 const SICK_FOR: Duration = Duration::from_secs(10);
 
@@ -36,43 +36,9 @@ pub struct Peer {
     connection: tokio::sync::Mutex<Option<Connection>>,
     shunned_until: Mutex<Option<Instant>>,
     sick_at: Mutex<Option<Instant>>,
-    heard_at: Mutex<Option<Instant>>,
-    /// Held by the call that probes for all.
-    probing: tokio::sync::Mutex<()>,
-    /// What the last connection took to make, which is a few round trips.
-    connecting: Mutex<Option<Duration>>,
 }
 
 impl Peer {
-    fn hear(&self) {
-        *self.heard_at.lock().expect("never poisoned") = Some(Instant::now());
-    }
-
-    fn is_heard_since(&self, at: Instant) -> bool {
-        *self.heard_at.lock().expect("never poisoned") >= Some(at)
-    }
-
-    /// Ends when the node has said nothing to any call for a while, and then for `patience` more.
-    async fn silence(&self, connection: &Connection, patience: Duration) {
-        loop {
-            let since = Instant::now();
-            sleep(PROBE_GAP).await;
-            let probe = async {
-                let _turn = self.probing.lock().await;
-                if !self.is_heard_since(since) {
-                    let _ = connection.ledger.clone().routes(pb::RoutesRequest {}).await;
-                    self.hear();
-                }
-            };
-            let asked_at = Instant::now();
-            // If we were not running ourselves, its answer may be waiting to be read.
-            let _ = timeout(patience, probe).await;
-            if !self.is_heard_since(since) && asked_at.elapsed() < patience + PROBE_GAP {
-                return;
-            }
-        }
-    }
-
     fn is_sick(&self) -> bool {
         self.sick_at.lock().expect("never poisoned").is_some_and(|at| at.elapsed() < SICK_FOR)
     }
@@ -145,10 +111,8 @@ impl<'a> Tries<'a> {
     {
         loop {
             let node = self.pick();
-            let connected = timeout_at(
-                self.deadline,
-                timeout(self.patience(node), self.client.connection(node)),
-            );
+            let connected =
+                timeout_at(self.deadline, timeout(self.patience(), self.client.connection(node)));
             let cause = match connected.await {
                 Ok(Ok(Ok(connection))) => {
                     match self.watch(node, &connection, call(connection.clone())).await {
@@ -185,11 +149,8 @@ impl<'a> Tries<'a> {
     }
 
     /// It grows, so that a distant or busy cluster is slow to use and not impossible.
-    fn patience(&self, node: NodeId) -> Duration {
-        let took =
-            *self.client.0.peers[usize::from(node)].connecting.lock().expect("never poisoned");
-        (SILENCE.to_duration() + took.unwrap_or(CONNECTING_MAX).min(CONNECTING_MAX))
-            * (1 << self.failures.min(4))
+    fn patience(&self) -> Duration {
+        PATIENCE * (1 << self.failures.min(4))
     }
 
     /// Waits for `work` while `node` shows signs of life and the deadline has not passed.
@@ -199,11 +160,16 @@ impl<'a> Tries<'a> {
         connection: &Connection,
         work: impl Future<Output = Result<R, Status>>,
     ) -> Result<R, Cause> {
-        let peer = &self.client.0.peers[usize::from(node)];
-        let silence = async { peer.silence(connection, self.patience(node)).await };
+        let silence = async {
+            sleep(PROBE_GAP).await;
+            let mut ledger = connection.ledger.clone();
+            while timeout(self.patience(), ledger.routes(pb::RoutesRequest {})).await.is_ok() {
+                sleep(PROBE_GAP).await;
+            }
+        };
         tokio::select! {
             biased;
-            result = work => result.inspect(|_| peer.hear()).map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
+            result = work => result.map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
             () = silence, if self.may_move => Err(Cause::NoAnswer),
             () = sleep_until(self.deadline) => Err(Cause::NoAnswer),
         }
@@ -273,15 +239,11 @@ impl Client {
     }
 
     async fn connection(&self, node: NodeId) -> Result<Connection, Cause> {
-        let peer = &self.0.peers[usize::from(node)];
-        let mut held = peer.connection.lock().await;
-        if let Some(connection) = &*held {
-            return Ok(connection.clone());
+        let mut held = self.0.peers[usize::from(node)].connection.lock().await;
+        match &*held {
+            Some(connection) => Ok(connection.clone()),
+            None => Ok(held.insert(self.0.dialer.connect(node).await?).clone()),
         }
-        let began = Instant::now();
-        let connection = self.0.dialer.connect(node).await?;
-        *peer.connecting.lock().expect("never poisoned") = Some(began.elapsed());
-        Ok(held.insert(connection).clone())
     }
 
     /// A channel would reconnect inside the next call, whose failure could then not be told from

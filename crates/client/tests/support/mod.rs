@@ -36,12 +36,10 @@ pub struct StandIn {
     /// Each long answer suffers one of these, while they last.
     pub cuts: Arc<Mutex<Vec<Cut>>>,
     pub denies_transfers: bool,
-    /// How long each batch, or call for the time, is held, as replication and commit-wait would hold it.
+    /// How long each batch is held, as replication and commit-wait would hold it.
     pub delay: Duration,
     /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
     pub signs_of_life: usize,
-    /// How many times it has been asked for its routes.
-    pub probes: Arc<Mutex<u32>>,
 }
 
 impl StandIn {
@@ -161,7 +159,6 @@ impl pb::ledger_server::Ledger for StandIn {
     }
 
     async fn routes(&self, _: Request<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
-        *self.probes.lock().unwrap() += 1;
         Ok(Response::new(Default::default()))
     }
 
@@ -173,8 +170,7 @@ impl pb::ledger_server::Ledger for StandIn {
     }
 
     async fn now(&self, _: Request<pb::NowRequest>) -> Answer<pb::Interval> {
-        tokio::time::sleep(self.delay).await;
-        Ok(Response::new(Default::default()))
+        Err(Status::unimplemented("Now"))
     }
 
     async fn lookup(&self, _: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {

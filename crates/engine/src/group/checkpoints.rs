@@ -119,9 +119,7 @@ impl<B: Book> Group<B> {
             self.replica.log_mut().has_checkpoint = true;
         }
         let log = self.replica.log();
-        // A learner that cannot reach the leader will ask us.
-        let is_wanted = log.checkpoint_wanted.take() || self.replica.has_learner();
-        let is_first_wanted = is_wanted && !log.has_checkpoint;
+        let is_first_wanted = log.checkpoint_wanted.take() && !log.has_checkpoint;
         self.checkpoints.is_copied |= self.ledger.book.take_copied();
         if self.checkpoints.saving.is_none() {
             let is_copied = std::mem::take(&mut self.checkpoints.is_copied);
@@ -144,9 +142,7 @@ impl<B: Book> Group<B> {
 
     /// The leader has offered a copy, because its log starts after `offered_index`.
     pub(super) fn fetch(&mut self, lane: &mut Lane, leader: NodeId, offered_index: u64) {
-        let mut others = lane.config.topology.placement[self.id() as usize].wanted.clone();
-        others.retain(|&node| node != leader && node != lane.config.me.node);
-        if let Some(from) = self.copying.offered(lane.now, leader, &others, offered_index) {
+        if let Some(from) = self.copying.offered(lane.now, leader, offered_index) {
             lane.counters.fetches += 1;
             lane.note(self.id(), self.replica.term(), "copying a checkpoint from a peer");
             lane.effects.push(Effect::Fetch { group: self.id(), from });

@@ -2,8 +2,7 @@
 //!
 //! Each replica cuts its history into runs of its own, so what has come from one source is of no
 //! use with another. A copy therefore stays with its source when the lead moves, and goes to the
-//! leader only once that source has stalled, or keeps sending checkpoints that are too old. If the
-//! leader sends nothing either, its link to us may be cut, and the other replicas are asked in turn.
+//! leader only once that source has stalled, or keeps sending checkpoints that are too old.
 
 use meridian_model::NodeId;
 use meridian_time::{Monotonic, Span};
@@ -26,8 +25,6 @@ pub struct Copying {
     progress: Option<CopyProgress>,
     /// Since when no round has brought anything.
     stalled_since: Option<Monotonic>,
-    /// How many sources have been tried since it ran out of patience.
-    tried: usize,
     /// The whole checkpoints of no use that this source has sent while it did not lead.
     rounds_from_follower: u8,
 }
@@ -39,32 +36,18 @@ impl Copying {
     }
 
     /// Takes the leader's offer of a copy. Returns the node to ask now, unless a round is under way
-    /// or has only just ended. `others` are the nodes that may have a replica too.
-    pub fn offered(
-        &mut self,
-        now: Monotonic,
-        leader: NodeId,
-        others: &[NodeId],
-        log_start: u64,
-    ) -> Option<NodeId> {
+    /// or has only just ended.
+    pub fn offered(&mut self, now: Monotonic, leader: NodeId, log_start: u64) -> Option<NodeId> {
         self.log_start = log_start;
         if self.asked.is_some() || now < self.ask_after {
             return None;
         }
         self.log_start_at_first = log_start;
-        let patience = patience(self.progress.map_or(0, |staged| staged.bytes));
-        let has_stalled = self.stalled_since.is_some_and(|since| now - since >= patience);
-        self.tried = if has_stalled { self.tried + 1 } else { 0 };
-        self.asked = if has_stalled {
-            std::iter::once(&leader)
-                .chain(others)
-                .nth((self.tried - 1) % (others.len() + 1))
-                .copied()
-        } else {
-            let staged =
-                self.progress.filter(|_| self.rounds_from_follower < ROUNDS_FROM_FOLLOWER_MAX);
-            Some(staged.map_or(leader, |it| it.from))
+        let is_worth_asking = |staged: &CopyProgress| {
+            self.rounds_from_follower < ROUNDS_FROM_FOLLOWER_MAX
+                && self.stalled_since.is_none_or(|since| now - since < patience(staged.bytes))
         };
+        self.asked = Some(self.progress.filter(is_worth_asking).map_or(leader, |it| it.from));
         self.asked
     }
 
@@ -117,7 +100,7 @@ mod tests {
         let mut copying = Copying::new(staged(bytes(0)));
         (0..5_000).find(|&second| {
             let now = Monotonic::ZERO + Span::from_secs(second as i64);
-            let asked = copying.offered(now, LEADER, &[SOURCE], 0);
+            let asked = copying.offered(now, LEADER, 0);
             copying.end_round(now, staged(bytes(second + 1)), is_whole);
             asked == Some(LEADER)
         })

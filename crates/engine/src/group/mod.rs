@@ -266,7 +266,7 @@ impl<B: Book> Group<B> {
         {
             lane.counters.tenures += 1;
             lane.routes.learn(self.id(), lane.config.me);
-            if lane.clock.is_ok() && !self.replica.is_announced(lane) {
+            if lane.clock.is_ok() {
                 lane.announce(self.id(), self.replica.term());
             }
             self.tenure = Some(Tenure::begin(self.replica.term(), &mut self.ledger, lane));

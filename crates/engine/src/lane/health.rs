@@ -203,8 +203,6 @@ pub struct Health {
     ticks: Ticks,
     /// A bit for each window, with the newest lowest.
     excused: u32,
-    /// The same for the windows in which its peers were late too.
-    shared: u32,
     /// The lanes that it exchanges heartbeats with.
     fellows: Vec<Endpoint>,
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
@@ -338,11 +336,6 @@ impl Lane {
         let mut stalls = Stalls::default();
         let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
         links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
-        // Otherwise whoever was last to recover from a common overload would fall sick seconds
-        // later, when its peers have forgotten their stalls and it has not.
-        let is_shared = median(&|it| it.told.answers.into()) >= PEERS_LATE;
-        health.shared = health.shared << 1 | u32::from(is_shared);
-        let excused = excused | health.shared;
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
         let told =

@@ -54,7 +54,12 @@ impl RoundTrips {
         self.lasting = self.lasting(now);
         self.round_trip = self.faded(self.round_trip, now);
         self.heard = Some((now, echo.sent.wrapping_sub(millis(now))));
-        let sample = round_trip_of(echo, now)?;
+        // Rounding can put it a little below zero.
+        let sample = millis(now).wrapping_sub(echo.yours) as i16;
+        if echo.yours == Echo::NONE || !(-2..=ROUND_TRIP_MS_MAX).contains(&sample) {
+            return None;
+        }
+        let sample = Span::from_millis(sample.into()).clamp(Span::ZERO, timing::LAG_MAX);
         self.round_trip = sample.max(towards(self.round_trip, sample, FALL));
         Some(sample)
     }
@@ -157,13 +162,6 @@ impl super::Lane {
         let lasting = round_trips.map_or(Span::ZERO, |round_trips| round_trips.lasting(self.now));
         (self.links.lags.of(round_trips, self.now) + backlog).max(self.links.lags.excess(lasting))
     }
-}
-
-pub fn round_trip_of(echo: Echo, now: Monotonic) -> Option<Span> {
-    // Rounding can put it a little below zero.
-    let sample = millis(now).wrapping_sub(echo.yours) as i16;
-    let is_sound = echo.yours != Echo::NONE && (-2..=ROUND_TRIP_MS_MAX).contains(&sample);
-    is_sound.then(|| Span::from_millis(sample.into()).clamp(Span::ZERO, timing::LAG_MAX))
 }
 
 /// Of a lane's own time. They wrap, and only differences mean anything.

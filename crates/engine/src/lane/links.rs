@@ -6,16 +6,13 @@
 //!
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
-//!
-//! Frames are counted too. The first to pass after a cut, or round a dead relay, so tells both ends
-//! that some were lost, and their questions need not wait for a timeout.
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
 
 use super::health::Trips;
-use super::lag::{Lags, RoundTrips, round_trip_of};
+use super::lag::{Lags, RoundTrips};
 use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
@@ -44,17 +41,9 @@ struct Link {
     heard_at: Monotonic,
     /// When its next frame is due, by [`Links::listened`], if it leads a group of ours.
     due: Span,
-    has_sequel: bool,
     sent_at: Monotonic,
     /// Counts up to [`STREAM_FRAMES`].
     streak: u8,
-    /// [`Header::count`] and [`Header::gaps`], as we tell them and as we last heard them.
-    ours: (u16, u8),
-    theirs: (u16, u8),
-    /// When we last learnt that a frame had been lost, either way.
-    lost_at: Monotonic,
-    /// The last frames of a closed connection may come just after the news of that.
-    closed_at: Option<Monotonic>,
     round_trips: RoundTrips,
     fitness: Fitness,
     trips: Trips,
@@ -132,16 +121,8 @@ impl Links {
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
         let link = self.links.entry(from).or_default();
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
-        // It does tell of a stall, or detours would hide from a node that it loses packets.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
-            link.trips.hear(round_trip_of(header.echo, now), link.trips.told);
             return false;
-        }
-        let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));
-        let has_gap = header.count != count.wrapping_add(1);
-        link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
-        if has_gap || header.gaps != gaps {
-            link.lost_at = now;
         }
         link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
@@ -150,11 +131,9 @@ impl Links {
             link.fit_since = Some(now);
         }
         link.heard_at = now;
-        if link.closed_at.is_none_or(|at| now - at > timing::SWEEP) {
-            link.due =
-                self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
-        }
-        (link.has_sequel, link.pinged) = (header.has_sequel, None);
+        link.due =
+            self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
+        link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
         link.trips.hear(self.lags.hear(&mut link.round_trips, header, now), header.vitals);
         let current = header.from_boot == link.boot && header.to_boot == self.boot;
@@ -173,27 +152,6 @@ impl Links {
     /// How late a leader's next frame is, of any group or none.
     pub fn overdue(&self, peer: Endpoint) -> Span {
         self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
-    }
-
-    /// Whether a stream from another node than this one has just broken off too.
-    pub fn is_another_silent(&self, node: NodeId) -> bool {
-        let lately = timing::SEQUEL..timing::OVERDUE * 4;
-        let is_silent =
-            |link: &Link| link.has_sequel && lately.contains(&(self.listened - link.due));
-        self.links.iter().any(|(peer, link)| peer.node != node && is_silent(link))
-    }
-
-    /// `node` has closed its connection, so nothing more is to be expected unless it speaks again.
-    pub fn give_up(&mut self, node: NodeId, now: Monotonic) {
-        for (_, link) in self.links.iter_mut().filter(|(peer, _)| peer.node == node) {
-            link.due = link.due.min(self.listened - timing::OVERDUE);
-            link.closed_at = Some(now);
-        }
-    }
-
-    /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.
-    pub fn has_lost_since(&self, peer: Endpoint, sent: Monotonic) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.lost_at > sent)
     }
 
     /// When the next turn must come, for the sequels that were promised.
@@ -364,7 +322,6 @@ impl Links {
             }
             let (from_boot, sequence) = (self.boot, self.sequence);
             let (to_boot, echo) = (link.boot, link.round_trips.echo(now));
-            link.ours.0 = link.ours.0.wrapping_add(1);
             let header = Header {
                 from_boot,
                 to_boot,
@@ -376,8 +333,6 @@ impl Links {
                 echo,
                 backlog_ms,
                 has_sequel: link.streak == STREAM_FRAMES,
-                count: link.ours.0,
-                gaps: link.ours.1,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;

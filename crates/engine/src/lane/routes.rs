@@ -117,7 +117,7 @@ impl Lane {
     }
 
     /// Whether a question that is still unanswered should be sent now. `patience` is for a leader
-    /// with no delay, none of whose frames have been lost since.
+    /// with no delay.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
         if age > self.links.patience()
@@ -130,14 +130,8 @@ impl Lane {
         }
         let version = self.routes.routes[group as usize].version;
         self.route(group).is_some_and(|leader| {
-            let may_be_lost = age > self.links.patience()
-                && sent.is_some_and(|sent| self.links.has_lost_since(leader, sent.at));
-            let (patience, delays) = match may_be_lost {
-                true => (self.links.patience(), DELAYS / 2),
-                false => (patience, DELAYS),
-            };
             sent.is_some_and(|sent| sent.version != version)
-                || age > patience && age > patience + self.delay_at(leader) * delays
+                || age > patience && age > patience + self.delay_at(leader) * DELAYS
         })
     }
 

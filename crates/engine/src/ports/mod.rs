@@ -149,11 +149,6 @@ pub enum Input<B> {
         from: Endpoint,
         frame: Bytes,
     },
-    /// A link that was working has been closed from the other end, as when that process dies. It is
-    /// only a hint, which a driver may leave out.
-    Closed {
-        node: NodeId,
-    },
     /// Every [`LogBatch`] up to this number is written.
     Persisted {
         batch: u64,

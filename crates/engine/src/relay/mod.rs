@@ -28,15 +28,11 @@ pub const DIRECT_PEERS_MAX: usize = 63;
 pub const LINK_TICK: Span = Span::from_millis(50);
 /// A receipt waits this long for a frame to go with. That is longer than between two heartbeats.
 const RECEIPT_TICKS: u32 = 3;
-/// For so many frames it is due at once. That costs a busy link little, and an idle one nothing.
-const STREAM_FRAMES: usize = 4;
-/// A link is late when its receipt is as overdue as a leader's frame is when that is taken for gone.
-const OVERDUE_TICKS: u32 =
-    (crate::timing::OVERDUE.as_nanos() as u64).div_ceil(LINK_TICK.as_nanos() as u64) as u32;
-const LATE_TICKS: u32 = RECEIPT_TICKS + OVERDUE_TICKS;
-/// As with a leader, a link that has stalled and come back gets twice as long for this while. A detour
-/// round each lost packet would have frames overtake each other all the time.
-const STALLED_TICKS: u32 = 100;
+/// It leaves time for a receipt to cross between regions. Frames that were lost meanwhile are sent
+/// again only later, and so by the detour.
+const LATE_TICKS: u32 = 6;
+const _: () =
+    assert!(LINK_TICK.as_nanos() * (LATE_TICKS as i64 + 2) < crate::timing::RESEND.as_nanos());
 /// TCP alone would retry into a cut ever more rarely, and so outlast it by minutes.
 const HANG_UP_TICKS: u32 = 50;
 /// Between two tries of a late link that frames avoid, and between seeks that go on failing.
@@ -104,33 +100,14 @@ pub enum Errand {
     HangUp,
 }
 
-/// Both ends of a link keep this by the same rule, and the receiver has never counted fewer frames.
-#[derive(Clone, Copy, Default)]
-struct Receipt {
-    frames: usize,
-    /// It is due at [`RECEIPT_TICKS`].
-    ticks: u32,
-}
-
-impl Receipt {
-    #[inline]
-    fn add(&mut self, frames: usize) {
-        self.frames = self.frames.saturating_add(frames);
-        if self.frames >= STREAM_FRAMES {
-            self.ticks = self.ticks.max(RECEIPT_TICKS);
-        }
-    }
-}
-
 #[derive(Clone, Default)]
 struct Link {
     is_connected: bool,
     /// A receipt was overdue, or a connection failed, and none has come since.
     is_late: bool,
-    /// The receipt that we wait for, and the one that we owe.
-    awaited: Option<Receipt>,
-    owed: Option<Receipt>,
-    stalled_until: u32,
+    /// The ticks since we began to wait for a receipt, and to owe one.
+    awaited: Option<u32>,
+    owed: Option<u32>,
     direct_until: u32,
     is_relay: bool,
     sick_until: u32,
@@ -185,7 +162,7 @@ impl Router {
         link.wanted = link.wanted.max(way.relays_left);
         let next = link.detour.filter(|_| way.relays_left > 0).unwrap_or(usual);
         way.relays_left = way.relays_left.saturating_sub(1);
-        self.link(next).awaited.get_or_insert_default().add(1);
+        self.link(next).awaited.get_or_insert(0);
         next
     }
 
@@ -218,16 +195,13 @@ impl Router {
     pub fn connected(&mut self, peer: NodeId) {
         let link = self.link(peer);
         link.is_connected = true;
-        link.awaited.iter_mut().for_each(|it| it.ticks = it.ticks.min(LATE_TICKS));
+        link.awaited = link.awaited.map(|ticks| ticks.min(LATE_TICKS));
     }
 
-    /// A connection, or a call, has failed. Returns whether the link worked until then: one that is
-    /// cut is late before either end hangs up, so the peer has then probably died.
-    pub fn broke(&mut self, peer: NodeId) -> bool {
+    /// A connection, or a call, has failed.
+    pub fn broke(&mut self, peer: NodeId) {
         let link = self.link(peer);
-        let worked = link.works();
         (link.is_connected, link.is_late, link.awaited, link.owed) = (false, true, None, None);
-        worked
     }
 
     /// Before each write: whether it is to carry a receipt.
@@ -235,18 +209,15 @@ impl Router {
         self.link(peer).owed.take().is_some()
     }
 
-    /// After each read. Part of a long frame counts as one, and so does a signal.
-    pub fn read(&mut self, peer: NodeId, has_receipt: bool, frames: usize) {
-        let (now, link) = (self.ticks, self.link(peer));
+    /// After each read. Part of a long frame counts as `has_frames`, and so does a signal.
+    pub fn read(&mut self, peer: NodeId, has_receipt: bool, has_frames: bool) {
+        let link = self.link(peer);
         if has_receipt {
-            if link.awaited.is_some_and(|it| it.ticks >= LATE_TICKS) {
-                link.stalled_until = now + STALLED_TICKS;
-            }
             (link.is_late, link.awaited, link.detour) = (false, None, None);
             (link.wanted, link.unanswered_seeks, link.seek_at) = (0, 0, 0);
         }
-        if frames > 0 {
-            link.owed.get_or_insert_default().add(frames);
+        if has_frames {
+            link.owed.get_or_insert(0);
         }
     }
 
@@ -284,16 +255,14 @@ impl Router {
         for at in 0..self.neighbours.len() {
             let (peer, now) = (self.neighbours[at], self.ticks);
             let link = self.link(peer);
-            [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| it.ticks += 1);
-            let awaited = link.awaited.map_or(0, |it| it.ticks);
-            let grace = if now < link.stalled_until { OVERDUE_TICKS } else { 0 };
-            link.is_late |= awaited >= LATE_TICKS + grace;
-            if link.is_connected && awaited >= HANG_UP_TICKS {
+            [&mut link.awaited, &mut link.owed].into_iter().flatten().for_each(|it| *it += 1);
+            link.is_late |= link.awaited >= Some(LATE_TICKS);
+            if link.is_connected && link.awaited >= Some(HANG_UP_TICKS) {
                 errands.push((peer, Errand::HangUp));
                 self.broke(peer);
                 continue;
             }
-            if link.owed.is_some_and(|it| it.ticks >= RECEIPT_TICKS) {
+            if link.owed >= Some(RECEIPT_TICKS) {
                 errands.push((peer, Errand::Write));
             }
             let every = if link.is_late { RETRY_TICKS } else { RELAY_CHECK_TICKS };
@@ -338,7 +307,7 @@ impl Router {
     }
 
     fn signal(&mut self, neighbour: NodeId, to: NodeId, relays: u8, signal: Signal) -> Errand {
-        self.link(neighbour).awaited.get_or_insert_default().add(1);
+        self.link(neighbour).awaited.get_or_insert(0);
         Errand::Signal { to, way: Way { is_urgent: false, relays_left: relays - 1 }, signal }
     }
 

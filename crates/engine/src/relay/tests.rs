@@ -36,7 +36,7 @@ impl Net {
         if passes {
             self.router(from).connected(to);
             self.router(to).connected(from);
-            self.router(to).read(from, has_receipt, has_frames.into());
+            self.router(to).read(from, has_receipt, has_frames);
         }
         passes
     }

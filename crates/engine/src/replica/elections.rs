@@ -7,12 +7,10 @@
 
 use std::cmp::Reverse;
 
-use meridian_model::NodeId;
 use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
 
-use super::handover::fraction_of;
 use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
 use crate::ports::Safeguard;
@@ -59,10 +57,6 @@ impl Replica {
         let misses_leader = self.misses_leader(lane);
         let is_due = misses_leader || lane.now >= self.election_at && !self.awaits_votes(lane);
         let campaigns = is_due && fit && current && self.may_stand(lane);
-        if misses_leader && fit && !is_saved {
-            // A closed connection tells of a death while the last entries are still being synced.
-            lane.tick_at = lane.tick_at.min(lane.now + timing::SWEEP);
-        }
         if campaigns {
             lane.counters.elections += 1;
             if self.raft.raft.state == StateRole::Candidate {
@@ -85,12 +79,10 @@ impl Replica {
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: &Lane) -> Option<Span> {
         let leader = lane.endpoint(self.leader()?.node(), self.group)?;
-        let patience = timing::OVERDUE + lane.links.lag(leader, lane.now) * 2;
-        let left = patience - lane.links.overdue(leader);
         // Otherwise a network that loses packets everywhere would unseat one leader after another.
-        let may_be_stall = left < timing::TICK
-            && (lane.links.has_stalled(leader) || lane.links.is_another_silent(leader.node));
-        Some(if may_be_stall { left + timing::OVERDUE } else { left })
+        let stall = if lane.links.has_stalled(leader) { timing::OVERDUE } else { Span::ZERO };
+        let patience = timing::OVERDUE + stall + lane.links.lag(leader, lane.now) * 2;
+        Some(patience - lane.links.overdue(leader))
     }
 
     /// Whether it is our turn to stand for that silence. If it soon will be, the lane ticks then.
@@ -107,7 +99,8 @@ impl Replica {
     /// Two that both stand would split the vote. The better log goes first, and then the line decides.
     fn meet_rival(&mut self, lane: &mut Lane, request: &Message) {
         let place = |replica: ReplicaId| {
-            Reverse(self.succession(lane).take_while(|&node| node != replica.node()).count())
+            let line = &lane.config.topology.placement[self.group as usize].wanted;
+            Reverse(line.iter().take_while(|&&node| node != replica.node()).count())
         };
         let theirs = LogEnd { term: request.log_term, index: request.index };
         let gives_way = (theirs, place(ReplicaId(request.from))) > (self.log_end(), place(self.id));
@@ -118,20 +111,6 @@ impl Replica {
         } else if gives_way {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
         }
-    }
-
-    /// What waits for the group then travels during our first commit, and is kept until we serve.
-    /// After a handover it is on its way already.
-    pub(super) fn announce_victory(&mut self, lane: &mut Lane) {
-        if lane.clock.is_ok() && !self.is_taking_over(lane) {
-            (self.announced, self.taking_over_until) = (self.term(), lane.now + timing::HANDOVER);
-            lane.announce(self.group, self.term());
-        }
-    }
-
-    /// Whether all lanes know that we lead, and none has been turned away since for being early.
-    pub fn is_announced(&self, lane: &Lane) -> bool {
-        self.announced == self.term() && self.is_taking_over(lane)
     }
 
     /// Voters that gave their pre-votes are there, and perhaps only slow. To stand again would void
@@ -258,17 +237,10 @@ impl Replica {
     }
 
     fn place_in_line(&self, lane: &Lane) -> i64 {
+        let wanted = &lane.config.topology.placement[self.group as usize].wanted;
         let leader = self.leader().map(ReplicaId::node);
-        let line = self.succession(lane).filter(|&node| Some(node) != leader);
-        line.take_while(|&node| node != self.id.node()).count() as i64
-    }
-
-    /// The order in which the wanted nodes stand. A node's groups have much the same line, so each
-    /// starts somewhere else in the rest of it, or one survivor would get them all.
-    fn succession<'a>(&self, lane: &'a Lane) -> impl Iterator<Item = NodeId> + use<'a> {
-        let (first, rest) = lane.config.topology.placement[self.group as usize].wanted.split_at(1);
-        let (last, next) = rest.split_at((fraction_of(self.group) as usize * rest.len()) >> 16);
-        [first, next, last].into_iter().flatten().copied()
+        let line = wanted.iter().filter(|&&node| Some(node) != leader);
+        line.take_while(|&&node| node != self.id.node()).count() as i64
     }
 
     pub(super) fn await_leader(&mut self, lane: &mut Lane) {

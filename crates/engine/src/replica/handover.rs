@@ -22,7 +22,7 @@ pub struct Handover {
 
 /// In 65,536ths. Steps of the golden ratio spread any set of group numbers that a node is likely to
 /// hold, with no word among their leaders.
-pub(super) fn fraction_of(group: GroupId) -> i64 {
+fn fraction_of(group: GroupId) -> i64 {
     (group.wrapping_mul(0x9E37_79B9) >> 16).into()
 }
 

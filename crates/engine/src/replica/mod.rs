@@ -100,8 +100,6 @@ pub struct Replica {
     led_since: Monotonic,
     handover: Option<Handover>,
     taking_over_until: Monotonic,
-    /// The last term whose election it announced before it could serve.
-    announced: u64,
     /// When each follower last answered.
     heard: Vec<(ReplicaId, Monotonic)>,
 }
@@ -185,7 +183,6 @@ impl Replica {
             led_since: lane.now,
             handover: None,
             taking_over_until: Monotonic::ZERO,
-            announced: 0,
             heard: vec![],
         };
         replica.await_leader(lane);
@@ -237,10 +234,6 @@ impl Replica {
 
     pub fn term(&self) -> u64 {
         self.raft.raft.term
-    }
-
-    pub fn has_learner(&self) -> bool {
-        self.members.learners.iter().any(|&learner| learner != self.id)
     }
 
     pub fn leads(&self) -> bool {
@@ -327,7 +320,6 @@ impl Replica {
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.now;
-            self.announce_victory(lane);
         }
         self.check_caught_up(lane);
         copy_from

@@ -39,10 +39,6 @@ pub struct Header {
     pub backlog_ms: u16,
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
-    /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
-    /// that came the other way. Both wrap, and only decide when to send a question again.
-    pub count: u16,
-    pub gaps: u8,
 }
 
 /// What a frame says of the time.
@@ -120,7 +116,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 72;
+    pub const BYTES: usize = 69;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -177,7 +173,7 @@ pub enum Message {
         asker: Interval,
         reading: Option<Interval>,
     },
-    /// The sender serves as the leader of this group, or is about to and keeps what it is sent.
+    /// The sender serves as the leader of this group.
     Leading {
         group: GroupId,
         term: u64,

@@ -130,9 +130,7 @@ impl Link {
                 backoff = Duration::ZERO;
             }
             if let Err(error) = ended {
-                if transport.router.lock().broke(self.peer) {
-                    transport.receiver.closed(self.peer);
-                }
+                transport.router.lock().broke(self.peer);
                 if backoff.is_zero() {
                     let peer = &transport.peers()[usize::from(self.peer)].name;
                     tracing::warn!(peer, %error, "no connection to a peer");
@@ -190,9 +188,9 @@ impl Link {
             }
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
-            let mut frames = 0;
+            let mut has_frames = bytes > RECEIPT.len();
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
-                frames += 1;
+                has_frames = true;
                 if !is_cut {
                     transport.arrived(self.peer, frame);
                 } else if frame.to.lane != ROUTER {
@@ -201,8 +199,7 @@ impl Link {
             }
             let has_receipt = std::mem::take(&mut decoder.has_receipt);
             if !is_cut {
-                let frames = frames.max(usize::from(bytes > RECEIPT.len()));
-                transport.router.lock().read(self.peer, has_receipt, frames);
+                transport.router.lock().read(self.peer, has_receipt, has_frames);
             }
         }
     }

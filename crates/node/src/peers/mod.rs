@@ -64,9 +64,6 @@ pub trait Receiver: Send + Sync + 'static {
     /// Serves a round of a copy of `group`. It is called on a thread of its own.
     fn export(&self, group: GroupId, stream: &mut dyn Duplex) -> io::Result<()>;
 
-    /// Must not block. See [`Input::Closed`](meridian_engine::Input::Closed).
-    fn closed(&self, _: NodeId) {}
-
     fn is_sick(&self) -> bool {
         false
     }

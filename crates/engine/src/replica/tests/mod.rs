@@ -82,8 +82,6 @@ impl Scene {
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,
-            count: 0,
-            gaps: 0,
             from_boot: 1,
             to_boot: 0,
             sequence: 0,

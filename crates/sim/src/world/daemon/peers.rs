@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_engine::Input;
 use meridian_engine::relay::{self, Errand, LINK_TICK, Router, Signal, Way};
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{Span, Timestamp};
@@ -96,7 +95,7 @@ impl Peers {
     fn perform(&mut self, (me, neighbour): (NodeId, NodeId), errand: Errand, now: Timestamp) {
         match errand {
             Errand::Write => _ = self.to_write.insert(neighbour),
-            Errand::HangUp => _ = self.fail(neighbour, now),
+            Errand::HangUp => self.fail(neighbour, now),
             Errand::Signal { to, way, signal } => {
                 let [from, to] = [me, to].map(|node| Endpoint { node, lane: 0 });
                 self.queue(
@@ -107,12 +106,11 @@ impl Peers {
         }
     }
 
-    /// Returns whether the link had worked until now.
-    fn fail(&mut self, peer: NodeId, now: Timestamp) -> bool {
+    fn fail(&mut self, peer: NodeId, now: Timestamp) {
+        self.router.broke(peer);
         let link = self.link(peer);
         (link.connection, link.call_at) = (Connection::Broken, now + BACKOFF);
         link.queued.clear();
-        self.router.broke(peer)
     }
 }
 
@@ -193,13 +191,7 @@ impl World {
     fn read_packet(&mut self, node: NodeId, peer: NodeId, packet: Packet, after: Span) {
         let (now, peers) = (self.now, &mut self.daemon(node).peers);
         if matches!(packet, Packet::Reset) {
-            if peers.fail(peer, now) {
-                for lane in 0..self.process(node).lanes.len() as u16 {
-                    let input = Input::Closed { node: peer };
-                    self.schedule_for(node, now + after, Event::Input { lane, input });
-                }
-            }
-            return;
+            return peers.fail(peer, now);
         }
         let was = std::mem::replace(&mut peers.link(peer).connection, Connection::Open);
         if was != Connection::Open {
@@ -215,7 +207,7 @@ impl World {
                 self.send_packet((node, peer), Packet::Welcome, after + securing);
             }
             Packet::Frames { frames, has_receipt } => {
-                peers.router.read(peer, has_receipt, frames.len());
+                peers.router.read(peer, has_receipt, !frames.is_empty());
                 frames.into_iter().for_each(|frame| self.read_frame(node, peer, frame, after));
             }
             Packet::Welcome | Packet::Reset => {}
