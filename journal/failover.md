@@ -57,3 +57,36 @@ the last frame's crossing. Pre-vote, vote and first commit take three round trip
 
 A second design announced the leader as soon as it was elected, so that requests travelled during its first commit. At 30,000/s the worst second's p99 fell from 457 to about 420 ms, but the longest wait
 was 508 ms. It is commit `f709346`, and was reverted.
+
+## A design that is built and not kept
+Commit `1a1663b` holds a further design for failover and for [cut links](cut-links.md), with its tests and its own journal entries. The next commit reverts it.
+Lanes count their frames, so a loss shows at once. A busy link is late after 100 to 150 ms, and a closed connection hints at an election. A new leader announces itself
+at once, and the lease across regions is 250 ms. Survivors share a dead node's groups, and a copy falls back to a follower.
+
+| simulated: the longest wait for a transfer | without it | with it |
+|---|---|---|
+| One cut link of 3 nodes, at 30,000/s | 658 ms | 162 ms |
+| A ring of 6 nodes in three regions, at 3,000/s | 1,292 ms | 1,034 ms |
+| 3 nodes at 120,000/s, killed and paused | 197 and 209 ms | 180 and 224 ms |
+| 6 nodes in three regions at 30,000/s, killed and paused | 503 and 506 ms | 400 and 530 ms |
+| 66 nodes at 20,000/s, killed and paused | 641 and 777 ms | 100 and 252 ms |
+
+**Why it is not kept.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `sim/tests/overload.rs` wants 90% of the reads served. It fails with the design, and by less without it.
+The test starves nodes by the byte, so the size of a frame's header counts, and the design adds three bytes to it. To show that, we charged less for everything that passes a starved core.
+The test's own seed is the first.
+
+| build | reads served in % |
+|---|---|
+| Without the design: a header of 69 bytes | 89, 92, 89 |
+| With it: 72 bytes | 87, 89, 85, 86, 84 |
+| With it, and 3 bytes less charged | 91, 91, 90, 89, 87 |
+| With it, and 8 bytes less charged | 94, 94, 94, 94, 94 |
+
+We first suspected the early resends, the quicker detours and the shorter lease. Taking each out changed the share by a point at most. Refusing all work at half the delay gave 87 to 90.
+The next step is a header that is 8 bytes shorter, and then to undo the revert. The design passed 300 seeds, the client's tests, the cluster's `links::` and `faults::`, and the simulator's
+other tests of overload, failover, cut links, sick nodes, handovers and paused leaders. Its longer patience with a link that has stalled cannot go: two tests of lost packets fail without it.
+
+**A lost leader that was no election.** On an earlier base, `a_starved_cluster_carries…` counted 67 tenures for 66 groups. We took that for a needless election, but the trace showed none.
+Two nodes fell sick 3.5 s after the overload had ended, and handed their groups on. Each still remembered stalls of about 220 ms on both its links, while its peers already told of none.
+The test passes on the present base, but by our reading the rule still allows that. The commit therefore also excuses the windows in which a lane's peers were late too. With that the earlier base
+lost no leader, and the tests of sick nodes passed. The other runs above were made without it.

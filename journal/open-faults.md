@@ -29,6 +29,9 @@ It breaks a promise as that is written, and has an ignored test. [Round 9](revie
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.
 - A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.
 - A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
+- **A test fails.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `sim/tests/overload.rs` serves 89% of the reads and wants 90. [A shorter header should mend it](failover.md#a-design-that-is-built-and-not-kept).
+- A design that shortens the waits for a killed node and a cut link, and lets a copy go round a cut, is in `1a1663b`. It is [reverted](failover.md#a-design-that-is-built-and-not-kept), since that test then serves 87%.
+- The last node to recover from a common overload can probably still fall sick seconds later, and hand its groups on for nothing. That commit has a mend in `lane/health.rs`, with no test of its own.
 - A copy of a replica takes no detour, so a repair or a move can wait for a cut link.
 - Two nodes that sleep across a step of all sources, and wake at the same moment, serve the old time until their masters answer. The promises leave that outside, but each could tell that it had slept.
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
