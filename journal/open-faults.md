@@ -1,25 +1,26 @@
 # What is known to be open
 
 The faults that were known at `7f03ef9` are mended, and each review of the mends then found rarer ones. This is what was left when the last ended.
-No case here is known to lose data. [One](#a-wrong-answer-after-a-step-of-all-sources) gives a wrong answer. It needs a step of all time sources, one master that lies and two that die during the step.
+No case here is known to lose data. [Two](#wrong-answers-after-steps-of-all-sources) give a wrong answer. Each needs a step of all time sources, and other faults with it.
 
 ## The reviews have not converged
 | area | rounds | lost data or wrong answers found in each | what they had in common |
 |---|---|---|---|
-| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 5 | All sources step, once or twice, while some nodes or masters are away. One of the last five is open. |
+| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 6 | All sources step, once or twice, while some nodes or masters are away. Two of the last six are open. |
 | [Replication](reviews-of-replication.md) | 10 | 5, 2, 0, 2, 3, 1, 2, 1, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh, ninth and tenth: evidence from different moments. The tenth's two were in the operator's commands, which no seed runs, and one needed a lost majority. |
 
 One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
 last mends are in no model. The next step should be a design and not another patch:
 
 - Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
-- The clock now has [one rule, with a model](two-bounds.md). Its four reviews found two, four, four and five wrong answers. The model has one step and no masters, and all of the last five lie outside it.
+- The clock now has [one rule, with a model](two-bounds.md). Its four reviews found two, four, four and six wrong answers. The model has one step and no masters, and all of the last six lie outside it.
 
-## A wrong answer after a step of all sources
-It breaks a promise as that is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the story and what might mend it.
+## Wrong answers after steps of all sources
+Each breaks a promise as that is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the stories and what might mend them.
 
 | what happens | the test |
 |---|---|
+| All sources step forward and soon back. Two nodes that are cut off from their peers restart while their clocks wait for the higher line, and then answer from below it. | `a_restart_does_not_make_a_node_forget_a_higher_line` in `sim/tests/clocks.rs` |
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things

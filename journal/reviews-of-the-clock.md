@@ -405,7 +405,7 @@ Following every leap is simpler, but three scenarios of one wrong clock then fai
 It differs from the code in two ways that can hide a fault: it follows every leap of a clock, and it never drops the bound for a counter that has lost time.
 
 ### After round 9: two of the three, and two waits without end
-These mends are by the project's own hand. No reviewer has attacked them, and the model has none of them.
+These mends are by the project's own hand. The model has none of them.
 
 **A step forward and back.** The first two open faults have one cause: the clock saw a higher line of which its lanes had no proof. So the clock now waits for it. A step back within 1.4 s of a step forward
 lengthens the pause by as much as it takes back. It only ever refuses more. Both scenarios pass, and are no longer ignored. A wrong counter can cause that wait only for as long as it had first stood still.
@@ -419,3 +419,9 @@ The price, by reasoning, is that a lane which did have a proof now waits out its
 | 70005 | The first lane of every node waited, and those are each other's witnesses. The second lanes served, and kept the proof rising. | A lane that waits also pings any lane of a witness. |
 
 Both seeds pass when replayed with these mends switched on after 20 s. Three tries at a scenario for the second did not reach the fault, so only seeds guard it.
+
+### A short review of those mends: a sixth wrong answer
+- **The clock's wait is lost in a restart.** Only the clock's memory holds the higher line. Two nodes that were cut off, and restarted 130 ms after the step back, gave a `Now` that was 238 ms too low.
+  It is open, as `a_restart_does_not_make_a_node_forget_a_higher_line`. If the lanes had that line, it would be saved with their proof, though a restart can come before the next saving.
+- **That mend weakened a promise.** P2's wait of the step and a second is now the step and a second and a half in this case. No two runs that look alike force that, and "The sources of time" still says one second.
+- **The two mends of waits without end are sound, by reading.** The mark is cleared only when the pause is over, and answers to earlier frames then stop counting. A vote from another lane counts by its machine, under the same checks.

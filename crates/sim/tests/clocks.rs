@@ -858,3 +858,24 @@ fn a_node_that_paused_through_all_of_a_higher_line_waits_for_it() {
 fn a_recent_time_from_before_a_far_step_forward_is_no_bound() {
     assert_order_after_a_brief_step_forward(ms(4_000), [ms(490), ms(485)], 20);
 }
+
+/// As above, but nodes 3 and 4 restart while their clocks wait for the higher line.
+#[test]
+#[ignore = "an open fault: see journal/open-faults.md"]
+fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    for node in [3, 4] {
+        bank.insist(node, &Request::Now)?;
+    }
+    bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
+    bank.part(&[3], &[4], ms(700));
+    bank.world.inject(Fault::StepSources { offset: ms(800), within: Span::ZERO });
+    bank.world.run_for(ms(485))?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+    bank.world.run_for(ms(130))?;
+    bank.restart([3, 4])?;
+    let told = bank.insist(3, &Request::Now)?;
+    assert!(told > said, "{} below", said - told);
+    Ok(())
+}
