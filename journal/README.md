@@ -40,7 +40,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The node**
 - [books](books.md): history in immutable runs, against an LSM insert for each row, and why the LSM tree was removed.
 - [damage](damage.md): why a flipped bit costs one replica and not a node, and a label that was never synced.
-- [reviews-of-the-store](reviews-of-the-store.md): power cuts during repairs, and a repaired flaw that came back at the next start.
+- [reviews-of-the-store](reviews-of-the-store.md): power cuts during repairs, and a repaired flaw that came back at the next start; then searches, unions and packed rows, which held.
 - [sick-disk](sick-disk.md): committing on any two disks, what else had waited for the third, and a status that said all was well.
 - [log-tail](log-tail.md): what holds up the log's sync.
 - [resumable-copies](resumable-copies.md): a rebuild that never ended, and how fast a copy must be to outrun the merges.

@@ -60,3 +60,35 @@ A copy that meets a merge, rot or a second source was only read, and left to `st
 - The checker does not replay an outcome that only a lookup told. A transfer that ended `unknown`, was looked up as confirmed and is then missing from a strong read passes.
 - By reading: a damaged replica that cannot be repaired never shortens its log, which leaves less for the other groups of its lane.
 - By reading: after a write-off, quarantine ends as after any repair. Only the runbook's copy of the folder keeps what the damaged replica alone held.
+
+## Round 2, at 65f71a6
+**It found no lost data and no wrong answer.** It was a short round, on [the packed runs and entries](fewer-bytes.md) and on [searches and unions](aged-ledger.md).
+The question was whether a transfer that was decided can ever be taken for new.
+
+### What held
+- **By reading.** A finding and a union each speak for the first so many decisions of one shelf. Merges join only neighbours, a copy or a reset brings a new shelf, and a run that is only partly covered
+  is not taken for covered. The lane asks its memtables first and forgets what it found absent with each edition. A failed search leaves no finding, and a union's line that cannot be read sends the search to the runs.
+  The short steps of an entry start afresh whenever an entry is cut. Those were only read, beside their own test.
+- **One real book against a map,** in a throwaway test with 4 KiB for sieves and first merges of 15 runs. It kept 400 questions under way, some for the same identity, and took their answers in random order,
+  through checkpoints, restarts and copies. Ids, wallets, amounts, timestamps and attempts were drawn from the ends of their ranges and from around powers of two. Whole checkpoints shared one timestamp,
+  some transfers had 1,000 legs, and references had up to 128 bytes. In four of its eight seeds, words of the unions were zeroed. Each seed had 42,000 to 58,000 decisions, 28,000 to 39,000 repeats,
+  about 40 unions and 10 to 13 merges. Every answer was the map's, as were the journal and the statements of every seventh wallet. With `runs_within` made one too high, all of four seeds failed within 17 checkpoints.
+- **Real processes with no memory for sieves.** `MERIDIAN_FILTER_MIB=0 checkers/audit/run -rate 2000 -ballast 2000 -episodes kill,kill-all,cold-cache,old-disk,empty-disk -rounds 3 -- --lanes 1 --groups 3`
+  broke no rule in 383,203 tries. It counted 225,323 requests that were paged in and 9 installs, and left unions in the folders. A run with 8 groups, less ballast, freezes and killed heirs broke none in 350,686.
+  Neither counted a merge, so merges met searches only in the test above.
+
+### Tests that were changed
+These were judged by reading.
+
+| test | verdict |
+|---|---|
+| The store's `GROUP`, from 5 to 8 | As strict: the same merges happen at the same moments. But its tests of crashes and damage then never meet a merge of more than 8 runs. `damage.rs` and `runs_agree_with_the_model` were run once with group 7, and passed. |
+| The row counts in `runs/table.rs` | As strict. They are the same edges for the new weight, which gives 23 or 576 rows and 192 children. Optional columns and shifts are new. |
+| `cluster/unary.rs` begins its calls in turn | **Narrower.** The bounds are the same, but the workload was changed because the test failed. Calls that begin together are not charged less, as [unary-calls.md](unary-calls.md) admits, and no longer does this test check that such a burst gives its memory back. |
+| The client's lasting surge | Stricter: 1.3 s in place of 2.8. The surge is shorter, and the bound on refusals is still just its excess. The case of a node that stays slow is new. |
+| All disks slow alike | Stricter. Nothing may go unserved. |
+| The journals' rate beside payers | Stricter than before both changes. It repeats a reading only where it used to pass unchecked. |
+| `sick_node.rs`, the seeds' rare paths, `Scene::rejoin` and the new case of `search` in `models/check` | They only add checks. |
+| The audit's `slow-masters` | The old demand of 20 s contradicted clock.md, which had said 11 s before the episode was written. The refusal is newly checked. **Two things are weaker than they need be.** Nothing asks any more that `status` shows every node serving meanwhile. And service is judged only until 3 s before the bound is reached, which is for 3.5 to 9 s. |
+| The audit's `client/exchange.go` and `at-once` | As strict. An answer's time is still taken by the reader, and a try still counts as under way until it is recorded. No limit changed. |
+| The audit's `faults/sickness.go` | Stricter. The strikes are the same, and a node that hands nothing over now fails the run, where that was only logged. No episode aims at lending for load. |
