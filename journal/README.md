@@ -95,6 +95,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [removed-voter](removed-voter.md): a voter that committed its own removal, and took commits with it.
 - [crash-vectors](crash-vectors.md): eight ways to lose confirmed money in a restart or a move, and the one design that ended them.
 - [reviews-of-replication](reviews-of-replication.md): each round of attack on restarts and moves, and what it found.
+- [sick-machines](sick-machines.md): each fault of one machine, on six VMs in one region and in three, and what only they showed.
 - [restart-proofs](restart-proofs.md): how a node that was merely killed shows that its disk is not old, and why that makes its restart a pause.
 - [write-offs](write-offs.md): an operator's word is true for one moment. How a replica acts on it later with no clock and no gossip.
 - [self-healing](self-healing.md): stand-ins for a dead node's replicas, on spares that the cluster file already names, and why healed is not whole.

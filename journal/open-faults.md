@@ -24,13 +24,14 @@ Each breaks a promise as that is written, and has an ignored test. [Round 9](rev
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
+- [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
 - After parted cluster files are mended, and until the cluster is whole, a write-off [cannot know](reviews-of-replication.md#a-stand-in-that-the-chosen-file-never-listed) of a copy that the other file put on a node which is now down.
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.
 - A node whose counter jumps while only one other machine hears it, even by a detour, waits for up to 2.8 s, where it [used not to](two-bounds.md#what-it-costs).
-- After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds. A sick disk has been tried only on one host, where all nodes share a disk.
+- After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds.
 - A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.
 - A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
-- **A test fails.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `sim/tests/overload.rs` serves 89% of the reads and wants 90. [A shorter header should mend it](failover.md#a-design-that-is-built-and-not-kept).
+- **A test passes only just.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `sim/tests/overload.rs` wants 90% of the reads served. It failed with 89 at `65f71a6`, and passes since an unrelated change gave its seed another story. [A shorter header should mend it](failover.md#a-design-that-is-built-and-not-kept).
 - A design that shortens the waits for a killed node and a cut link, and lets a copy go round a cut, is in `1a1663b`. It is [reverted](failover.md#a-design-that-is-built-and-not-kept), since that test then serves 87%.
 - The last node to recover from a common overload can probably still fall sick seconds later, and hand its groups on for nothing. That commit has a mend in `lane/health.rs`, with no test of its own.
 - A copy of a replica takes no detour, so a repair or a move can wait for a cut link.
