@@ -45,7 +45,7 @@ Each was switched off by one condition, which was not landed. A cell is the medi
 
 | without | case | with it | without it | verdict |
 |---|---|---|---|---|
-| the links' gap | 18 nodes, 60,000/s | 6.7, 13.2; 14.1 | 5.4, 7.4; 14.1 | **removed** |
+| the links' gap | 18 nodes, 60,000/s | 6.7, 13.2; 14.1 | 5.4, 7.4; 14.1 | removed, and [put back](#the-links-gap-came-back) |
 | | 48 nodes, 100,000/s, two cores each | 9.9, 13.7; 35.8 | 9.6, 12.8; 34.7 | |
 | | the same, one core each | 10.1, 14.2; 34.3 | 10.1, 14.7; 33.3 | |
 | | 48 nodes, 30,000/s, `--cost packet=65` | 33, 136; 45.6 | 34, 143; 45.6 | |
@@ -97,3 +97,8 @@ These are for `crates/{engine,node,client}/src`, by [the same commands](pruning.
 
 The count of mechanisms is a matter of judgment. Detours replaced the old way round relays. Health, the client's window and healing are new, and lending for load has come back as a part of health. The two gaps had been counted as parts of the rule for batching, so their removal does not show.
 We found no unused public item or counter, and no twins but the signatures of traits and one list of flags in `wire/packed.rs`. The longest file of these crates has 539 lines, so none was split.
+
+## The links' gap came back
+Without it `a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more` failed: on 12 simulated nodes, two of them slow, the p99 grew to 2 s where it should fall below 25 ms.
+The slow node lends only to peers with two thirds of its load at most. Its peers were prompt, but showed 120% of a core against its 140%, so it lent nothing. With the gap back the test passes as it was.
+So the gap stays, but for lending's sake, and that is one mechanism making up for another. The better mend is for lending to ask whether a peer is prompt, and not how busy it looks. The counts above were made without the gap.

@@ -83,6 +83,11 @@ impl Period {
         self.sixteenths(2)
     }
 
+    /// The least time between two packets to a peer that is neither a replica nor a witness of ours.
+    pub fn link_gap(self) -> Span {
+        self.sixteenths(8)
+    }
+
     fn sixteenths(self, count: i64) -> Span {
         Span::from_nanos(self.0.as_nanos() * count / 16)
     }

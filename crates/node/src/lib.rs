@@ -43,6 +43,7 @@ pub mod policy {
         choose_relief, is_flat_out, share_out,
     };
     pub use crate::pace::Pacer;
+    pub use crate::peers::GAP_MIN;
     pub use crate::service::LANES_PER_API_THREAD;
 }
 

@@ -87,7 +87,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let own = period.clone();
     let peers_thread = spawn_runtime("peers".into(), move || own.get().pace())?;
     let crew = Crew::start(entry.lanes.into(), &peers_thread, &period)?;
-    let lanes = Arc::new(Lanes::new(id, topology.clone(), crew.clone(), period));
+    let lanes = Arc::new(Lanes::new(id, topology.clone(), crew.clone(), period.clone()));
     let wanted = topology.placement.iter().filter(|group| group.wanted.contains(&id)).count();
     let places = limits::Ports::within(descriptors, wanted.max(stored.len()), cluster.nodes.len());
     if places.api < limits::API_CONNECTIONS {
@@ -99,6 +99,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
         reload::peers(&cluster, id, options.direct_peers),
+        period,
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
     tracing::info!(name, api = %entry.api, http = %entry.http, replicas = stored.len(), "started");

@@ -183,7 +183,7 @@ pub enum Effect {
     Send {
         to: Endpoint,
         frame: Vec<u8>,
-        /// It should go by the shortest way. Others may be relayed.
+        /// It should go at once and by the shortest way. Others may wait for company, or be relayed.
         direct: bool,
     },
     Persist(LogBatch),

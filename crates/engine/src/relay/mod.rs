@@ -49,7 +49,7 @@ const RELAYS_MAX: u8 = 4;
 /// What a frame carries for the nodes that pass it on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Way {
-    /// Its sender does not use the grid.
+    /// It waits for no company, and its sender does not use the grid.
     pub is_urgent: bool,
     pub relays_left: u8,
 }
@@ -187,8 +187,8 @@ impl Router {
         }
     }
 
-    /// Whether an urgent frame has lately gone between us and `peer`.
-    fn is_direct(&self, peer: NodeId) -> bool {
+    /// Whether an urgent frame has lately gone between us and `peer`. Such a link does not wait for company.
+    pub fn is_direct(&self, peer: NodeId) -> bool {
         self.known(peer).is_some_and(|link| link.direct_until > self.ticks)
     }
 

@@ -29,6 +29,8 @@ const _: () = assert!(meridian_engine::FRAME_BYTES_MAX < QUEUED_BYTES_MAX);
 const KEPT_BYTES_MAX: usize = 1 << 20;
 const BACKOFF_MIN: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(250);
+/// Timers are too coarse to keep a shorter gap between writes.
+pub const GAP_MIN: Duration = Duration::from_millis(1);
 /// For this long after our own call connected, the peer's call is taken to have crossed it.
 const CROSSING: Duration = Duration::from_secs(1);
 
@@ -37,6 +39,8 @@ pub struct Link {
     /// Encoded frames from all lanes, which leave in one write.
     queued: Mutex<Vec<u8>>,
     has_queued: Notify,
+    /// One of them is not to wait for the link's turn.
+    hurried: AtomicBool,
     /// A write is due even if no frame waits.
     is_prompted: AtomicBool,
     hang_up: Notify,
@@ -51,6 +55,7 @@ impl Link {
             peer,
             queued: Mutex::default(),
             has_queued: Notify::new(),
+            hurried: AtomicBool::new(false),
             is_prompted: AtomicBool::new(false),
             hang_up: Notify::new(),
             calls,
@@ -66,16 +71,17 @@ impl Link {
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
     ) -> usize {
         let mut queued = self.queued.lock();
-        let (was_empty, mut taken) = (queued.is_empty(), 0);
+        let (was_empty, mut taken, mut is_urgent) = (queued.is_empty(), 0, false);
         for frame in frames {
             if queued.len() > QUEUED_BYTES_MAX {
                 break;
             }
             frame.encode(&mut queued);
-            taken += 1;
+            (taken, is_urgent) = (taken + 1, is_urgent || frame.way.is_urgent);
         }
+        let hurries = is_urgent && !self.hurried.swap(true, Relaxed);
         drop(queued);
-        if was_empty {
+        if was_empty || hurries {
             self.has_queued.notify_one();
         }
         taken
@@ -164,6 +170,12 @@ impl Link {
         }
     }
 
+    async fn wait_for_turn(&self, turn: Instant) {
+        while !self.hurried.load(Relaxed) && Instant::now() < turn {
+            let _ = tokio::time::timeout_at(turn, self.has_queued.notified()).await;
+        }
+    }
+
     async fn carry(&self, transport: &Arc<Transport>, connection: Connection) -> io::Result<()> {
         let (reader, writer) = tokio::io::split(connection);
         tokio::select! {
@@ -210,8 +222,15 @@ impl Link {
         mut writer: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
+        let mut written_at = Instant::now();
         loop {
             self.wait_for_queued().await;
+            let gap = transport.gap(self.peer);
+            if gap >= GAP_MIN {
+                self.wait_for_turn(written_at + gap).await;
+            }
+            written_at = Instant::now();
+            self.hurried.store(false, Relaxed);
             self.is_prompted.store(false, Relaxed);
             std::mem::swap(&mut bytes, &mut self.queued.lock());
             let is_cut = transport.slot(self.peer).cut_to.load(Relaxed);

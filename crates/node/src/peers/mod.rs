@@ -30,12 +30,13 @@ use meridian_model::{Endpoint, GroupId, NodeId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::pace::spawn_runtime;
+use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::port::{self, Accepted, Place, Port, Socket};
 pub use copy::Duplex;
 use delay::DelayLine;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
+pub use link::GAP_MIN;
 use link::Link;
 use wire::{Frame, Purpose, ROUTER};
 
@@ -97,6 +98,7 @@ pub struct Transport {
     receiver: Box<dyn Receiver>,
     wan: OnceLock<Arc<DelayLine<Frame>>>,
     injected_delay_micros: AtomicU64,
+    period: SharedPeriod,
     copies: copy::Permits,
     runtime: Handle,
     pub counters: Counters,
@@ -108,6 +110,7 @@ impl Transport {
         (listener, port): (std::net::TcpListener, Arc<Port>),
         credentials: Credentials,
         peers: Vec<Peer>,
+        period: SharedPeriod,
         receiver: impl Receiver,
     ) -> io::Result<Arc<Self>> {
         // Handshakes are dear, and anyone may ask for one, so they never hold up a frame.
@@ -122,6 +125,7 @@ impl Transport {
             receiver: Box::new(receiver),
             wan: OnceLock::new(),
             injected_delay_micros: AtomicU64::new(0),
+            period,
             copies: copy::Permits::default(),
             runtime: runtime.clone(),
             counters: Counters::default(),
@@ -230,6 +234,15 @@ impl Transport {
         frames: impl IntoIterator<Item = Frame<impl Deref<Target = [u8]>>>,
     ) -> usize {
         if self.slot(next).cut_to.load(Relaxed) { 0 } else { self.link(next).queue(frames) }
+    }
+
+    /// The least time between two writes to `node`. Replicas and witnesses never wait.
+    fn gap(&self, node: NodeId) -> Duration {
+        if self.router.lock().is_direct(node) {
+            Duration::ZERO
+        } else {
+            self.period.get().link_gap().to_duration()
+        }
     }
 
     /// A relay's word is taken for who sent a frame: every node is trusted with the ledger anyway.

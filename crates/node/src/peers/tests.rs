@@ -67,6 +67,7 @@ impl End {
             (listener, Port::new("peer", 64, Arc::default())),
             credentials,
             peers,
+            SharedPeriod::default(),
             Collect(sender),
         );
         Self { transport: transport.unwrap(), port, received }

@@ -237,7 +237,7 @@ impl World {
 }
 
 /// When a timer of the async runtime rings.
-fn on_a_step(at: Timestamp) -> Timestamp {
+pub fn on_a_step(at: Timestamp) -> Timestamp {
     let steps = ((at - START).as_nanos() as u64).div_ceil(TIMER_GRAIN.as_nanos() as u64);
     START + TIMER_GRAIN * steps as i64
 }

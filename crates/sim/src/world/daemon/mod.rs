@@ -70,6 +70,7 @@ pub enum Inside {
     Turned { lane: u16, effects: Vec<Effect> },
     Synced(Vec<log::Write>),
     LinkTick,
+    LinkDue(NodeId),
     Request { lane: u16, caller: Caller, request: Request, time: RequestTime },
 }
 
@@ -163,6 +164,7 @@ impl World {
         match event {
             Inside::Turned { lane, effects } => self.end_lane_job(Endpoint { node, lane }, effects),
             Inside::Synced(writes) => self.end_sync(node, writes),
+            Inside::LinkDue(peer) => self.write_to(node, peer),
             Inside::LinkTick => self.tick_links(node),
             Inside::Request { lane, caller, request, time } => {
                 self.ask_for(Endpoint { node, lane }, request, time, Some(caller));

@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_engine::relay::{self, Errand, LINK_TICK, Router, Signal, Way};
 use meridian_model::{Endpoint, NodeId, Topology};
+use meridian_node::policy::GAP_MIN;
 use meridian_time::{Span, Timestamp};
 
+use super::client::on_a_step;
 use super::crew::Crew;
 use super::hardware::for_bytes;
 use super::{Inside, Outside, Thread};
@@ -58,6 +60,11 @@ struct Link {
     queued: Vec<Frame>,
     /// When a call that is unanswered, or a connection that is broken, is tried again.
     call_at: Timestamp,
+    /// An urgent frame is waiting.
+    is_hurried: bool,
+    written_at: Timestamp,
+    /// It waits out its gap.
+    is_waiting: bool,
 }
 
 #[derive(Default)]
@@ -88,7 +95,9 @@ impl Peers {
     }
 
     fn queue(&mut self, next: NodeId, frame: Frame) {
-        self.link(next).queued.push(frame);
+        let link = self.link(next);
+        link.is_hurried |= frame.way.is_urgent;
+        link.queued.push(frame);
         self.to_write.insert(next);
     }
 
@@ -165,10 +174,17 @@ impl World {
             took += cost_of(&packet);
             self.read_packet(node, peer, packet, took);
         }
-        let now = self.now;
+        let (now, gap) = (self.now, self.period(node).link_gap());
         for peer in std::mem::take(&mut self.daemon(node).peers.to_write) {
             let Peers { router, links, .. } = &mut self.daemon(node).peers;
             let link = links.entry(peer).or_default();
+            let due = link.written_at + gap;
+            if gap >= GAP_MIN.into() && !router.is_direct(peer) && !link.is_hurried && due > now {
+                if !std::mem::replace(&mut link.is_waiting, true) {
+                    self.happen_in(node, on_a_step(due), Inside::LinkDue(peer));
+                }
+                continue;
+            }
             let packet = match link.connection {
                 Connection::Calling | Connection::Broken => continue,
                 Connection::Closed => {
@@ -180,11 +196,21 @@ impl World {
                     has_receipt: router.take_receipt(peer),
                 },
             };
+            (link.is_hurried, link.written_at) = (false, now);
             took += cost_of(&packet);
             self.count("packets between nodes");
             self.send_packet((node, peer), packet, took);
         }
         took
+    }
+
+    pub(super) fn write_to(&mut self, node: NodeId, peer: NodeId) {
+        let peers = &mut self.daemon(node).peers;
+        peers.link(peer).is_waiting = false;
+        if !peers.link(peer).queued.is_empty() {
+            peers.to_write.insert(peer);
+            self.wake(Thread::Peers(node));
+        }
     }
 
     /// `after` is how far into the job it has been read.
