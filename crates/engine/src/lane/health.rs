@@ -250,6 +250,13 @@ impl Health {
         self.sickness.is_some_and(|it| it.symptom == Symptom::Load)
     }
 
+    /// Whether turns that are late `by` so much count against a node that wants so much of a core.
+    /// Idle neighbours that wake together wait for each other, each for up to half of its time. So
+    /// it takes more than that to keep one sick that has been relieved.
+    fn is_starved(&self, by: Span, wanted: Percent) -> bool {
+        wanted > BUSY || self.sickness.is_some() && by > LATE * 2
+    }
+
     fn is_far_busier_than(&self, peer: u8) -> bool {
         Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer) * 3 / 2)
     }
@@ -379,7 +386,7 @@ impl Lane {
         let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
         let was_flat_out = health.excused.trailing_zeros() as usize <= LATE_WINDOWS;
         let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
-            .filter(|_| !was_flat_out && (self.load.node > BUSY || health.sickness.is_some()));
+            .filter(|it| !was_flat_out && health.is_starved(it.by, self.load.node));
         let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
         let is_busier = health.is_far_busier_than(peers_load);
         let is_worth_it = !health.has_hot_group
@@ -404,4 +411,14 @@ impl Lane {
 fn middle<T: Copy + Ord>(mut all: Vec<T>, is_upper: bool) -> Option<T> {
     all.sort_unstable();
     all.get((all.len() + usize::from(is_upper)).checked_sub(1)? / 2).copied()
+}
+
+/// Seed 77157: two idle nodes on one core, whose ticks fall together.
+#[test]
+fn an_idle_neighbour_does_not_keep_a_lane_sick() {
+    let (mut health, ms) = (Health::default(), Span::from_millis);
+    assert!(health.is_starved(ms(12), 60) && !health.is_starved(ms(40), 5));
+    let found = Sickness { symptom: Symptom::Turns, by: ms(27), peers: ms(6) };
+    health.judge(Some(found), Monotonic::ZERO);
+    assert!(health.is_starved(ms(40), 5) && !health.is_starved(ms(12), 5));
 }
