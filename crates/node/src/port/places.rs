@@ -11,6 +11,10 @@ use std::net::{IpAddr, Ipv6Addr};
 use meridian_cluster::Role;
 use meridian_model::limits::RESERVED_SHARE;
 
+/// A small port keeps room for so many strangers, or a few honest callers who came at the same
+/// moment would displace each other before any had shown its token.
+const HANDSHAKES: usize = 4;
+
 /// Where a connection is from, and its number in the order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key(IpAddr, u64);
@@ -70,7 +74,8 @@ impl<T> Places<T> {
     pub fn identify(&mut self, key: Key, role: Role, used_at: impl Fn(&T) -> u64) -> Option<T> {
         let newcomer = self.remove_stranger(key)?;
         let (reserved, mut displaced) = (self.most / RESERVED_SHARE, None);
-        if self.known_count() >= self.most - reserved {
+        let for_strangers = reserved.max(HANDSHAKES);
+        if self.known_count() >= self.most - for_strangers {
             let gives_way = |&(other, known): &(usize, &BTreeMap<Key, T>)| {
                 known.len() + usize::from(other == role as usize) > reserved
             };
@@ -145,5 +150,15 @@ mod tests {
         assert_eq!(connect(Role::Payer, 500), [4, 56, 0]);
         assert_eq!(connect(Role::Auditor, 500), [4, 56, 0]);
         assert_eq!(connect(Role::Operator, 500), [4, 4, 52]);
+    }
+
+    #[test]
+    fn a_small_port_that_is_full_still_lets_several_shake_hands_at_once() {
+        let mut places = Places::new(32);
+        for serial in 0..100 {
+            places.arrive(key(1, serial), serial);
+            places.identify(key(1, serial), Role::Auditor, |&serial| serial);
+        }
+        assert!((100..104).all(|serial| places.arrive(key(1, serial), serial).is_none()));
     }
 }
