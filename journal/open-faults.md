@@ -24,6 +24,9 @@ Each breaks a promise as that is written, and has an ignored test. [Round 9](rev
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
+- One run of the audit at `2d8050d` ended early, in `sick-wrong-clock`: a node that was starved and 30 ms late did not fall sick and hand over within 8 s. The host had a load of about 70, so its peers may have been late too. No answer was wrong.
+- Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
+- Two checks are weaker than they were. `cluster/unary.rs` no longer sends its 300 calls at once, and the audit's `slow-masters` no longer asks that `status` shows every node serving. See [the store's review](reviews-of-the-store.md).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
 - After parted cluster files are mended, and until the cluster is whole, a write-off [cannot know](reviews-of-replication.md#a-stand-in-that-the-chosen-file-never-listed) of a copy that the other file put on a node which is now down.
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.
@@ -39,7 +42,7 @@ Each breaks a promise as that is written, and has an ignored test. [Round 9](rev
 - In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
-- The highest rate within 25 ms is [lower](main-job.md#the-top) than at `7f03ef9`, and 600,000/s has not been seen to last. Its [merges](main-job.md#why-it-collapses-and-the-bad-seconds) are now [smaller and spread out](fewer-bytes.md), which has not been tried on a quiet disk. A host that steals much makes a light load wait for batches.
+- 600,000/s for 45 s has a p99 of [25.4 to 57 ms](../docs/performance.md#the-present-version), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.
 - [An aged ledger](aged-ledger.md) held 120,000/s within 25 ms only in a short run at half the size, and missed it on a busy disk. After a start its first seconds are slow, and we expect the same after a change of leader.
 - A transfer is written in [233 bytes](fewer-bytes.md) only while history has two levels, and without the log's zeros and part-filled pages. Packing costs the store about an eighth more CPU.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).
