@@ -24,7 +24,8 @@ Each breaks a promise as that is written, and has an ignored test. [Round 9](rev
 | Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
 
 ## Other things
-- One run of the audit at `2d8050d` ended early, in `sick-wrong-clock`: a node that was starved and 30 ms late did not fall sick and hand over within 8 s. The host had a load of about 70, so its peers may have been late too. No answer was wrong.
+- **The audit's run `aimed` fails,** twice out of two, at `2d8050d` and `751e426`. In `sick-wrong-clock` a starved node does not fall sick and hand over within 8 s, so that run's later episodes are not played. No answer was wrong.
+  Its turns took up to 600 ms, so it probably loses its leads by election first, which the episode does not allow for. The episode is unchanged.
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - Two checks are weaker than they were. `cluster/unary.rs` no longer sends its 300 calls at once, and the audit's `slow-masters` no longer asks that `status` shows every node serving. See [the store's review](reviews-of-the-store.md).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
