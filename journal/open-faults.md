@@ -25,7 +25,7 @@ Each breaks a promise as that is written, and has an ignored test. [Round 9](rev
 
 ## Other things
 - **The audit's run `aimed` fails,** twice out of two, at `2d8050d` and `751e426`. In `sick-wrong-clock` a starved node does not fall sick and hand over within 8 s, so that run's later episodes are not played. No answer was wrong.
-  Its turns took up to 600 ms, so it probably loses its leads by election first, which the episode does not allow for. The episode is unchanged.
+  Its turns took up to 600 ms, and the logs show no election and no handover meanwhile. So this looks like a real miss of `lane/health.rs`, whose cause is not known. The episode is unchanged.
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - Two checks are weaker than they were. `cluster/unary.rs` no longer sends its 300 calls at once, and the audit's `slow-masters` no longer asks that `status` shows every node serving. See [the store's review](reviews-of-the-store.md).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
