@@ -106,6 +106,13 @@ fn across_regions_it_costs_three_round_trips_at_most() {
     }
 }
 
+/// Its answers are 30 ms late, which is less than a round trip between regions, but its turns far more.
+#[test]
+fn a_starved_node_is_as_sick_as_its_worst_symptom() {
+    let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
+    assert!(has_moved_a_lead(&under_load(shape, peak(6.0), [sick(0, Crowded(5), 100)])));
+}
+
 /// These nodes reach most others through the grid.
 #[test]
 fn nor_is_it_a_relay() {

@@ -203,6 +203,8 @@ pub struct Health {
     ticks: Ticks,
     /// A bit for each window, with the newest lowest.
     excused: u32,
+    /// The same for the windows in which its peers were late too.
+    shared: u32,
     /// The lanes that it exchanges heartbeats with.
     fellows: Vec<Endpoint>,
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
@@ -343,6 +345,11 @@ impl Lane {
         let mut stalls = Stalls::default();
         let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
         links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
+        // Otherwise whoever was last to recover from a common overload would fall sick seconds
+        // later, when its peers have forgotten their stalls and it has not.
+        let is_shared = median(&|it| it.told.answers.into()) >= PEERS_LATE;
+        health.shared = health.shared << 1 | u32::from(is_shared);
+        let excused = excused | health.shared;
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
         let told =
@@ -401,7 +408,9 @@ impl Lane {
         // that doubles with a shorter period.
         let is_full = was_flat_out || health.vitals.load > health.load_when_late / 2;
         let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
-        let found = of_writes.or(of_answers).or(of_turns).or(of_load).or(lacks_room);
+        // A starved lane shows both. The worse must count, since it decides whether a lead goes abroad.
+        let of_delay = of_answers.into_iter().chain(of_turns).max_by_key(|it| it.by);
+        let found = of_writes.or(of_delay).or(of_load).or(lacks_room);
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }
