@@ -24,10 +24,14 @@ struct Stage {
 
 impl Stage {
     fn new() -> Result<Self, Violation> {
+        Self::from_seed(1)
+    }
+
+    fn from_seed(seed: u64) -> Result<Self, Violation> {
         let shape = Shape { regions: 3, nodes: NODES, groups: NODES.into(), ..Shape::default() };
-        let mut world = World::new(shape, 1, Options::default());
+        let mut world = World::new(shape, seed, Options::default());
         world.run_for(SECOND * 5)?;
-        let mut stage = Self { began: world.now(), world, rng: SmallRng::seed_from_u64(1) };
+        let mut stage = Self { began: world.now(), world, rng: SmallRng::seed_from_u64(seed) };
         let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 999, overdraft_limit: 0 };
         let sharding = stage.world.topology().sharding;
         for group in 0..sharding.groups {
@@ -169,19 +173,22 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
     Ok(())
 }
 
-/// A strong read waits for the slowest Prepare on its wallet, whoever owns it.
+/// A strong read waits for the slowest Prepare on its wallet, whoever owns it. One seed can pass by luck.
 #[test]
 fn a_few_starved_payers_do_not_block_the_merchants_reads() -> Result<(), Violation> {
-    let mut stage = Stage::new()?;
-    stage.starve(30..33, Span::from_micros(10), 8);
-    stage.offer(8)?;
+    for seed in 1..=3 {
+        let mut stage = Stage::from_seed(seed)?;
+        stage.starve(30..33, Span::from_micros(10), 8);
+        stage.offer(8)?;
 
-    let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
-    let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
-    let served = percent(reads, |call| is_served_within(call, SECOND * 2));
-    assert!(served >= 90, "{served}% were served");
-    stage.world.run_for(SECOND * 7)?;
-    stage.world.judge()
+        let is_read = |call: &&Call| matches!(call.request, Request::Balances { .. });
+        let reads = stage.sent_in(2..6).filter(is_read).filter(|call| names_merchant(call));
+        let served = percent(reads, |call| is_served_within(call, SECOND * 2));
+        assert!(served >= 90, "seed {seed}: {served}% were served");
+        stage.world.run_for(SECOND * 7)?;
+        stage.world.judge()?;
+    }
+    Ok(())
 }
 
 /// Its first answers are seconds late, but by the time that it leads again that is long over.

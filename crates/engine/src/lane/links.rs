@@ -119,6 +119,7 @@ impl Links {
 
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
+        let is_for_this_boot = header.knows_boot && self.has_sent(header.heard);
         let link = self.links.entry(from).or_default();
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
@@ -136,7 +137,7 @@ impl Links {
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
         link.trips.hear(self.lags.hear(&mut link.round_trips, header, now), header.vitals);
-        let current = header.from_boot == link.boot && header.to_boot == self.boot;
+        let current = header.from_boot == link.boot && is_for_this_boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {
             link.newest_sequence = header.sequence;
@@ -320,17 +321,15 @@ impl Links {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
                 self.streams.extend((link.streak == STREAM_FRAMES).then_some(to));
             }
-            let (from_boot, sequence) = (self.boot, self.sequence);
-            let (to_boot, echo) = (link.boot, link.round_trips.echo(now));
             let header = Header {
-                from_boot,
-                to_boot,
-                sequence,
+                from_boot: self.boot,
+                sequence: self.sequence,
                 heard: link.heard.1,
+                knows_boot: link.boot == link.heard.0,
                 time,
                 fitness,
                 vitals: link.trips.tell(vitals),
-                echo,
+                echo: link.round_trips.echo(now),
                 backlog_ms,
                 has_sequel: link.streak == STREAM_FRAMES,
             };
@@ -341,4 +340,35 @@ impl Links {
         }
         (frames, bytes)
     }
+}
+
+/// The header has no room for the receiver's boot, so the frame that it last heard stands for that.
+#[test]
+fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
+    let (peer, now) = (Endpoint { node: 0, lane: 0 }, Monotonic::ZERO);
+    let frame_of = |links: &mut Links| {
+        let mut effects = Vec::new();
+        links.send(peer, &Message::Alive);
+        links.flush(now, Time::default(), Fitness::Fit, Vitals::default(), &mut effects);
+        let [Effect::Send { frame, .. }] = &effects[..] else { panic!("one frame was filled") };
+        Header::split(frame).unwrap().0
+    };
+    let meet = |links: &mut Links, header: Header| {
+        links.receive(peer, &header, now);
+        links.welcomed(peer, &header, links.boot + links.links[&peer].adoptions);
+    };
+    let [mut sender, mut old, mut new] = [1, 2, 3].map(|it| Links::new(it << 40, timing::QUORUM));
+    meet(&mut sender, frame_of(&mut old));
+    meet(&mut old, frame_of(&mut sender));
+    meet(&mut new, frame_of(&mut sender));
+    let greeting = frame_of(&mut new);
+
+    let for_old = frame_of(&mut sender);
+    assert!(old.receive(peer, &for_old, now) && !new.receive(peer, &for_old, now));
+    sender.receive(peer, &greeting, now);
+    let in_doubt = frame_of(&mut sender);
+    assert!(!old.receive(peer, &in_doubt, now) && !new.receive(peer, &in_doubt, now));
+    meet(&mut sender, greeting);
+    let for_new = frame_of(&mut sender);
+    assert!(!old.receive(peer, &for_new, now) && new.receive(peer, &for_new, now));
 }

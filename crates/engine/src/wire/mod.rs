@@ -27,10 +27,12 @@ pub type Sequence = u64;
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Header {
     pub from_boot: BootId,
-    pub to_boot: BootId,
     pub sequence: Sequence,
     /// The receiver's newest frame that the sender had when it read its clock. Zero if it had none.
     pub heard: Sequence,
+    /// Whether the sender believes the boot that sent `heard`. Each boot numbers its frames from
+    /// a random start, so the two name the receiver's boot.
+    pub knows_boot: bool,
     pub time: Time,
     pub fitness: Fitness,
     pub vitals: Vitals,
@@ -116,7 +118,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 69;
+    pub const BYTES: usize = 62;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

@@ -83,7 +83,7 @@ impl Scene {
             backlog_ms: 0,
             has_sequel: false,
             from_boot: 1,
-            to_boot: 0,
+            knows_boot: false,
             sequence: 0,
             heard: 0,
             time: wire::Time::default(),
