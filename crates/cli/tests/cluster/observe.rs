@@ -117,3 +117,16 @@ fn the_console_shows_a_lying_master_and_a_dead_node() {
         ["1 master doubted", marked, "1 node not serving", "does not answer", "12 degraded"];
     once_it_shows(&wanted, || cluster.console());
 }
+
+#[test]
+fn systemd_never_gives_up_restarting_a_part() {
+    let files = std::path::Path::new(ALERTS).parent().unwrap().read_dir().unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    let units: Vec<_> = paths.filter(|path| path.extension() == Some("service".as_ref())).collect();
+    assert!(!units.is_empty());
+    for path in units {
+        let text = std::fs::read_to_string(&path).unwrap();
+        let (unit, _) = text.split_once("[Service]").unwrap();
+        assert!(unit.lines().any(|line| line == "StartLimitIntervalSec=0"), "{path:?}");
+    }
+}
