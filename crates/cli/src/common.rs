@@ -3,6 +3,7 @@
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use meridian_cluster::ClusterFile;
 use tracing_subscriber::EnvFilter;
@@ -43,6 +44,22 @@ impl Output {
     }
 }
 
+/// A time to wait, such as `10s`.
+pub fn duration(text: &str) -> anyhow::Result<Duration> {
+    within_reach(humantime::parse_duration(text)?)
+}
+
+/// The same, as a number of seconds.
+pub fn seconds(text: &str) -> anyhow::Result<Duration> {
+    within_reach(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// Clocks count nanoseconds in 64 bits, and a deadline must fit them.
+fn within_reach(time: Duration) -> anyhow::Result<Duration> {
+    anyhow::ensure!(time.as_secs() <= 100 * 31_557_600, "it is longer than 100 years");
+    Ok(time)
+}
+
 /// An error in how the command was called that the parser could not see. It exits with 2.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -57,11 +74,19 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     ExitCode::from(if error.chain().any(misuse) { 2 } else { 1 })
 }
 
+/// These log what callers send, a line for each fault, so any stranger could fill the disk. They are
+/// heard only if `MERIDIAN_LOG` names them.
+const QUIET_LIBRARIES: &str = "h2=off,hyper=off,rustls=off,tonic=off,axum=off";
+
 /// Logs go to stderr. `MERIDIAN_LOG` filters them, and `MERIDIAN_LOG_FORMAT=json` makes each line
 /// a JSON object.
 pub fn start_logging() {
-    let filter = EnvFilter::try_from_env("MERIDIAN_LOG")
-        .unwrap_or_else(|_| EnvFilter::new("warn,meridian=info"));
+    let filter = |wanted: &str| EnvFilter::try_new(format!("{QUIET_LIBRARIES},{wanted}")).ok();
+    let filter = std::env::var("MERIDIAN_LOG")
+        .ok()
+        .and_then(|wanted| filter(&wanted))
+        .or_else(|| filter("warn,meridian=info"))
+        .expect("the default is a filter");
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| meridian_node::LogOutput);
     // A full disk must not turn a lost log line into a panic.

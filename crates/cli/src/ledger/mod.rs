@@ -65,7 +65,7 @@ struct Session {
     #[arg(long)]
     region: Option<u16>,
     /// How long to keep trying.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = crate::common::duration)]
     timeout: Duration,
     #[command(flatten)]
     output: Output,

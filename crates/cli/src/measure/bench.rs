@@ -10,7 +10,7 @@ use meridian_bench::{
 };
 use meridian_history::{Part, Trace};
 
-use crate::common::{ClusterArg, Output, Usage};
+use crate::common::{ClusterArg, Output, Usage, seconds};
 
 const EXTRAS: &str = "Additions to a workload (times are seconds from the start of the load)";
 const PARTS: &str = "Several processes";
@@ -90,10 +90,6 @@ pub struct Args {
     /// Open the wallets and stop.
     #[arg(long, help_heading = PARTS)]
     open_only: bool,
-}
-
-fn seconds(text: &str) -> anyhow::Result<Duration> {
-    Ok(Duration::try_from_secs_f64(text.parse()?)?)
 }
 
 impl Args {

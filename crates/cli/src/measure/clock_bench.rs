@@ -14,7 +14,7 @@ use crate::common::{Output, Usage};
 #[derive(clap::Args)]
 pub struct Args {
     /// Clock clients, each with its own socket and drifting oscillator.
-    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 1_000, value_parser = value_parser!(u32).range(1..=1_000_000))]
     clients: u32,
     /// How long to measure, after a second of warm-up.
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u32).range(1..))]

@@ -37,7 +37,7 @@ pub struct Args {
     #[arg(long, requires = "cluster", value_parser = clap::value_parser!(u16).range(3..=10_000))]
     nodes: Option<u16>,
     /// Its Raft groups [default: 2,000 with --large, and with --load as `up` would].
-    #[arg(long, requires = "cluster", value_parser = clap::value_parser!(u32).range(3..))]
+    #[arg(long, requires = "cluster", value_parser = clap::value_parser!(u32).range(3..=1 << 16))]
     groups: Option<u32>,
     /// Its transfers a second.
     #[arg(long, default_value_t = 120_000, requires = "cluster")]

@@ -9,7 +9,7 @@ use meridian_history::Trace;
 use meridian_sim::{Costs, Cut, Fault, Hardware, LoadRun, Loss, Shape};
 use meridian_time::Span;
 
-use crate::common::{Output, Usage};
+use crate::common::{Output, Usage, seconds};
 
 #[derive(clap::Args)]
 #[group(id = "simulated_load", multiple = true, requires = "load")]
@@ -50,8 +50,8 @@ pub struct Args {
     #[arg(long, default_value_t = 2.0)]
     seconds: f64,
     /// Seconds of load before the measured ones.
-    #[arg(long, default_value_t = 1.0)]
-    warmup: f64,
+    #[arg(long, value_parser = seconds, default_value = "1")]
+    warmup: Duration,
     /// Multiply the rate for a while.
     #[arg(long, value_name = "AT,SECONDS,FACTOR")]
     surge: Option<Surge>,
@@ -65,8 +65,8 @@ pub struct Args {
     #[arg(long)]
     region: Option<u16>,
     /// Seconds for which a request is retried before it counts as missed.
-    #[arg(long, default_value_t = 10.0)]
-    deadline: f64,
+    #[arg(long, value_parser = seconds, default_value = "10")]
+    deadline: Duration,
     /// The first client's work takes so many percent of the usual time.
     #[arg(long, value_name = "PERCENT", default_value_t = 100)]
     slow_client: u32,
@@ -170,11 +170,8 @@ impl Args {
         if let Some(problem) = load.problem(self.regions.into()) {
             return Err(Usage(problem).into());
         }
-        let warmup = Duration::try_from_secs_f64(self.warmup)?;
-        let (deadline, Self { senders, region, .. }) =
-            (Duration::try_from_secs_f64(self.deadline)?, &self);
-        let config =
-            Config { warmup, deadline, senders: *senders, region: *region, ..Config::new(load) };
+        let Self { warmup, deadline, senders, region, .. } = self;
+        let config = Config { warmup, deadline, senders, region, ..Config::new(load) };
         let mut run = LoadRun::new(self.shape(&size)?, config, seed);
         run.slow_client = self.slow_client.into();
         run.hiccups = self.hiccup.clone();

@@ -95,3 +95,16 @@ fn a_faulty_cluster_file_stops_a_new_process_but_not_a_running_one() {
     cluster.pay(1, &[(1, -1), (2, 1)]);
     assert_eq!(cluster.fleet.missing(), [""; 0]);
 }
+
+#[test]
+fn a_number_too_large_to_act_on_is_bad_usage() {
+    for line in [
+        "now --cluster none --timeout 500000000000y",
+        "bench --cluster none --trace none --deadline 1e19",
+        "sim --load uniform --deadline 1e19",
+        "sim --large --groups 4294967295",
+        "clock-bench --clients 4294967295",
+    ] {
+        crate::harness::meridian(line).fails(2, "invalid value");
+    }
+}

@@ -23,7 +23,7 @@ pub fn relays(regions: &[Option<u16>], me: NodeId, direct_peers_max: usize) -> V
         places[usize::from(node)] = Some((region, members[region].len()));
         members[region].push(node);
     }
-    let is_large = places.iter().flatten().count() > direct_peers_max + 1;
+    let is_large = places.iter().flatten().count() > direct_peers_max.saturating_add(1);
     let Some((home, mine)) = places[usize::from(me)].filter(|_| is_large) else {
         return vec![[None; 2]; regions.len()];
     };
