@@ -137,6 +137,22 @@ impl pb::Batch {
         legs + self.reads.as_ref().map_or(0, |columns| columns.wallets.len())
     }
 
+    /// About the memory that its columns take, whether or not they agree.
+    pub fn bytes(&self) -> usize {
+        let transfers = self.transfers.as_ref().map_or(0, |it| {
+            let words = [&it.tags, &it.id_high, &it.id_low, &it.owners, &it.wallets];
+            let texts = it.currencies.iter().chain(&it.references);
+            8 * (words.map(Vec::len).iter().sum::<usize>() + it.changes.len())
+                + 4 * (it.leg_counts.len() + it.millis_left.len())
+                + texts.map(|text| size_of::<String>() + text.len()).sum::<usize>()
+        });
+        let reads = self.reads.as_ref().map_or(0, |it| {
+            8 * (it.tags.len() + it.wallets.len() + it.at_nanos.len())
+                + 4 * (it.wallet_counts.len() + it.at_kinds.len() + it.millis_left.len())
+        });
+        transfers + reads
+    }
+
     /// Whether it takes the right to transfer.
     pub fn has_transfers(&self) -> bool {
         self.transfers.as_ref().is_some_and(|columns| !columns.tags.is_empty())

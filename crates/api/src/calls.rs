@@ -189,15 +189,20 @@ impl pb::BalancesReply {
 }
 
 impl pb::OpenWalletsRequest {
+    /// How many wallets it names, with repeats. A range that ends before it starts names none.
+    pub fn count(&self) -> u128 {
+        let lengths = self.ranges.iter().filter_map(|range| range.last.checked_sub(range.first));
+        self.wallets.len() as u128 + lengths.map(|less_one| u128::from(less_one) + 1).sum::<u128>()
+    }
+
     /// The checked terms, and every wallet named: sorted, once each, and not too many.
     pub fn into_wallets(self) -> Result<(Terms, Vec<WalletId>), BadRequest> {
+        let count = self.count();
         let Self { currency, opening_balance, overdraft_limit, ranges, mut wallets, .. } = self;
         let terms = Terms { currency: currency.parse()?, opening_balance, overdraft_limit };
         terms.check()?;
-        let mut count = wallets.len() as u128;
-        for range in &ranges {
-            let length = range.last.checked_sub(range.first);
-            count += u128::from(length.ok_or(Malformed("a range ends before it starts"))?) + 1;
+        if ranges.iter().any(|range| range.last < range.first) {
+            return Err(Malformed("a range ends before it starts").into());
         }
         if count > OPEN_WALLETS_PER_CALL_MAX as u128 {
             return Err(Invalid::Oversized.into());

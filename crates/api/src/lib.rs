@@ -6,6 +6,7 @@
 
 mod batch;
 mod calls;
+mod codec;
 mod failure;
 mod health;
 mod long;

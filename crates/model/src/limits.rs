@@ -110,6 +110,14 @@ pub const STRANGER_BYTES: usize = 32 * KIB;
 pub const STRANGER_READ_BYTES: usize = 4 * KIB;
 /// Calls without a valid token, on one connection.
 pub const STRANGER_CALLS: u32 = 64;
+/// The header fields of those calls. One byte on the wire can stand for a field, which counts for
+/// at least 32 once it is decoded.
+pub const STRANGER_FIELDS: usize = STRANGER_BYTES / 32;
+/// A stranger is *costly* once it has sent more than a handshake and a first call commonly take, or
+/// has had a call fail. It may then keep twice the memory of an ordinary connection.
+pub const PLAIN_STRANGER_BYTES: usize = 4 * KIB;
+pub const PLAIN_STRANGER_FRAMES: usize = 16;
+pub const COSTLY_STRANGERS: usize = 1_024;
 /// A stranger that has used up its bytes or calls gets this long to hear why they were denied.
 pub const STRANGER_GRACE: Duration = Duration::from_secs(1);
 const _: () = assert!(API_CONNECTIONS - 3 * API_CONNECTIONS / RESERVED_SHARE >= 10_000);
@@ -137,8 +145,10 @@ impl Ports {
 
 // Memory: messages on their way in, requests that wait, and answers that have not been read.
 
-/// Beyond this a connection's new calls and messages are refused.
+/// Beyond this a connection is closed.
 pub const CONNECTION_BYTES: usize = 128 * MIB;
+/// Beyond this its new calls and messages are refused, which leaves room for what is on its way.
+pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - WINDOW_BYTES;
 /// Beyond this the token's connection that has held the most for the longest is closed.
 pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
@@ -147,7 +157,7 @@ pub const CALL_BYTES: usize = 20 * KIB;
 /// The same for an ordinary transfer or read that needs neither: its stream, request and answer.
 pub const SHORT_CALL_BYTES: usize = 4 * KIB;
 /// Enough for a stream at full rate across an ocean. It is also the most that one connection can
-/// leave unread in HTTP/2.
+/// send ahead of what its calls have read.
 pub const WINDOW_BYTES: usize = 16 * MIB;
 /// A connection keeps a buffer as large as the largest frame that it was sent.
 pub const FRAME_BYTES: usize = 64 * KIB;
@@ -156,7 +166,7 @@ pub const UNANSWERED_ITEMS: usize = 1 << 18;
 pub const ITEM_BYTES: usize = 160;
 /// From a message's first byte to its last. The largest takes this long at 2.3 Mbit/s.
 pub const MESSAGE_TIME: Duration = Duration::from_secs(15);
-const _: () = assert!(CALLS_PER_CONNECTION as usize * CALL_BYTES + WINDOW_BYTES < CONNECTION_BYTES);
+const _: () = assert!(CALLS_PER_CONNECTION as usize * CALL_BYTES + WINDOW_BYTES < ADMITTED_BYTES);
 const _: () = assert!(2 * UNANSWERED_ITEMS * ITEM_BYTES + 2 * WINDOW_BYTES < CONNECTION_BYTES);
 const _: () = assert!(4 * CONNECTION_BYTES <= TOKEN_BYTES);
 const _: () = assert!(API_CONNECTIONS * CALL_BYTES < TOKEN_BYTES);

@@ -114,3 +114,52 @@ fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() 
     eventually("the memory is given back", || charged(&cluster) < CALLS * SHORT_CALL_BYTES / 4);
     assert_eq!(cluster.balances(&[2]), [1_000 + CALLS as i64]);
 }
+
+/// Sends a payment in one piece with its headers, or after them and a wait. Returns whether it was
+/// answered with a message, as every outcome is.
+fn pay_by_hand(cluster: &Cluster, id: u128, header: Vec<u8>, wait: Option<Duration>) -> bool {
+    use crate::raw::{
+        DATA, END_HEADERS, END_STREAM, EXCHANGE, HEADERS, Raw, TRANSFER, frame, head,
+    };
+    let mut raw = Raw::connect(cluster, 65_535);
+    // A connection's first call never takes the short way.
+    raw.begin(1, &head(cluster, Role::Payer, EXCHANGE)).and_then(|()| raw.settle()).unwrap();
+    let head = [head(cluster, Role::Payer, TRANSFER), header].concat();
+    let mut unsent = frame(HEADERS, END_HEADERS, 3, &head);
+    if let Some(wait) = wait {
+        raw.send(&std::mem::take(&mut unsent)).and_then(|()| raw.settle()).unwrap();
+        std::thread::sleep(wait);
+    }
+    raw.send(&[unsent, frame(DATA, END_STREAM, 3, &payment(id, 2, 1))].concat()).unwrap();
+    if !raw.ended.contains(&3) {
+        raw.wait_for(|it| (it.kind, it.stream) == (HEADERS, 3) && it.flags & END_STREAM != 0)
+            .unwrap();
+    }
+    raw.answered.contains(&3)
+}
+
+#[test]
+fn a_deadline_runs_from_the_headers_however_late_the_message_comes() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let pay = |id, timeout| {
+        let wait = Duration::from_millis(600);
+        pay_by_hand(&cluster, id, crate::raw::header("grpc-timeout", timeout), Some(wait))
+    };
+    assert!(!pay(1, "500m"));
+    eventually("one that has time left is paid", || pay(2, "1H"));
+    assert_eq!(cluster.balances(&[1, 2]), [9, 11]);
+}
+
+#[test]
+fn an_encoding_that_the_node_lacks_is_refused_on_both_ways() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    for (id, wait) in [(1, None), (2, Some(Duration::ZERO))] {
+        let pay =
+            |id, name| pay_by_hand(&cluster, id, crate::raw::header("grpc-encoding", name), wait);
+        assert!(!pay(10 + id, "gzip"));
+        eventually("one that is not encoded is paid", || pay(id, "identity"));
+    }
+    assert_eq!(cluster.balances(&[1, 2]), [8, 12]);
+}

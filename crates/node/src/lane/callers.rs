@@ -88,9 +88,9 @@ impl Submission {
         Self { share: Some(share), ..self }
     }
 
-    /// About the memory that reads of this weight take.
+    /// About the memory that it takes. A unit of weight is four legs or four wallets.
     pub fn bytes(&self) -> usize {
-        size_of::<Request>() * self.requests.len() + 32 * self.weight
+        (size_of::<Request>() + 12) * self.requests.capacity() + 64 * self.weight
     }
 
     pub fn requests(&self) -> usize {
@@ -202,6 +202,10 @@ impl Callers {
         for slot in self.answered.drain(..) {
             let stream = &mut self.streams[slot];
             stream.unanswered -= stream.replies.len();
+            // They may wait long for a caller that does not read, and it is charged by their number.
+            if 2 * stream.replies.len() < stream.replies.capacity() {
+                stream.replies.shrink_to_fit();
+            }
             let _ = stream.outlet.replies.send(std::mem::take(&mut stream.replies));
             if stream.unanswered == 0 {
                 self.stream_slots.remove(&self.streams.remove(slot).outlet.id);

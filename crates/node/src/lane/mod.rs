@@ -157,14 +157,9 @@ impl Lanes {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.ask_within(request, 0).await
-    }
-
-    /// `millis_left` is zero for a request with no deadline.
-    pub async fn ask_within(&self, request: Request, millis_left: u32) -> Reply {
         let lane = self.of_request(&request);
         let (submission, reply) = Submission::one(request);
-        self.submit(lane, submission.within(vec![millis_left]));
+        self.submit(lane, submission);
         reply.await.expect("a lane answers every request")
     }
 

@@ -30,7 +30,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 const TLS_HANDSHAKE: u8 = 0x16;
 const TEXT: &str = "text/plain; charset=utf-8";
 
-type Response = hyper::Response<Full<Bytes>>;
+type Response = hyper::Response<Bytes>;
 
 struct Site {
     node: Arc<Node>,
@@ -63,23 +63,25 @@ pub async fn listen(node: Arc<Node>, listener: TcpListener, tls: Option<Arc<Serv
 }
 
 impl Site {
-    async fn serve(&self, mut socket: Socket, place: &Place) -> anyhow::Result<()> {
+    async fn serve(&self, mut socket: Socket, place: &Arc<Place>) -> anyhow::Result<()> {
         let first = socket.first_byte().await?;
         let tls = self.tls.clone().filter(|_| first == TLS_HANDSHAKE);
         let exposed = exposes_token(self.tls.is_some(), tls.is_some(), place.address);
         let connection = TokioIo::new(port::secure(socket, tls).await?);
         let service = hyper::service::service_fn(|request| async move {
-            Ok::<_, Infallible>(match exposed {
+            let response = match exposed {
                 true => respond(StatusCode::FORBIDDEN, TEXT, "use https:// from another host\n"),
                 false => self.answer(request, place).await,
-            })
+            };
+            let charged = |page: Bytes| Full::new(place.charge(page.len()).until_sent(page));
+            Ok::<_, Infallible>(response.map(charged))
         });
         let mut http = hyper::server::conn::http1::Builder::new();
         http.timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
         Ok(http.serve_connection(connection, service).await?)
     }
 
-    async fn answer(&self, request: Request<Incoming>, place: &Place) -> Response {
+    async fn answer(&self, request: Request<Incoming>, place: &Arc<Place>) -> Response {
         let token = request.headers().get(header::AUTHORIZATION).and_then(token_of);
         let role = self.node.access.role_of(token.as_deref());
         if let Err(why) = role.map(|role| place.identify(role)) {
@@ -91,7 +93,6 @@ impl Site {
                 .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
             return response;
         }
-        place.account(|usage| usage.call_is_drained());
         if request.method() != Method::GET {
             return respond(StatusCode::METHOD_NOT_ALLOWED, TEXT, "this port is read-only\n");
         }
@@ -138,7 +139,7 @@ fn respond(status: StatusCode, content_type: &'static str, body: impl Into<Bytes
         .header(header::CACHE_CONTROL, "no-store")
         .header(header::X_CONTENT_TYPE_OPTIONS, "nosniff")
         .header(header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'")
-        .body(Full::new(body.into()))
+        .body(body.into())
         .expect("the headers are constants")
 }
 

@@ -4,19 +4,23 @@
 //! the thread that accepts them, which carries no payments, and get little time and few bytes.
 //! After that a connection may move to another thread, and its memory counts against its token.
 //!
-//! The numbers are in [`meridian_model::limits`], and the rules in [`places`] and [`usage`].
+//! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`] and [`usage`].
 
 mod places;
 mod refusals;
 mod socket;
+mod turns;
 mod usage;
 
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit};
 use parking_lot::Mutex;
@@ -27,6 +31,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use places::{Key, Places};
 pub use refusals::Refusals;
 pub use socket::{Connection, Socket, adopt, buffered, secure};
+use turns::Turns;
 use usage::Usage;
 
 pub struct Ports {
@@ -48,6 +53,9 @@ impl Ports {
 pub struct Port {
     pub name: &'static str,
     places: Mutex<Places<Arc<Place>>>,
+    /// The strangers that are costly have one of these places too.
+    costly: Mutex<Places<Arc<Place>>>,
+    turns: Turns,
     descriptors: Arc<Semaphore>,
     /// Indexed by role.
     token_bytes: [AtomicUsize; Role::ALL.len()],
@@ -61,6 +69,7 @@ pub struct Place {
     key: Key,
     pub address: SocketAddr,
     is_stranger: AtomicBool,
+    is_costly: AtomicBool,
     calls_denied: AtomicU32,
     /// Of the first token that it showed.
     role: OnceLock<Role>,
@@ -93,6 +102,8 @@ impl Port {
         Arc::new(Self {
             name,
             places: Mutex::new(Places::new(places)),
+            costly: Mutex::new(Places::new(limits::COSTLY_STRANGERS)),
+            turns: Turns::default(),
             descriptors: Arc::new(Semaphore::new(places + limits::CLOSING_CONNECTIONS)),
             token_bytes: Default::default(),
             refusals,
@@ -116,6 +127,7 @@ impl Port {
                 key: Key::new(address.ip(), serial),
                 address,
                 is_stranger: true.into(),
+                is_costly: false.into(),
                 calls_denied: 0.into(),
                 role: OnceLock::new(),
                 home: OnceLock::new(),
@@ -129,7 +141,8 @@ impl Port {
             displaced.inspect(|stranger| stranger.close(Limit::Strangers));
             let socket = Socket::new(stream, place.clone());
             let _descriptor = descriptor.expect("the semaphore is never closed");
-            tokio::spawn(serve(socket, Accepted { place, _descriptor }));
+            let work = Box::pin(serve(socket, Accepted { place: place.clone(), _descriptor }));
+            tokio::spawn(place.in_turns(work));
         }
     }
 
@@ -179,10 +192,46 @@ async fn accept(listener: &TcpListener) -> (tokio::net::TcpStream, SocketAddr) {
 }
 
 impl Place {
+    /// While it is a stranger, it waits for a turn whenever `work` can go on. One that must close
+    /// does not, since a newcomer may be waiting for its descriptor.
+    async fn in_turns(self: Arc<Self>, mut work: impl Future<Output = ()> + Unpin) {
+        while futures_util::poll!(&mut work).is_pending() {
+            futures_util::pending!();
+            let is_costly = self.is_costly.load(Relaxed);
+            let mut turn = pin!(self.port.turns.wait(self.key.address(), is_costly));
+            std::future::poll_fn(|context| match self.is_stranger() && self.is_open() {
+                true => turn.as_mut().poll(context),
+                false => Poll::Ready(()),
+            })
+            .await;
+        }
+    }
+
+    pub fn is_stranger(&self) -> bool {
+        self.is_stranger.load(Relaxed)
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.closed_for.get().is_none()
+    }
+
+    /// It has done more than it takes to show a token. Only so many strangers may stay who have.
+    pub fn note_costly(self: &Arc<Self>) {
+        if self.is_stranger() && !self.is_costly.swap(true, Relaxed) {
+            let displaced = self.port.costly.lock().arrive(self.key, self.clone());
+            displaced.inspect(|stranger| stranger.close(Limit::Strangers));
+        }
+    }
+
+    /// A stranger has used up what it may send, and is read no more.
+    pub fn note_spent(&self) {
+        self.spent.notify_one();
+    }
+
     /// A call has come with a valid token.
     pub fn identify(&self, role: Role) {
         if self.role.set(role).is_ok() {
-            self.is_stranger.store(false, Relaxed);
+            self.trust();
             let used_at = |place: &Arc<Place>| place.used_at.load(Relaxed);
             let displaced = self.port.places.lock().identify(self.key, role, used_at);
             displaced.inspect(|idlest| idlest.close(Limit::Connections));
@@ -191,13 +240,16 @@ impl Place {
     }
 
     /// A call has come without one.
-    pub fn deny(&self) {
+    pub fn deny(self: &Arc<Self>) {
+        self.note_costly();
         self.calls_denied.fetch_add(1, Relaxed);
     }
 
-    /// It is another node of the cluster, and no limit applies to it any more.
+    /// It is no stranger any more. Unless it has shown a token it is another node of the cluster,
+    /// to which no limit applies.
     pub fn trust(&self) {
         self.is_stranger.store(false, Relaxed);
+        self.port.costly.lock().leave(self.key);
     }
 
     pub fn note_use(&self) {
@@ -226,11 +278,11 @@ impl Place {
             if spent.is_ok() {
                 tokio::time::sleep(limits::STRANGER_GRACE).await;
             }
-            if self.is_stranger.load(Relaxed) {
+            if self.is_stranger() {
                 self.close(if spent.is_ok() { Limit::StrangerBytes } else { Limit::StrangerTime });
             }
         };
-        let mut closing = std::pin::pin!(self.closing.notified());
+        let mut closing = pin!(self.closing.notified());
         tokio::select! {
             () = &mut closing => {}
             () = outstayed => closing.await,
@@ -248,6 +300,7 @@ impl Place {
 
     fn leave(&self) {
         self.port.places.lock().leave(self.key);
+        self.port.costly.lock().leave(self.key);
         if let (Some(usage), Some(&role)) = (self.usage.lock().take(), self.role.get()) {
             self.port.token_bytes[role as usize].fetch_sub(usage.bytes(), Relaxed);
         }
@@ -259,21 +312,26 @@ impl Place {
 
     /// Whether it may be given so much more memory.
     pub fn has_room_for(&self, bytes: usize) -> bool {
-        self.bytes() + bytes <= limits::CONNECTION_BYTES
+        self.usage.lock().as_ref().is_some_and(|it| it.bytes() + bytes <= limits::ADMITTED_BYTES)
     }
 
-    /// Changes what it is known to use. If its token then uses too much, some connection is closed.
+    /// Changes what it is known to use. If it then uses too much it is closed, and if its token
+    /// does, some connection is.
     pub fn account(&self, change: impl FnOnce(&mut Usage)) {
         let Some(&role) = self.role.get() else { return };
         let mut guard = self.usage.lock();
         let Some(usage) = &mut *guard else { return };
         let before = usage.bytes();
         change(usage);
-        let growth = usage.bytes().wrapping_sub(before);
-        if growth != 0 {
+        usage.note_slots();
+        let after = usage.bytes();
+        if after != before {
+            let growth = after.wrapping_sub(before);
             let total = self.port.token_bytes[role as usize].fetch_add(growth, Relaxed);
             drop(guard);
-            if growth.cast_signed() > 0 && total + growth > limits::TOKEN_BYTES {
+            if after > limits::CONNECTION_BYTES {
+                self.close(Limit::ConnectionMemory);
+            } else if after > before && total + growth > limits::TOKEN_BYTES {
                 self.port.free_memory_of(role);
             }
         }
@@ -303,10 +361,31 @@ impl Charge {
             self.place.account(|usage| usage.charged = usage.charged + bytes - before);
         }
     }
+
+    /// Makes a piece of an answer, which keeps this until it is dropped. That happens when it has
+    /// been sent, which may be long after its call has ended.
+    pub fn until_sent(self, bytes: impl AsRef<[u8]> + Send + 'static) -> Bytes {
+        self.place.account(|usage| usage.pieces += 1);
+        Bytes::from_owner(Piece(bytes, self))
+    }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
         self.set(0);
+    }
+}
+
+struct Piece<B>(B, Charge);
+
+impl<B: AsRef<[u8]>> AsRef<[u8]> for Piece<B> {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_ref()
+    }
+}
+
+impl<B> Drop for Piece<B> {
+    fn drop(&mut self) {
+        self.1.place.account(|usage| usage.pieces -= 1);
     }
 }

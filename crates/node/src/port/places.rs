@@ -27,6 +27,10 @@ impl Key {
             v4 => Self(v4, serial),
         }
     }
+
+    pub fn address(self) -> IpAddr {
+        self.0
+    }
 }
 
 pub struct Places<T> {

@@ -1,18 +1,23 @@
 //! An accepted socket, which keeps a stranger to its limits and tells its place what passes.
 
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
-use meridian_model::limits::{STRANGER_BYTES, STRANGER_CALLS, STRANGER_READ_BYTES};
+use bytes::{Buf, BytesMut};
+use meridian_model::limits::{
+    PLAIN_STRANGER_BYTES, STRANGER_BYTES, STRANGER_CALLS, STRANGER_READ_BYTES,
+};
 use rustls::ServerConfig;
-use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 
-use super::Place;
+use super::{Charge, Place};
+
+const BUFFER_BYTES: usize = 64 << 10;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
@@ -22,14 +27,14 @@ pub type Connection = Box<dyn Duplex>;
 
 /// TLS reads 4 KiB at a time, which on a bare socket would be a system call each.
 pub fn buffered<S: AsyncRead>(socket: S) -> BufReader<S> {
-    BufReader::with_capacity(64 << 10, socket)
+    BufReader::with_capacity(BUFFER_BYTES, socket)
 }
 
 /// The server's side of a client's connection.
 pub async fn secure(mut socket: Socket, tls: Option<Arc<ServerConfig>>) -> io::Result<Connection> {
     let Some(tls) = tls else { return Ok(Box::new(socket)) };
     socket.first_byte().await?;
-    Ok(Box::new(TlsAcceptor::from(tls).accept(buffered(socket)).await?))
+    Ok(Box::new(TlsAcceptor::from(tls).accept(socket).await?))
 }
 
 /// Must be called within the runtime that is to accept.
@@ -47,6 +52,8 @@ pub struct Socket {
     read_as_stranger: usize,
     /// A stranger's last read was a full one, so the others are due a turn.
     must_yield: bool,
+    /// What has been read ahead. Only a known caller has this, and only while it has much to say.
+    ahead: Option<(BytesMut, Charge)>,
 }
 
 impl Socket {
@@ -60,6 +67,7 @@ impl Socket {
             is_blocked: false,
             read_as_stranger: 0,
             must_yield: false,
+            ahead: None,
         }
     }
 
@@ -91,7 +99,7 @@ impl Socket {
         if self.read_as_stranger >= STRANGER_BYTES
             || self.place.calls_denied.load(Relaxed) >= STRANGER_CALLS
         {
-            self.place.spent.notify_one();
+            self.place.note_spent();
             return Poll::Pending;
         }
         let mut bytes = [0; STRANGER_READ_BYTES];
@@ -100,6 +108,29 @@ impl Socket {
         out.put_slice(piece.filled());
         self.read_as_stranger += piece.filled().len();
         self.must_yield = piece.remaining() == 0;
+        if self.read_as_stranger > PLAIN_STRANGER_BYTES {
+            self.place.note_costly();
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn read_known(&mut self, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        let Some((mut ahead, charge)) = self.ahead.take() else {
+            let is_small = out.remaining() < BUFFER_BYTES;
+            ready!(self.stream()?.poll_read(context, out))?;
+            if is_small && out.remaining() == 0 {
+                self.ahead = Some((BytesMut::new(), self.place.charge(BUFFER_BYTES)));
+            }
+            return Poll::Ready(Ok(()));
+        };
+        if ahead.is_empty() {
+            ahead.reserve(BUFFER_BYTES);
+            ready!(pin!(self.stream()?.read_buf(&mut ahead)).poll(context))?;
+        }
+        let length = ahead.len().min(out.remaining());
+        out.put_slice(&ahead[..length]);
+        ahead.advance(length);
+        self.ahead = Some((ahead, charge));
         Poll::Ready(Ok(()))
     }
 }
@@ -110,13 +141,10 @@ impl AsyncRead for Socket {
         context: &mut Context,
         out: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        if self.place.is_stranger.load(Relaxed) {
-            return self.read_stranger(context, out);
+        match self.place.is_stranger() {
+            true => self.read_stranger(context, out),
+            false => self.read_known(context, out),
         }
-        let before = out.filled().len();
-        ready!(self.stream()?.poll_read(context, out))?;
-        self.place.account(|usage| usage.received(out.filled().len() - before));
-        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,58 +1,60 @@
 //! The memory that one connection makes the node keep. It is free of I/O.
 //!
-//! Calls are charged for what they allocate. What HTTP/2 keeps for them cannot be seen, so it is
-//! bounded from outside: by the bytes that have left the socket and not yet reached a call.
+//! Calls are charged for what they allocate. HTTP/2 does not say what it keeps, so that is worked
+//! out from the counts of its streams and frames. Its tables and buffers never shrink, so they are
+//! charged at the most that they have held.
 
-use meridian_model::limits::{FRAME_BYTES, WINDOW_BYTES};
-
-/// About what HTTP/2 keeps for an answer that it cannot send.
-const UNSENT_CALL_BYTES: usize = 1 << 10;
+/// An entry in one of HTTP/2's tables: a stream, or a frame on its way in or out.
+const SLOT_BYTES: usize = 320;
+/// The headers and trailers of an answer, which stay with their stream until they are sent.
+const STREAM_BYTES: usize = 1 << 10;
+/// What TLS and HTTP/2 have encoded for a caller that does not read.
+const BLOCKED_BYTES: usize = 96 << 10;
+/// Buffers and tables up to this size are part of what every connection costs.
+const ORDINARY_BYTES: usize = 28 << 10;
 
 #[derive(Default)]
 pub struct Usage {
     pub charged: usize,
-    unread: usize,
-    /// The connection's buffers grow with this, and never shrink.
-    most_unread: usize,
-    /// Streams that take no more messages until the caller has read their answers.
-    pub stalled_streams: usize,
+    /// Pieces of answers that HTTP/2 has not sent.
+    pub pieces: usize,
     /// The caller does not read its socket.
     pub is_blocked: bool,
+    /// All that HTTP/2 remembers, which includes those that it has reset or refused.
+    pub streams: usize,
+    /// What HTTP/2 keeps in order to read.
+    pub buffers: usize,
+    most_received_frames: usize,
+    most_slots: usize,
 }
 
 impl Usage {
     pub fn bytes(&self) -> usize {
-        self.charged + self.unread + 3 * self.most_unread.min(FRAME_BYTES)
+        let lasting = self.buffers + SLOT_BYTES * (self.most_slots + self.most_received_frames);
+        self.charged
+            + STREAM_BYTES * self.streams
+            + BLOCKED_BYTES * usize::from(self.is_blocked)
+            + lasting.saturating_sub(ORDINARY_BYTES)
     }
 
-    pub fn received(&mut self, bytes: usize) {
-        self.unread = (self.unread + bytes).min(WINDOW_BYTES);
-        self.most_unread = self.most_unread.max(self.unread);
+    /// HTTP/2 held so many at once, before they were taken from it.
+    pub fn received(&mut self, frames: usize) {
+        self.most_received_frames = self.most_received_frames.max(frames);
     }
 
-    pub fn call_began(&mut self) {
-        self.received(if self.is_blocked { UNSENT_CALL_BYTES } else { 0 });
-    }
-
-    pub fn reached_a_call(&mut self, bytes: usize) {
-        self.unread = self.unread.saturating_sub(bytes);
-    }
-
-    /// A call has taken all that came for it. If all the others do so too, the rest was framing.
-    pub fn call_is_drained(&mut self) {
-        if self.stalled_streams == 0 && !self.is_blocked {
-            self.unread = 0;
-        }
+    /// After every change. A stream's trailers may wait behind its pieces, and if the socket is
+    /// full, so do its headers and a reset.
+    pub(super) fn note_slots(&mut self) {
+        let slots = self.pieces + self.streams * if self.is_blocked { 4 } else { 2 };
+        self.most_slots = self.most_slots.max(slots);
     }
 }
 
 #[test]
-fn bytes_behind_a_stalled_stream_count_until_it_moves() {
-    let mut usage = Usage { stalled_streams: 1, ..Usage::default() };
-    usage.received(5 << 20);
-    usage.call_is_drained();
-    assert!(usage.bytes() > 5 << 20);
-    usage.stalled_streams = 0;
-    usage.call_is_drained();
-    assert_eq!(usage.bytes(), 3 * FRAME_BYTES);
+fn tables_stay_charged_after_they_have_emptied() {
+    let mut usage = Usage { streams: 1, pieces: 100_000, ..Usage::default() };
+    usage.note_slots();
+    (usage.streams, usage.pieces) = (0, 0);
+    usage.note_slots();
+    assert!(usage.bytes() > 99_000 * SLOT_BYTES);
 }

@@ -1,7 +1,8 @@
 //! Who may make which call.
 //!
 //! Every call passes [`Access`] before its message is even decoded, which refuses strangers and
-//! notes the role. Handlers that need more than an auditor's then call [`require`].
+//! notes the role. The role that its [method](super::methods) takes is checked then too. Handlers
+//! that need more than an auditor's also call [`require`], so that no new one is open by mistake.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
@@ -50,7 +51,10 @@ pub fn caller<T>(request: &Request<T>) -> Caller {
 }
 
 pub fn require<T>(request: &Request<T>, needed: Role) -> Result<(), Status> {
-    let held = request.extensions().get::<Caller>().expect("it is behind `Access`").role;
+    permit(request.extensions().get::<Caller>().expect("it is behind `Access`").role, needed)
+}
+
+pub fn permit(held: Role, needed: Role) -> Result<(), Status> {
     if held < needed {
         let why = format!("this takes the {needed}'s token, and yours is the {held}'s");
         return Err(Status::permission_denied(why));

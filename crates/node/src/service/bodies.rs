@@ -4,25 +4,29 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker, ready};
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use h2::RecvStream;
 use h2::server::SendResponse;
 use hyper::Response;
 use hyper::body::{Body, Frame};
+use hyper::header::{HeaderMap, HeaderValue};
 use meridian_api::{MESSAGE_BYTES_MAX, status_of};
 use meridian_model::Refusal;
 use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME};
 use tokio::time::Sleep;
 use tonic::Status;
 
+use super::incoming::Incoming;
+use super::methods::Rules;
 use crate::port::{Charge, Place};
 
 /// A flag, and the length of the message that follows.
 pub const PREFIX_BYTES: usize = 5;
-/// What HTTP/2 keeps for each piece of an answer, however small.
-const PIECE_BYTES: usize = 256;
+/// What each piece of an answer takes, however small.
+const PIECE_BYTES: usize = 128;
+/// The text of an error, as it is sent. Some of them quote what the caller sent.
+const ERROR_BYTES_MAX: usize = 2 << 10;
 
 /// Follows gRPC's framing, to learn a message's length before memory is reserved for it.
 #[derive(Default)]
@@ -55,79 +59,37 @@ impl Framing {
     }
 }
 
-/// What a caller sends in one call.
-pub struct Incoming {
-    stream: RecvStream,
-    /// It has been taken from the stream, and not yet from here.
-    ahead: Bytes,
-}
-
-impl Incoming {
-    pub fn new(stream: RecvStream) -> Self {
-        Self { stream, ahead: Bytes::new() }
-    }
-
-    /// All of it, if it has all come and is no longer than this. It can still be read afterwards.
-    pub fn whole(&mut self, most: usize) -> Option<&[u8]> {
-        let context = &mut Context::from_waker(Waker::noop());
-        while self.ahead.len() <= most && !self.stream.is_end_stream() {
-            // An error is there again for the next reader.
-            let Poll::Ready(Some(Ok(piece))) = self.poll_stream(context) else { return None };
-            match self.ahead.is_empty() {
-                true => self.ahead = piece,
-                false if piece.is_empty() => {}
-                false => self.ahead = [&self.ahead[..], &piece].concat().into(),
-            }
-        }
-        Some(&self.ahead[..]).filter(|all| all.len() <= most)
-    }
-
-    fn poll_piece(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
-        match self.ahead.is_empty() {
-            true => self.poll_stream(context),
-            false => Poll::Ready(Some(Ok(std::mem::take(&mut self.ahead)))),
-        }
-    }
-
-    fn poll_stream(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
-        let piece = ready!(self.stream.poll_data(context));
-        if let Some(Ok(piece)) = &piece {
-            // It fails only for more than has been received.
-            let _ = self.stream.flow_control().release_capacity(piece.len());
-        }
-        Poll::Ready(piece)
-    }
-}
-
 pub struct Inbound {
     /// `None` once the call has been refused.
     body: Option<Incoming>,
     place: Arc<Place>,
     /// It may be silent between messages. Any other call has one, and must then end.
     is_stream: bool,
+    growth: usize,
     framing: Framing,
-    /// The decoder's buffer keeps the size of the longest message, and the decoded form is as large.
-    /// The call shares this, since it keeps that form after the body has been dropped.
+    /// The decoder's buffer keeps the size of the longest message or piece, and the decoded form
+    /// grows with that. The call shares this, since it keeps that form after the body has been dropped.
     buffers: Arc<parking_lot::Mutex<Charge>>,
     deadline: Option<Pin<Box<Sleep>>>,
 }
 
 impl Inbound {
-    pub fn new(body: Incoming, place: Arc<Place>, is_stream: bool) -> (Self, impl Send + use<>) {
+    pub fn new(body: Incoming, place: Arc<Place>, rules: &Rules) -> (Self, impl Send + use<>) {
         let buffers = Arc::new(parking_lot::Mutex::new(place.charge(0)));
         let (body, framing, kept) = (Some(body), Framing::default(), buffers.clone());
-        (Self { body, place, is_stream, framing, buffers, deadline: None }, kept)
+        let &Rules { is_stream, growth, .. } = rules;
+        (Self { body, place, is_stream, growth, framing, buffers, deadline: None }, kept)
     }
 
     fn take_in(&mut self, bytes: &[u8]) -> Result<(), Limit> {
-        let Framing { finished, longest, .. } = self.framing;
-        self.place.account(|usage| usage.reached_a_call(bytes.len()));
+        let (finished, mut buffers) = (self.framing.finished, self.buffers.lock());
         self.framing.advance(bytes);
-        if self.framing.longest > longest {
-            if !self.place.has_room_for(2 * (self.framing.longest - longest)) {
+        let needed = self.growth * self.framing.longest.max(bytes.len());
+        if needed > buffers.bytes() {
+            if !self.place.has_room_for(needed - buffers.bytes()) {
                 return Err(Limit::ConnectionMemory);
             }
-            self.buffers.lock().set(2 * self.framing.longest);
+            buffers.set(needed);
         }
         if self.is_stream && self.framing.finished > finished {
             self.deadline = None;
@@ -147,11 +109,9 @@ impl Inbound {
         self.place.refuse(limit, 1);
         // A caller that is still sending would otherwise be reset, and might never see the reason.
         if let Some(mut body) = self.body.take().filter(|_| limit != Limit::MessageTime) {
-            let (place, charge) = (self.place.clone(), self.place.charge(CALL_BYTES));
+            let charge = self.place.charge(CALL_BYTES);
             tokio::spawn(tokio::time::timeout(MESSAGE_TIME, async move {
-                while let Some(Ok(piece)) = poll_fn(|context| body.poll_piece(context)).await {
-                    place.account(|usage| usage.reached_a_call(piece.len()));
-                }
+                while let Some(Ok(_)) = poll_fn(|context| body.poll_piece(context)).await {}
                 drop(charge);
             }));
         }
@@ -175,11 +135,8 @@ impl Body for Inbound {
         let polled = body.poll_piece(context);
         let kept = match &polled {
             Poll::Ready(Some(Ok(piece))) => self.take_in(piece),
-            _ => {
-                self.place.account(|usage| usage.call_is_drained());
-                let is_overdue = polled.is_pending() && self.is_overdue(context);
-                if is_overdue { Err(Limit::MessageTime) } else { Ok(()) }
-            }
+            Poll::Pending if self.is_overdue(context) => Err(Limit::MessageTime),
+            _ => Ok(()),
         };
         match kept {
             Ok(()) => polled.map_ok(Frame::data).map_err(Into::into),
@@ -192,15 +149,13 @@ impl Body for Inbound {
 pub struct Outbound {
     place: Arc<Place>,
     is_stream: bool,
-    /// It has a piece that the caller has no room for, so its own messages are not read.
-    is_stalled: bool,
     /// The encoder's buffer keeps the size of the largest piece.
     buffer: Charge,
 }
 
 impl Outbound {
     pub fn new(place: Arc<Place>, is_stream: bool) -> Self {
-        Self { buffer: place.charge(0), place, is_stream, is_stalled: false }
+        Self { buffer: place.charge(0), place, is_stream }
     }
 
     /// Sends the response as fast as the caller takes it, and drops it if the caller cancels.
@@ -209,11 +164,12 @@ impl Outbound {
         response: impl Future<Output = Response<tonic::body::Body>>,
         mut respond: SendResponse<Bytes>,
     ) -> Result<(), h2::Error> {
-        let (head, body) = tokio::select! {
+        let (mut head, body) = tokio::select! {
             biased;
             response = response => response.into_parts(),
             reason = poll_fn(|context| respond.poll_reset(context)) => return Err(reason?.into()),
         };
+        self.bound_error(&mut head.headers);
         let (is_all, mut body) = (body.is_end_stream(), pin!(body));
         let mut stream = respond.send_response(Response::from_parts(head, ()), is_all)?;
         if is_all {
@@ -228,7 +184,9 @@ impl Outbound {
                 Some(Ok(Ok(piece))) => self.charged(piece),
                 Some(Ok(Err(trailers))) => {
                     stream.reserve_capacity(0);
-                    return stream.send_trailers(trailers.into_trailers().unwrap_or_default());
+                    let mut trailers = trailers.into_trailers().unwrap_or_default();
+                    self.bound_error(&mut trailers);
+                    return stream.send_trailers(trailers);
                 }
                 Some(Err(_)) => {
                     stream.send_reset(h2::Reason::INTERNAL_ERROR);
@@ -239,21 +197,19 @@ impl Outbound {
             // Room that is reserved is kept from the connection's other calls, so a byte must do.
             stream.reserve_capacity(1);
             while stream.capacity() == 0 {
-                self.set_stalled(true);
                 let room = poll_fn(|context| stream.poll_capacity(context)).await;
                 room.ok_or(h2::Reason::CANCEL)??;
             }
-            self.set_stalled(false);
             stream.send_data(piece, false)?;
         }
     }
 
-    fn set_stalled(&mut self, is_stalled: bool) {
-        if self.is_stream && std::mem::replace(&mut self.is_stalled, is_stalled) != is_stalled {
-            self.place.account(|usage| match is_stalled {
-                true => usage.stalled_streams += 1,
-                false => usage.stalled_streams -= 1,
-            });
+    /// Cuts a long error short, and charges for its text until it has been sent.
+    fn bound_error(&self, headers: &mut HeaderMap) {
+        if let Some(value) = headers.get_mut(Status::GRPC_MESSAGE) {
+            let text = cut_short(value.as_bytes());
+            let text = self.place.charge(text.len()).until_sent(text);
+            *value = HeaderValue::from_maybe_shared(text).expect("it was a header before");
         }
     }
 
@@ -261,26 +217,34 @@ impl Outbound {
         self.buffer.set(self.buffer.bytes().max(bytes.len()));
         // The last piece of a call keeps the encoder's whole buffer alive.
         let least = if self.is_stream { PIECE_BYTES } else { CALL_BYTES / 2 };
-        let charge = self.place.charge(least + bytes.len());
-        charged(bytes, charge)
+        self.place.charge(least + bytes.len()).until_sent(bytes)
     }
 }
 
-impl Drop for Outbound {
-    fn drop(&mut self) {
-        self.set_stalled(false);
+/// The text is UTF-8 in which a byte may be written `%XX`. It is cut between two characters.
+fn cut_short(text: &[u8]) -> Vec<u8> {
+    if text.len() <= ERROR_BYTES_MAX {
+        return text.to_vec();
     }
+    let is_between = |&at: &usize| {
+        !text[at - 2..at].contains(&b'%')
+            && !matches!(text[at..], [b'%', b'8' | b'9' | b'A' | b'B', ..])
+    };
+    let end = (2..=ERROR_BYTES_MAX - 3).rev().find(is_between).unwrap_or(0);
+    [&text[..end], b"..."].concat()
 }
 
-/// HTTP/2 drops a piece when it has been sent, which may be long after its call has ended.
-pub fn charged(bytes: impl AsRef<[u8]> + Send + 'static, charge: Charge) -> Bytes {
-    struct Piece<B>(B, #[expect(dead_code, reason = "it acts when dropped")] Charge);
-    impl<B: AsRef<[u8]>> AsRef<[u8]> for Piece<B> {
-        fn as_ref(&self) -> &[u8] {
-            self.0.as_ref()
-        }
+#[test]
+fn a_long_error_is_cut_where_it_can_still_be_read() {
+    for start in 0..12 {
+        let said = "x".repeat(start) + &"€ ".repeat(1_000);
+        let mut headers = Status::not_found(&said).into_http::<()>().into_parts().0.headers;
+        let text = cut_short(headers[Status::GRPC_MESSAGE].as_bytes());
+        assert!((ERROR_BYTES_MAX - 12..=ERROR_BYTES_MAX).contains(&text.len()));
+        headers.insert(Status::GRPC_MESSAGE, HeaderValue::from_bytes(&text).unwrap());
+        let heard = Status::from_header_map(&headers).unwrap();
+        assert!(said.starts_with(heard.message().strip_suffix("...").unwrap()), "{heard}");
     }
-    Bytes::from_owner(Piece(bytes, charge))
 }
 
 #[test]

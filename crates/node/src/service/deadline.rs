@@ -1,6 +1,34 @@
 //! The deadline of a call of one request.
 
+use std::time::Instant;
+
 use hyper::HeaderMap;
+
+use crate::lane::Submission;
+
+/// It runs from when the node read the call's headers, however late the message comes.
+#[derive(Clone, Copy)]
+pub struct Deadline {
+    pub began: Instant,
+    /// Zero if there is none.
+    pub millis_left: u32,
+}
+
+impl Deadline {
+    pub fn of<T>(call: &tonic::Request<T>) -> Self {
+        *call.extensions().get().expect("every call is given one")
+    }
+
+    /// `None` if it has passed.
+    pub fn apply(self, submission: Submission) -> Option<Submission> {
+        if self.millis_left == 0 {
+            return Some(submission);
+        }
+        let passed = u32::try_from(self.began.elapsed().as_millis()).ok()?;
+        let left = self.millis_left.checked_sub(passed).filter(|&left| left > 0)?;
+        Some(submission.within(vec![left]))
+    }
+}
 
 /// gRPC's own deadline, in milliseconds as in a batch: zero if there is none.
 pub fn millis_left(headers: &HeaderMap) -> u32 {

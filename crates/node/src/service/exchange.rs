@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 use futures_util::{Stream, StreamExt};
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_model::limits::{
-    ITEM_BYTES, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
+    ITEM_BYTES, Limit, Metered, PAUSE_MAX, SMALL_READ_WALLETS, SUBMISSION_WEIGHT, UNANSWERED_ITEMS,
 };
 use meridian_model::{Invalid, LEGS_MAX, Reply, Request};
 use meridian_time::Monotonic;
@@ -37,6 +37,8 @@ pub struct Exchange {
     caller: Caller,
     /// `None` once the client has finished sending.
     batches: Option<Streaming<pb::Batch>>,
+    /// The next batch, while the connection has no memory for its items.
+    held: Option<Box<pb::Batch>>,
     may_transfer: Result<(), Status>,
     replies: Replies,
     wide: Option<Box<WideReads>>,
@@ -120,6 +122,7 @@ impl Exchange {
             charge: caller.place.charge(0),
             caller,
             batches: Some(batches),
+            held: None,
             may_transfer,
             replies: Replies::new(),
             wide: None,
@@ -135,11 +138,14 @@ impl Exchange {
 
     /// Takes what has come, as far as there is room for it.
     fn receive(&mut self, context: &mut Context) -> Result<Vec<pb::Batch>, Status> {
-        let (mut received, mut items) = (Vec::new(), 0);
+        let (mut received, mut items, mut bytes) = (Vec::new(), 0, 0);
         self.pause.take_if(|pause| pause.as_mut().poll(context).is_ready());
         while self.pause.is_none()
             && let Some(batches) = &mut self.batches
-            && let Poll::Ready(batch) = batches.poll_next_unpin(context)
+            && let Poll::Ready(batch) = match self.held.take() {
+                Some(held) => Poll::Ready(Some(Ok(*held))),
+                None => batches.poll_next_unpin(context),
+            }
         {
             let Some(batch) = batch.transpose()? else {
                 self.batches = None;
@@ -149,8 +155,19 @@ impl Exchange {
                 self.may_transfer.clone()?;
                 self.has_paid = true;
             }
+            let columns = batch.bytes();
+            bytes += columns + ITEM_BYTES * batch.items();
+            if !self.caller.place.has_room_for(bytes) {
+                // Its own answers will make room. Without any, nothing would wake it.
+                if self.unanswered == 0 && received.iter().all(|it: &pb::Batch| it.items() == 0) {
+                    self.caller.place.refuse(Limit::ConnectionMemory, 1);
+                    return Err(Status::resource_exhausted(Limit::ConnectionMemory.to_string()));
+                }
+                self.held = Some(Box::new(batch));
+                break;
+            }
             self.pinged |= batch.ping;
-            items += batch.items().max(batch.wallets() / 4).max(1);
+            items += batch.items().max(batch.wallets() / 4).max(columns / ITEM_BYTES).max(1);
             received.push(batch);
             if items >= DEALT_ITEMS_MAX || self.unanswered + items >= UNANSWERED_ITEMS {
                 // Answer some before reading on, but do read on: silence looks like death.
@@ -252,8 +269,9 @@ impl Exchange {
         if full {
             lanes.shed.fetch_add(failed.len() as u64, Relaxed);
         }
-        if !failed.is_empty() {
-            replies.outlet.replies.send(failed).expect("we hold the receiver");
+        // In parts, whose memory goes back as they are answered.
+        for part in failed.chunks(SUBMISSION_WEIGHT) {
+            replies.outlet.replies.send(part.to_vec()).expect("we hold the receiver");
         }
         Ok(())
     }
@@ -268,9 +286,18 @@ impl Exchange {
             } else if let Some(replies) = self.wide.as_mut().and_then(|it| it.answered(context)) {
                 self.unpacked = replies.into_iter();
             } else {
+                self.unpacked = Vec::new().into_iter();
                 break;
             }
         }
+    }
+
+    fn recharge(&mut self) {
+        let wide = self.wide.as_ref().map_or(0, |wide| {
+            wide.bytes + wide.waiting.capacity() * size_of::<(u64, usize, usize)>()
+        });
+        let held = self.held.as_ref().map_or(0, |batch| batch.bytes());
+        self.charge.set(ITEM_BYTES * self.unanswered + wide + held);
     }
 }
 
@@ -308,14 +335,16 @@ impl Stream for Exchange {
         let mut answers = AnswersBuilder::with_room(self.unanswered.min(DEALT_ITEMS_MAX) / 8);
         self.pack(context, &mut answers);
         if !answers.is_full() || self.unanswered < UNANSWERED_ITEMS {
+            if self.held.is_some() {
+                self.recharge();
+            }
             let batches = self.receive(context)?;
             if !batches.is_empty() {
                 self.deal(batches)?;
                 self.pack(context, &mut answers);
             }
         }
-        let bytes = ITEM_BYTES * self.unanswered + self.wide.as_ref().map_or(0, |it| it.bytes);
-        self.charge.set(bytes);
+        self.recharge();
         if std::mem::take(&mut self.pinged) || !answers.is_empty() {
             let sick = self.caller.meters.lanes.are_best_avoided();
             Poll::Ready(Some(Ok(pb::Answers { sick, ..answers.take() })))

@@ -10,7 +10,7 @@ use meridian_model::{Failure, Invalid, ReadAt, Reply, Request};
 use tonic::{Response, Status, Streaming};
 
 use super::access::{caller, require};
-use super::deadline::millis_left;
+use super::deadline::Deadline;
 use super::exchange::Exchange;
 use super::long::{LongReads, Parts, empty_audit_part};
 use super::open::open_wallets;
@@ -64,7 +64,7 @@ impl pb::ledger_server::Ledger for Ledger {
     type AuditStream = Parts<pb::AuditPart>;
 
     async fn now(&self, call: Call<pb::NowRequest>) -> Answer<pb::Interval> {
-        match caller(&call).ask_within(Request::Now, millis_left(call.metadata().as_ref())).await {
+        match caller(&call).ask_within(Request::Now, Deadline::of(&call)).await {
             Reply::Now(interval) => Ok(Response::new(interval.into())),
             other => Err(failure(other)),
         }
@@ -80,7 +80,9 @@ impl pb::ledger_server::Ledger for Ledger {
         let wallets_max = topology.wallets_max(self.node.id, self.node.wallets_max);
         let opened = match call.get_ref().job_wallets > wallets_max {
             true => Err(status_of(Invalid::LedgerFull { wallets_max })),
-            false => open_wallets(&self.node.lanes, topology.sharding, call.into_inner()).await,
+            false => {
+                open_wallets(&self.node.lanes, &place, topology.sharding, call.into_inner()).await
+            }
         };
         if let Err(status) = &opened
             && let Some(Failure::Invalid(Invalid::LedgerFull { .. })) = failure_of(status)
@@ -92,13 +94,13 @@ impl pb::ledger_server::Ledger for Ledger {
 
     async fn transfer(&self, call: Call<pb::Transfer>) -> Answer<pb::TransferReply> {
         require(&call, Role::Payer)?;
-        let left = millis_left(call.metadata().as_ref());
+        let left = Deadline::of(&call);
         let (caller, request) = (caller(&call), Request::Transfer(call.into_inner().try_into()?));
         transfer_reply(caller.ask_within(request, left).await).map(Response::new)
     }
 
     async fn lookup(&self, call: Call<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        let left = millis_left(call.metadata().as_ref());
+        let left = Deadline::of(&call);
         match caller(&call).ask_within(Request::Lookup(call.into_inner().try_into()?), left).await {
             Reply::Lookup(found) => Ok(Response::new(found.into())),
             other => Err(failure(other)),
@@ -106,7 +108,7 @@ impl pb::ledger_server::Ledger for Ledger {
     }
 
     async fn balances(&self, call: Call<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {
-        let left = millis_left(call.metadata().as_ref());
+        let left = Deadline::of(&call);
         let reply = caller(&call).ask_within(call.into_inner().try_into()?, left).await;
         balances_reply(reply).map(Response::new)
     }

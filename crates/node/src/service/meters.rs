@@ -15,10 +15,13 @@ use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::deadline::Deadline;
 use crate::lane::{Lanes, Submission};
 use crate::port::Place;
 
 const KINDS: usize = Metered::ALL.len();
+/// What the task takes in which a submission waits.
+const TASK_BYTES: usize = 1 << 10;
 
 fn time_for(weight: usize, per_second: usize) -> Duration {
     Duration::from_nanos(weight as u64 * 1_000_000_000 / per_second as u64)
@@ -67,18 +70,31 @@ impl Allowance {
         Some(permit)
     }
 
-    async fn take(&self, weight: usize, time: Duration) -> OwnedSemaphorePermit {
-        let permit = self.under_way.clone().acquire_many_owned(self.permits(weight)).await;
+    /// Waits behind the connection's other requests, and then for the token's turn. `None` if that
+    /// does not come within the limit's patience. Such a request has spent nothing of the rate:
+    /// otherwise refusals would keep the token in debt for as long as they were sent again.
+    async fn take(
+        &self,
+        line: &tokio::sync::Mutex<()>,
+        weight: usize,
+        time: Duration,
+    ) -> Option<OwnedSemaphorePermit> {
+        let deadline = Instant::now() + self.limit.patience;
+        let room = async {
+            let first = line.lock().await;
+            (first, self.under_way.clone().acquire_many_owned(self.permits(weight)).await)
+        };
+        let (_first, permit) = tokio::time::timeout_at(deadline.into(), room).await.ok()?;
         let wait = {
             let (mut rate, now) = (self.rate.lock(), Instant::now());
-            let wait = rate.wait(now);
+            let wait = Some(rate.wait(now)).filter(|&wait| now + wait <= deadline)?;
             rate.spend(time, now);
             wait
         };
         if !wait.is_zero() {
             tokio::time::sleep(wait).await;
         }
-        permit.expect("the semaphore is never closed")
+        Some(permit.expect("the semaphore is never closed"))
     }
 }
 
@@ -154,18 +170,19 @@ impl Caller {
     }
 
     pub async fn ask(&self, request: Request) -> Reply {
-        self.ask_within(request, 0).await
+        self.ask_within(request, Deadline { began: Instant::now(), millis_left: 0 }).await
     }
 
-    /// `millis_left` is zero for a request with no deadline.
-    pub async fn ask_within(&self, request: Request, millis_left: u32) -> Reply {
-        let lanes = &self.meters.lanes;
-        let Some(kind) = self.sorter()(&request) else {
-            return lanes.ask_within(request, millis_left).await;
-        };
-        let lane = lanes.of_request(&request);
+    pub async fn ask_within(&self, request: Request, deadline: Deadline) -> Reply {
+        let (kind, lane) = (self.sorter()(&request), self.meters.lanes.of_request(&request));
         let (submission, reply) = Submission::one(request);
-        self.submit(kind, lane, submission.within(vec![millis_left]));
+        let Some(submission) = deadline.apply(submission) else {
+            return Reply::Failed(Refusal::Expired.into());
+        };
+        match kind {
+            Some(kind) => drop(self.submit(kind, lane, submission)),
+            None => self.meters.lanes.submit(lane, submission),
+        }
         reply.await.expect("every request is answered")
     }
 
@@ -193,18 +210,15 @@ impl Caller {
         }
         self.count_waiting(kind, weight);
         // The memory is the connection's until the turn comes, whatever becomes of the call.
-        let (this, charge) = (self.clone(), self.place.charge(submission.bytes()));
+        let (this, charge) = (self.clone(), self.place.charge(TASK_BYTES + submission.bytes()));
         tokio::spawn(async move {
-            let turn = async {
-                let _first = this.queues.0[kind as usize].0.lock().await;
-                this.allowance(kind).take(weight, time).await
-            };
-            let permit = tokio::time::timeout(patience, turn).await;
+            let line = &this.queues.0[kind as usize].0;
+            let permit = this.allowance(kind).take(line, weight, time).await;
             this.count_waiting(kind, weight.wrapping_neg());
             drop(charge);
             match permit {
-                Ok(permit) => this.meters.lanes.submit(lane, submission.limited_by(permit)),
-                Err(_) => this.refuse(kind.limit().name, submission),
+                Some(permit) => this.meters.lanes.submit(lane, submission.limited_by(permit)),
+                None => this.refuse(kind.limit().name, submission),
             }
         });
         Duration::ZERO
@@ -250,4 +264,17 @@ fn a_rate_lets_a_burst_through_and_then_keeps_its_pace() {
         rate.spend(time_for(1, 1_000), start + waited);
     }
     assert_eq!(waited, Duration::from_secs(2) - limits::BURST);
+}
+
+#[test]
+fn a_request_that_is_refused_after_waiting_leaves_no_debt() {
+    let (patience, time) = (Duration::from_millis(50), Duration::from_millis(20));
+    let allowance = Allowance::new(Meter { patience, ..Metered::WideTransfer.limit() });
+    let lines: [tokio::sync::Mutex<()>; 4] = Default::default();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let ask = async |number: usize| allowance.take(&lines[number % 4], 251, time).await.is_some();
+    let served = runtime.block_on(futures_util::future::join_all((0..500).map(ask)));
+    assert!(served.contains(&false));
+    // However slow the machine, only the last request that was let through is still to be paid for.
+    assert!(allowance.rate.lock().wait(Instant::now()) <= time);
 }

@@ -12,23 +12,27 @@ mod bodies;
 mod connection;
 mod deadline;
 mod exchange;
+mod frames;
+mod incoming;
 mod ledger;
 mod long;
 mod merge;
 mod meters;
+mod methods;
 mod open;
 mod readers;
 mod totals;
 mod unary;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use h2::RecvStream;
 use h2::server::SendResponse;
+use hyper::header::HeaderMap;
 use hyper::service::Service;
-use hyper::{Request, Response};
+use hyper::{Request, Response, Uri};
 use hyper_util::service::TowerToHyperService;
 use meridian_api::pb::admin_server::AdminServer;
 use meridian_api::pb::ledger_server::{self, LedgerServer};
@@ -44,8 +48,11 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 pub use access::Access;
-use bodies::{Inbound, Incoming, Outbound};
+use bodies::{Inbound, Outbound};
+use deadline::Deadline;
+use incoming::{Arrived, Inboxes};
 use meters::{Caller, Meters, Queues};
+use methods::Rules;
 use unary::{Desk, Method, Waiting};
 
 use crate::Node;
@@ -58,10 +65,7 @@ pub const LANES_PER_API_THREAD: usize = 3;
 /// each so many connections, up to one for each lane, or two in all. More would mostly wake and sleep.
 const CONNECTIONS_PER_THREAD: usize = 128;
 const HEALTH_PERIOD: Duration = Duration::from_millis(500);
-/// The calls in which the client sends any number of messages.
-const STREAMS: [&str; 2] = ["/Exchange", "/ServerReflectionInfo"];
-/// What a header takes beyond its text.
-const HEADER_BYTES: usize = 128;
+const ENCODING: &str = "grpc-encoding";
 
 struct Api {
     tls: Option<Arc<ServerConfig>>,
@@ -71,6 +75,19 @@ struct Api {
     /// Each connection has a clone of its thread's handle, so the count is the thread's load.
     payers_threads: Vec<(Arc<Handle>, Desk)>,
     auditors_thread: Arc<Handle>,
+}
+
+/// What the calls of one connection share.
+struct Calls {
+    place: Arc<Place>,
+    queues: Arc<Queues>,
+    inboxes: Arc<Inboxes>,
+}
+
+impl Calls {
+    fn new(place: Arc<Place>) -> Self {
+        Self { place, queues: Arc::default(), inboxes: Arc::default() }
+    }
 }
 
 pub fn start(
@@ -124,41 +141,40 @@ pub fn start(
 
 impl Api {
     /// Every call passes here before its message is read.
-    fn call(
-        &self,
-        place: &Arc<Place>,
-        queues: &Arc<Queues>,
-        request: Request<RecvStream>,
-        mut respond: SendResponse<Bytes>,
-    ) {
-        let (role, bytes) = match self.admit(place, &request) {
+    fn call(&self, calls: &Calls, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
+        let (place, rules) = (&calls.place, Rules::at(request.uri().path()));
+        let (role, bytes) = match self.admit(place, &request, &rules) {
             Ok(admitted) => admitted,
             Err(status) => return drop(respond.send_response(status.into_http(), true)),
         };
-        let (mut head, mut body) = request.map(Incoming::new).into_parts();
-        if role >= Role::Payer
-            && let Some(method) = Method::at(head.uri.path())
+        let (head, mut body) = request.map(Arrived::new).into_parts();
+        let millis_left = deadline::millis_left(&head.headers);
+        if let Some(method) = Method::at(head.uri.path())
+            && role >= Role::Payer
+            && head.headers.get(ENCODING).is_none_or(|it| it == "identity")
             && let Some(desk) = self.desk_of(place)
             && let Some(request) = body.whole(unary::BYTES_MAX).and_then(|it| method.decode(it))
         {
-            place.account(|usage| usage.call_is_drained());
+            body.finish();
             let waiting = Waiting { method, respond, charge: place.charge(SHORT_CALL_BYTES) };
-            return desk.leave(request, deadline::millis_left(&head.headers), waiting);
+            return desk.leave(request, millis_left, waiting);
         }
 
         let charge = place.charge(bytes);
-        let is_stream = STREAMS.iter().any(|method| head.uri.path().ends_with(method));
-        let (queues, meters) = (queues.clone(), self.meters.clone());
-        head.extensions.insert(Caller { role, place: place.clone(), queues, meters });
-        let (body, buffers) = Inbound::new(body, place.clone(), is_stream);
-        let response = self.routes.call(Request::from_parts(head, body));
+        let body = calls.inboxes.open(body, place.charge(0));
+        let (body, buffers) = Inbound::new(body, place.clone(), &rules);
+        let mut request = slim_request(&head.uri, &head.headers, body);
+        let (queues, meters) = (calls.queues.clone(), self.meters.clone());
+        request.extensions_mut().insert(Caller { role, place: place.clone(), queues, meters });
+        request.extensions_mut().insert(Deadline { began: Instant::now(), millis_left });
+        let response = self.routes.call(request);
         let is_sick = self.meters.lanes.are_best_avoided();
         let response = async move {
             let Ok(mut response) = response.await;
             tell_if_sick(&mut response, is_sick);
             response
         };
-        let outbound = Outbound::new(place.clone(), is_stream);
+        let outbound = Outbound::new(place.clone(), rules.is_stream);
         // On its connection's thread, even if it comes before that has moved there.
         place.home().expect("it has been admitted").spawn(async move {
             // An error means that the caller has gone away.
@@ -168,7 +184,12 @@ impl Api {
     }
 
     /// Returns the caller's role, and the memory that the call takes before it has any message.
-    fn admit<B>(&self, place: &Place, request: &Request<B>) -> Result<(Role, usize), Status> {
+    fn admit<B>(
+        &self,
+        place: &Arc<Place>,
+        request: &Request<B>,
+        rules: &Rules,
+    ) -> Result<(Role, usize), Status> {
         let token = meridian_api::token_of(request.headers()).map(str::as_bytes);
         let role = self.access.role_of(token).map_err(Status::unauthenticated);
         let role = role.inspect_err(|_| place.deny())?;
@@ -177,10 +198,9 @@ impl Api {
             Role::Auditor => self.auditors_thread.clone(),
             _ => self.thread_for_a_payer(),
         });
-        place.account(|usage| usage.call_began());
-        let headers = request.headers().iter();
-        let headers = headers.map(|(name, value)| HEADER_BYTES + name.as_str().len() + value.len());
-        let bytes = CALL_BYTES + request.uri().path().len() + headers.sum::<usize>();
+        access::permit(role, rules.role)?;
+        let encoding = request.headers().get(ENCODING).map_or(0, |it| it.len());
+        let bytes = CALL_BYTES + rules.bytes + request.uri().path().len() + encoding;
         if !place.has_room_for(bytes) {
             place.refuse(Limit::ConnectionMemory, 1);
             return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
@@ -201,6 +221,19 @@ impl Api {
         let home = place.home()?;
         self.payers_threads.iter().find(|it| std::ptr::eq(&*it.0, home)).map(|(_, desk)| desk)
     }
+}
+
+/// Only what tonic needs of a call's head. The path is copied, or it would keep the whole buffer
+/// that HTTP/2 read it into.
+fn slim_request<B>(uri: &Uri, headers: &HeaderMap, body: B) -> Request<B> {
+    let mut request = Request::new(body);
+    *request.method_mut() = hyper::Method::POST;
+    *request.uri_mut() =
+        uri.path().parse().ok().filter(|_| uri.path().starts_with('/')).unwrap_or_default();
+    if let Some(encoding) = headers.get(ENCODING) {
+        request.headers_mut().insert(ENCODING, encoding.clone());
+    }
+    request
 }
 
 fn tell_if_sick<B>(response: &mut Response<B>, is_sick: bool) {

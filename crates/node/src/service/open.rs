@@ -1,26 +1,43 @@
 //! Opens up to a million wallets in one call, as many small requests of one group each.
 
+use std::sync::Arc;
+
 use futures_util::{StreamExt, stream};
-use meridian_api::{BadRequest, pb, status_of};
-use meridian_model::{Failure, OPEN_WALLETS_MAX, Reply, Request, Sharding};
+use meridian_api::{BadRequest, OPEN_WALLETS_PER_CALL_MAX, pb, status_of};
+use meridian_model::limits::Limit;
+use meridian_model::{Failure, OPEN_WALLETS_MAX, Refusal, Reply, Request, Sharding};
 use tonic::Status;
 
 use super::ledger::failure;
 use super::long::{ask_patiently, pick_timestamp};
 use crate::lane::Lanes;
+use crate::port::Place;
 
 /// Keeps every leader busy, while a lane's share is still only a few milliseconds of work.
 const WALLETS_UNDER_WAY: usize = 128 << 10;
 const REQUESTS_UNDER_WAY_MAX: usize = 256;
+/// A wallet is in the sorted list, in its request, and in the copy of that which is under way.
+const WALLET_BYTES: usize = 24;
 
 pub async fn open_wallets(
     lanes: &Lanes,
+    place: &Arc<Place>,
     sharding: Sharding,
     call: pb::OpenWalletsRequest,
 ) -> Result<pb::OpenWalletsReply, Status> {
-    // Sorting a million wallets here would hold up this thread's transfers.
-    let split = tokio::task::spawn_blocking(move || split(sharding, call));
-    let (wallets, requests) = split.await.expect("splitting does not panic")?;
+    // A few bytes can name a million wallets. A call that names more is invalid, and takes nothing.
+    let count = Some(call.count()).filter(|&count| count <= OPEN_WALLETS_PER_CALL_MAX as u128);
+    let bytes = WALLET_BYTES * count.unwrap_or(0) as usize;
+    if !place.has_room_for(bytes) {
+        place.refuse(Limit::ConnectionMemory, 1);
+        return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
+    }
+    // Sorting a million wallets here would hold up this thread's transfers. It goes on if the call
+    // is cancelled, and so must the charge.
+    let charge = place.charge(bytes);
+    let split = tokio::task::spawn_blocking(move || (split(sharding, call), charge));
+    let (split, _charge) = split.await.expect("splitting does not panic");
+    let (wallets, requests) = split?;
     if requests.is_empty() {
         let timestamp =
             pick_timestamp(lanes, None, meridian_model::ReadAt::Strong).await?.as_nanos();

@@ -24,7 +24,7 @@ use tokio::sync::mpsc;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
-use super::bodies::{PREFIX_BYTES, charged};
+use super::bodies::PREFIX_BYTES;
 use super::exchange::{Pile, Replies};
 use super::ledger::{balances_reply, transfer_reply};
 use crate::lane::{Lanes, Submission};
@@ -147,7 +147,7 @@ impl Waiting {
         super::tell_if_sick(&mut head, is_sick);
         let mut stream = self.respond.send_response(head, body.is_none())?;
         let Some(body) = body else { return Ok(()) };
-        stream.send_data(charged(body, self.charge), false)?;
+        stream.send_data(self.charge.until_sent(body), false)?;
         let ok = (Status::GRPC_STATUS, HeaderValue::from_static("0"));
         stream.send_trailers(HeaderMap::from_iter([ok]))
     }
