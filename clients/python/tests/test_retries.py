@@ -90,6 +90,27 @@ def test_only_refusals_on_every_try_make_a_refusal(node, client):
             client.transfer(PAYMENT)
 
 
+@pytest.mark.parametrize("regions", [1, 3])
+def test_a_request_leaves_nodes_that_are_cut_off_together(node, tmp_path, regions):
+    """All but the last node fail every try, though each is alive."""
+    cut_off, server = StandIn(), grpc.server(ThreadPoolExecutor(8))
+    cut_off.failures = [pb.Failure()] * 20 + [NO_WALLET]
+    ledger_pb2_grpc.add_LedgerServicer_to_server(cut_off, server)
+    places = [(0, server.add_insecure_port("127.0.0.1:0"))] * (2 if regions == 1 else 20)
+    server.start()
+    nodes = "".join(
+        f'[[nodes]]\nname="n{n}"\nregion={region}\napi="127.0.0.1:{port}"\n'
+        for n, (region, port) in enumerate([*places, (regions - 1, node.port)])
+    )
+    (tmp_path / "cluster.toml").write_text(f"regions={regions}\nshards=3\ngroups=1\n{nodes}")
+    try:
+        with meridian.Client(tmp_path / "cluster.toml", timeout=60) as client:
+            assert client.transfer(PAYMENT).confirmed
+    finally:
+        server.stop(None)
+    assert len(cut_off.arrivals) == 2
+
+
 def test_a_transfer_that_never_left_is_refused(tmp_path):
     with client_of(tmp_path, 1, timeout=0.5) as client, pytest.raises(meridian.Refused):
         client.transfer(PAYMENT)

@@ -1,6 +1,6 @@
 //! When to try again, and how much of it a struggling cluster is made to bear.
 
-use meridian_model::{Failure, Refusal, limits};
+use meridian_model::{Failure, NodeId, Refusal, limits};
 use meridian_time::{Monotonic, Span};
 use rand::Rng;
 
@@ -9,6 +9,10 @@ use crate::Cause;
 /// How long a node may leave a sign of life unanswered, beyond its round trip. A busy one can be
 /// 100 ms late, and a dead one's shards have new leaders by about the end of this.
 pub const SILENCE: Span = Span::from_millis(110);
+
+/// How long a live node gets for one try, beyond two round trips, before another is asked too. It
+/// outlasts a shard's failover, and catches a node that hears its clients but not its peers.
+pub const PATIENCE: Span = Span::from_secs(1);
 
 /// How long a node that refused for its own faults, or could not be reached, is passed over.
 pub const SHUN: Span = Span::from_millis(250);
@@ -34,6 +38,26 @@ pub fn backoff(failures: u32, cause: &Cause, rng: &mut impl Rng) -> Span {
     let doubled = BACKOFF_FIRST * (1 << failures.saturating_sub(1).min(16));
     let least = doubled.min(BACKOFF_MAX).max(hint);
     least + Span::from_nanos(rng.random_range(0..=least.as_nanos()))
+}
+
+/// The nodes at which a request has failed, the last one last. Each is avoided until all the others
+/// have had their turn, or two that are cut off together would pass the request to and fro.
+#[derive(Default)]
+pub struct Tried(Vec<NodeId>);
+
+impl Tried {
+    pub fn add(&mut self, node: NodeId) {
+        self.0.push(node);
+    }
+
+    /// `pick` chooses a node that is not among those that it is given.
+    #[inline]
+    pub fn pick(&mut self, mut pick: impl FnMut(&[NodeId]) -> Option<NodeId>) -> Option<NodeId> {
+        pick(&self.0).or_else(|| {
+            self.0.drain(..self.0.len().checked_sub(1)?);
+            pick(&self.0)
+        })
+    }
 }
 
 /// Limits *wasted* retries to a tenth of the successes, so that overload cannot feed on itself.

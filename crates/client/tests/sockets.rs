@@ -53,6 +53,15 @@ async fn a_node_that_accepts_connections_and_says_nothing_is_passed_over() {
 }
 
 #[tokio::test]
+async fn a_lookup_gets_past_two_nodes_that_are_cut_off_together() {
+    let mut cluster = StandIn { is_cut_off: true, ..Default::default() }.serve();
+    let (identity, topology) = (payment(1).identity, cluster.topology());
+    let last = topology.placement[topology.sharding.group_of(identity.owner) as usize].wanted[2];
+    cluster.nodes[usize::from(last)].api = StandIn::default().serve().nodes[0].api.clone();
+    Client::new(&cluster, patient()).unwrap().lookup(identity).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_denied_transfer_does_not_take_reads_down_with_it() {
     let cluster = StandIn { denies_transfers: true, ..Default::default() }.serve();
     let client = Client::new(&cluster, patient()).unwrap();

@@ -5,6 +5,7 @@ import os
 import threading
 import time
 import tomllib
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,7 @@ from meridian.v1 import ledger_pb2, ledger_pb2_grpc
 _SERVER_NAME = "api.meridian"
 _ROLES = ("auditor", "payer", "operator")
 _WORD = (1 << 64) - 1
+_TRIES_IN_REGION = 2
 
 
 class Node:
@@ -95,13 +97,22 @@ class Cluster:
             if leader < len(self.nodes) and term >= self._leaders.get(group, (0,))[0]:
                 self._leaders[group] = term, self.nodes[leader]
 
-    def pick(self, group: int, nearby: bool, avoid: Node | None, round: int) -> Node:
-        """The leader, a node of its home region, or anyone. With `nearby`, the caller's region."""
-        now = time.monotonic()
+    def pick(self, group: int, nearby: bool, tried: list[Node], round: int) -> Node:
+        """The leader, a node of its home region, or anyone. With `nearby`, the caller's region.
+
+        Nodes that were `tried` go last, and before them their region, once it has failed twice.
+        Otherwise a request would never leave nodes that are cut off together.
+        """
+        now, best = time.monotonic(), None
+        in_region = Counter(node.region for node in tried)
         for node in self._candidates(group, self._region if nearby else None):
-            if node is not avoid and node.shunned_until <= now:
-                return node
-        return self._active[(group + round) % len(self._active)]
+            if node.shunned_until <= now and node not in tried[-1:]:
+                failures = tried.count(node), in_region[node.region] // _TRIES_IN_REGION
+                if not any(failures):
+                    return node
+                if best is None or failures < best[0]:
+                    best = failures, node
+        return best[1] if best else self._active[(group + round) % len(self._active)]
 
     def _candidates(self, group: int, region: int | None) -> Iterator[Node]:
         leader = [self._leaders[group][1]] if group in self._leaders else []

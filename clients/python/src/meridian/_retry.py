@@ -111,7 +111,7 @@ class Tries:
         """A long answer has moved on, so what remains of it is a new request."""
         self._deadline = time.monotonic() + self._timeout
         self._failures, self._paid = 0, False
-        self._avoid: Node | None = None
+        self._tried: list[Node] = []
         self._last: TryFailed | None = None
 
     def extend(self) -> None:
@@ -140,7 +140,7 @@ class Tries:
     def next_node(self) -> Node:
         """A node that is known to answer, so that a dead one leaves no doubt."""
         while True:
-            node = self._cluster.pick(self._group, not self._writes, self._avoid, self._failures)
+            node = self._cluster.pick(self._group, not self._writes, self._tried, self._failures)
             try:
                 if not node.answering or time.monotonic() - node.routes_asked_at > ROUTES_GAP:
                     self._probe(node)
@@ -186,7 +186,7 @@ class Tries:
         if failed.shun:
             node.shunned_until = time.monotonic() + failed.shun
         # Another node would only pass the work on to the overloaded one.
-        self._avoid = node if failed.retry_after is None else None
+        self._tried = [*self._tried, node] if failed.retry_after is None else []
         # A try that the deadline cut short says less than the failure before it.
         if not (failed.timed_out and self._last and time.monotonic() >= self._deadline):
             self._last = failed

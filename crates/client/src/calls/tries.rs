@@ -15,7 +15,7 @@ use tonic::{Response, Status};
 
 use super::Client;
 use crate::dial::Connection;
-use crate::retry::{FREE_MOVES, NEARBY_TRIES, SHUN, backoff};
+use crate::retry::{self, FREE_MOVES, NEARBY_TRIES, SHUN, Tried, backoff};
 use crate::routes::Destination;
 use crate::{Cause, Error};
 
@@ -65,7 +65,10 @@ pub struct Tries<'a> {
     failures: u32,
     in_doubt: bool,
     may_move: bool,
-    last: Option<(NodeId, Cause)>,
+    /// Whether a healthy node answers it at once, so that a live one which does not is left too.
+    is_short: bool,
+    tried: Tried,
+    last: Option<Cause>,
 }
 
 impl<'a> Tries<'a> {
@@ -79,6 +82,8 @@ impl<'a> Tries<'a> {
             failures: 0,
             in_doubt: false,
             may_move: true,
+            is_short: false,
+            tried: Tried::default(),
             last: None,
         }
     }
@@ -138,13 +143,16 @@ impl<'a> Tries<'a> {
         }
     }
 
-    fn pick(&self) -> NodeId {
-        let (inner, last) = (&self.client.0, self.last.as_ref().map(|(node, _)| *node));
-        let usable = |node| Some(node) != last && inner.peers[usize::from(node)].is_usable();
+    fn pick(&mut self) -> NodeId {
+        let inner = &self.client.0;
         let nearby = self.destination.nearby && self.failures < NEARBY_TRIES;
-        let well = |node| usable(node) && !inner.peers[usize::from(node)].is_sick();
         let to = Destination { nearby, ..self.destination };
-        let best = inner.routes.pick(to, well).or_else(|| inner.routes.pick(to, usable));
+        let best = self.tried.pick(|tried| {
+            let usable =
+                |node| !tried.contains(&node) && inner.peers[usize::from(node)].is_usable();
+            let well = |node| usable(node) && !inner.peers[usize::from(node)].is_sick();
+            inner.routes.pick(to, well).or_else(|| inner.routes.pick(to, usable))
+        });
         best.unwrap_or_else(|| inner.routes.last_resort(self.destination, self.failures))
     }
 
@@ -167,10 +175,12 @@ impl<'a> Tries<'a> {
                 sleep(PROBE_GAP).await;
             }
         };
+        let overdue = retry::PATIENCE * (1 << self.failures.min(4));
         tokio::select! {
             biased;
             result = work => result.map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
             () = silence, if self.may_move => Err(Cause::NoAnswer),
+            () = sleep(overdue.to_duration()), if self.is_short => Err(Cause::NoAnswer),
             () = sleep_until(self.deadline) => Err(Cause::NoAnswer),
         }
     }
@@ -195,9 +205,10 @@ impl<'a> Tries<'a> {
         if cause.is_permanent() || Instant::now() + wait >= self.deadline {
             // A try that the deadline cut short says less than the failure before it.
             let earlier = self.last.take().filter(|_| cause == Cause::NoAnswer);
-            return Err(earlier.map_or(cause, |(_, cause)| cause).into_error(self.in_doubt));
+            return Err(earlier.unwrap_or(cause).into_error(self.in_doubt));
         }
-        self.last = Some((node, cause));
+        self.tried.add(node);
+        self.last = Some(cause);
         sleep(wait).await;
         Ok(())
     }
@@ -213,7 +224,9 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        Ok(Tries::new(self, destination, effect).until_answered(call).await?.2)
+        let is_short = effect == Effect::None;
+        let mut tries = Tries { is_short, ..Tries::new(self, destination, effect) };
+        Ok(tries.until_answered(call).await?.2)
     }
 
     pub(super) async fn call_once<R, F>(

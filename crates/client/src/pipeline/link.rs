@@ -10,11 +10,7 @@ use std::collections::VecDeque;
 use meridian_time::{Monotonic, Span};
 
 use super::table::Key;
-use crate::retry::{SHUN, SILENCE};
-
-/// How long a live node gets for one try, beyond two round trips, before another is asked too. It
-/// outlasts a shard's failover, and catches a node that hears its clients but not its peers.
-const PATIENCE: Span = Span::from_secs(1);
+use crate::retry::{PATIENCE, SHUN, SILENCE};
 
 /// A node gives up on a request by itself after about this much more.
 const SLOW_MAX: Span = Span::from_secs(4);

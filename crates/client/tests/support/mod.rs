@@ -36,6 +36,8 @@ pub struct StandIn {
     /// Each long answer suffers one of these, while they last.
     pub cuts: Arc<Mutex<Vec<Cut>>>,
     pub denies_transfers: bool,
+    /// It is alive, but gets no answer to a lookup.
+    pub is_cut_off: bool,
     /// How long each batch is held, as replication and commit-wait would hold it.
     pub delay: Duration,
     /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
@@ -174,7 +176,10 @@ impl pb::ledger_server::Ledger for StandIn {
     }
 
     async fn lookup(&self, _: Request<pb::LookupRequest>) -> Answer<pb::LookupReply> {
-        Err(Status::unimplemented("Lookup"))
+        if self.is_cut_off {
+            std::future::pending::<()>().await;
+        }
+        Ok(Response::new(model::Found::Pending.into()))
     }
 
     async fn balances(&self, _: Request<pb::BalancesRequest>) -> Answer<pb::BalancesReply> {

@@ -24,7 +24,7 @@ use super::link::{Link, State, Try};
 use super::overload::Refusals;
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
-use crate::retry::Budget;
+use crate::retry::{Budget, Tried};
 use crate::routes::{Destination, Routes};
 use crate::{Cause, Error, Options};
 
@@ -69,8 +69,7 @@ struct Pending<T> {
     failures: u32,
     /// Boxed, as few items ever fail.
     last_cause: Option<Box<Cause>>,
-    /// Where the next try should not go.
-    avoid: Option<NodeId>,
+    tried: Tried,
     /// The current try took a token from the budget.
     paid: bool,
     /// It also counts against [`Courtesy`].
@@ -222,7 +221,7 @@ impl<T> Dispatcher<T> {
             open_tries: 0,
             failures: 0,
             last_cause: None,
-            avoid: None,
+            tried: Tried::default(),
             paid: false,
             resumed: false,
         });
@@ -237,12 +236,14 @@ impl<T> Dispatcher<T> {
             link.dialled(*now);
             to_dial.push(node);
         };
-        let best = self.routes.pick(pending.destination, |node| {
-            let link = &mut links[usize::from(node)];
-            if link.is_due_a_probe(*now) {
-                dial(node, link);
-            }
-            link.is_usable(*now) && !link.is_sick && Some(node) != pending.avoid
+        let best = pending.tried.pick(|tried| {
+            self.routes.pick(pending.destination, |node| {
+                let link = &mut links[usize::from(node)];
+                if link.is_due_a_probe(*now) {
+                    dial(node, link);
+                }
+                link.is_usable(*now) && !link.is_sick && !tried.contains(&node)
+            })
         });
         let is_usable = |node| links[usize::from(node)].is_usable(*now);
         let node = best

@@ -10,7 +10,7 @@ use crate::Cause;
 use crate::pipeline::alarms::Alarm;
 use crate::pipeline::table::Key;
 use crate::pipeline::{Completion, Item};
-use crate::retry::{FREE_MOVES, NEARBY_TRIES, backoff};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, Tried, backoff};
 
 /// In the last such part of its deadline, an item is unlikely to be answered in time.
 const LAST_SHARE: i64 = 10;
@@ -65,7 +65,11 @@ impl<T> Dispatcher<T> {
         let wait = backoff(pending.failures, &cause, &mut self.rng);
         // Another node would only pass the work on to the overloaded one.
         let overloaded = matches!(cause, Cause::Node(Failure::Refused(Refusal::Overloaded { .. })));
-        pending.avoid = (!overloaded).then_some(node);
+        if overloaded {
+            pending.tried = Tried::default();
+        } else {
+            pending.tried.add(node);
+        }
         pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
         if pending.failures == 1 {
             // A node is also full during a failover, and its other groups must go on then.

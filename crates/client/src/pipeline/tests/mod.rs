@@ -286,6 +286,17 @@ fn reads_leave_a_region_that_answers_its_caller_but_is_cut_off_and_come_back_wit
 }
 
 #[test]
+fn a_transfer_gets_past_two_nodes_that_are_cut_off_together() {
+    let mut world = World::new();
+    let group = world.topology.sharding.group_of(world.wallet_led_by(0));
+    let line = world.topology.placement[group as usize].wanted.clone();
+    line[..2].iter().for_each(|&node| world.set(node, Mood::Holding));
+    world.submit(world.transfer_to(0));
+    assert!(world.result().is_ok());
+    assert_eq!(world.received(), [1, 1, 1]);
+}
+
+#[test]
 fn a_paused_or_killed_node_costs_little_and_is_used_again_when_it_returns() {
     for (mood, limit) in [(Mood::Paused, 400), (Mood::Dead, 10)] {
         let mut world = World::new();

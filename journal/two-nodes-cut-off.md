@@ -1,0 +1,17 @@
+# Clients went to and fro between two nodes that were cut off
+
+**How it showed.** Two nodes of five, or the two nodes of one region, were cut off from the rest, which served. The caller could reach every node.
+Transfers, reads and lookups of the Rust and Python clients failed at their deadline, for as long as the cut lasted.
+
+**The cause.** A retry avoided only the node of the last try, and a node that is alive but gets nowhere is not shunned. So a request alternated between the first two nodes of its line.
+A Rust lookup also waited for 5 s at each, which used up its deadline.
+
+**The fix.** A request avoids every node at which it has failed, until the others have had their turn (`Tried` in `crates/client/src/retry.rs`, and `Cluster.pick` in Python).
+The Python client does not know a group's replicas, so it also leaves a region that has failed twice. A Rust lookup or `Now` gets a second at a live node, and twice as long after each failure.
+
+**What it costs.** During a long election a request may visit nodes that hold no replica of its group, which costs a connection and a hop.
+
+**What is left.** An opening or a long answer still waits at a live node until that gives up, after 5 s. Beside two such nodes it needs a deadline of over 10 s.
+
+**The tests** are `a_transfer_gets_past_two_nodes_that_are_cut_off_together` and `a_lookup_gets_past_two_nodes_that_are_cut_off_together` in `crates/client`,
+and `test_a_request_leaves_nodes_that_are_cut_off_together` in `clients/python`.
