@@ -113,6 +113,32 @@ fn a_starved_node_is_as_sick_as_its_worst_symptom() {
     assert!(has_moved_a_lead(&under_load(shape, peak(6.0), [sick(0, Crowded(5), 100)])));
 }
 
+fn badly_starved(loops: i64) -> Report {
+    let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
+    let report = under_load(shape, peak(11.0), [sick(0, Crowded(loops), 100)]);
+    assert_eq!(report.missed, 0, "{report}");
+    report
+}
+
+/// It loses its leads before it has judged itself, and from then on is always catching up.
+#[test]
+fn a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick() {
+    let report = badly_starved(25);
+    assert!(report.servers.counters_per_s["fell_sick"] > 0.0, "{report}");
+}
+
+/// It judges itself only after four windows, and each takes several of its rare turns.
+#[test]
+#[should_panic(expected = "reads are slow after five seconds")]
+fn known_bug_a_badly_starved_node_is_avoided_within_five_seconds() {
+    for loops in [60, 40, 16] {
+        let seconds = &badly_starved(loops).timeline[..11];
+        let p99s = Vec::from_iter(seconds.iter().map(|it| it.read_p99_ms.unwrap()));
+        let is_quick = p99s[7..].iter().all(|&p99| p99 <= 2.0 * p99s[0] + 180.0);
+        assert!(is_quick, "reads are slow after five seconds of {loops} loops: {p99s:?}");
+    }
+}
+
 /// These nodes reach most others through the grid.
 #[test]
 fn nor_is_it_a_relay() {

@@ -201,7 +201,9 @@ pub struct Health {
     pub sickness: Option<Sickness>,
     window_ends: Monotonic,
     ticks: Ticks,
-    /// A bit for each window, with the newest lowest.
+    /// A bit for each window in which it was flat out, with the newest lowest.
+    flat_out: u32,
+    /// The same for those in which late answers were to be expected: also while it caught up.
     excused: u32,
     /// The same for the windows in which its peers were late too.
     shared: u32,
@@ -321,7 +323,8 @@ impl Lane {
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);
-        health.excused = health.excused << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.excused = health.excused << 1 | health.flat_out & 1;
         health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
         let running = (100 * ticks.count - ticks.withheld).max(1);
         health.turns.rotate_right(1);
@@ -391,7 +394,8 @@ impl Lane {
         let of_writes =
             compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
         let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
-        let was_flat_out = health.excused.trailing_zeros() as usize <= LATE_WINDOWS;
+        // Catching up is no excuse for the rest, since a starved lane never does catch up.
+        let was_flat_out = health.flat_out.trailing_zeros() as usize <= LATE_WINDOWS;
         let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
             .filter(|it| !was_flat_out && health.is_starved(it.by, self.load.node));
         let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
