@@ -7,6 +7,7 @@
 use std::io;
 
 use meridian_model::scatter;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::file::{FileWriter, RunFile, Source};
 use super::table::Cursor;
@@ -46,19 +47,21 @@ pub fn passes(hash: u64, words: &[u64]) -> bool {
     absent.fold(0, |any, bit| any | bit) == 0
 }
 
-/// A change to any one word always changes this, as does the line being in another place.
+/// It also fails for a sound line of another place, or of another history's filter.
 #[inline]
-fn check_word(line: &Line, number: u64, lines: u64) -> u64 {
-    let mix = |check: u64, word: &u64| {
-        (check ^ u64::from_le(*word)).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
-    };
-    line[..7].iter().fold(!number ^ lines << 32, mix)
+fn check_word(line: &Line, number: u64, history: u64) -> u64 {
+    let mut words = [0; LINE_WORDS + 1];
+    words[..7].copy_from_slice(&line[..7]);
+    words[7..].copy_from_slice(&[number.to_le(), history.to_le()]);
+    xxh3_64(bytemuck::cast_slice(&words))
 }
 
 /// Appends the filter of all the hashes that these cursors have yet to pass, and returns its offset.
+/// `history` is the digest of the runs that they are from.
 pub fn write(
     file: &mut FileWriter,
     identities: u64,
+    history: u64,
     inputs: &mut [(Cursor<2>, Source)],
 ) -> io::Result<u64> {
     let (offset, lines) = (file.offset().next_multiple_of(LINE_BYTES), lines_for(identities));
@@ -77,7 +80,7 @@ pub fn write(
             }
         }
         for (number, line) in (first..).zip(&mut window) {
-            line[7] = check_word(line, number, lines).to_le();
+            line[7] = check_word(line, number, history).to_le();
         }
         file.append(bytemuck::cast_slice(&window))?;
     }
@@ -90,20 +93,21 @@ pub fn write(
 pub struct Filter {
     offset: u64,
     pub lines: u64,
+    history: u64,
 }
 
 impl Filter {
-    pub fn locate(file: &RunFile, offset: u64, identities: u64) -> io::Result<Self> {
+    pub fn locate(file: &RunFile, offset: u64, identities: u64, history: u64) -> io::Result<Self> {
         let lines = lines_for(identities);
         let end = offset.saturating_add(lines.saturating_mul(LINE_BYTES));
         ensure(end <= file.bytes, "a filter lies outside its file").in_file(&file.path)?;
-        Ok(Self { offset, lines })
+        Ok(Self { offset, lines, history })
     }
 
     pub fn read(self, source: Source, first: u64, lines: &mut [Line]) -> io::Result<()> {
         source.read(self.offset + first * LINE_BYTES, bytemuck::cast_slice_mut(lines))?;
         let holds = |(number, line): (u64, &Line)| {
-            check_word(line, number, self.lines) == u64::from_le(line[7])
+            check_word(line, number, self.history) == u64::from_le(line[7])
         };
         let all_hold = (first..).zip(&*lines).all(holds);
         ensure(all_hold, "a filter fails its checksum").in_file(&source.file.path)

@@ -31,9 +31,9 @@ impl RunArchive {
         for run in &self.runs {
             inputs.push((run.scan(IDENTITIES)?, run.source()));
         }
-        let offset = filter::write(&mut file, decisions, &mut inputs)?;
+        let offset = filter::write(&mut file, decisions, self.history(), &mut inputs)?;
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
-        let filter = Filter::locate(&file, offset, decisions)?;
+        let filter = Filter::locate(&file, offset, decisions, self.history())?;
         let share = sieves.enrol(self.group, filter, true);
         let union = Arc::new(Union { decisions, filter, share, file });
         publish(union.clone());

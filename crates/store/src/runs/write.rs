@@ -167,7 +167,7 @@ impl RunWriter {
         let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
         hashes.seek(written, &[0, 0])?;
         summary.filter_offset =
-            filter::write(&mut file, summary.decisions, &mut [(hashes, written)])?;
+            filter::write(&mut file, summary.decisions, summary.history, &mut [(hashes, written)])?;
         let sieves = file.folder.sieves.clone();
         let (file, checksum) = file.finish()?;
         let summary = Summary { bytes: file.bytes, checksum, ..summary };
