@@ -3,6 +3,9 @@
 //! A sync that only overwrites blocks needs no change to the file system's own records, which
 //! halves its time. So a new file starts as the *spare*, if there is one: an old file that is no
 //! longer needed, or else one that was filled with zeros.
+//!
+//! So until its first write, all that a file holds may be a client's choice. Only its name can be
+//! trusted, and that has the secret by which its frames are known (`record.rs`).
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -19,16 +22,36 @@ use crate::host::{Access, File, Host, name_of};
 
 pub type FileNumber = u32;
 
+const ENDING: &str = ".raftlog";
 const SPARE: &str = "spare";
 const DRAFT_SPARE: &str = "spare.draft";
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub number: FileNumber,
+    /// Drawn for this use of the file.
+    pub secret: u64,
+}
+
+impl FileName {
+    fn parse(name: &str) -> Option<Self> {
+        let (number, secret) = name.strip_suffix(ENDING)?.split_once('-')?;
+        Some(Self { number: number.parse().ok()?, secret: u64::from_str_radix(secret, 16).ok()? })
+    }
+}
+
 pub struct LogFile {
     pub number: FileNumber,
+    secret: u64,
     pub path: PathBuf,
     pub file: Arc<dyn File>,
 }
 
 impl LogFile {
+    pub fn name(&self) -> FileName {
+        FileName { number: self.number, secret: self.secret }
+    }
+
     pub fn read(&self, place: Place, patience: Patience) -> io::Result<Vec<u8>> {
         let mut spelled = vec![0; place.bytes as usize];
         self.file.read(&mut spelled, place.offset.into(), patience).in_file(&self.path)?;
@@ -57,29 +80,44 @@ impl Files {
         }
     }
 
-    pub fn numbers(&self) -> io::Result<Vec<FileNumber>> {
-        let mut numbers = Vec::new();
-        for (file, _) in self.host.list(&self.folder).in_file(&self.folder)? {
-            let parse = |name: &str| name.strip_suffix(".raftlog")?.parse::<FileNumber>().ok();
-            numbers.extend(name_of(&file).and_then(parse));
-        }
-        numbers.sort_unstable();
-        Ok(numbers)
+    /// In order.
+    pub fn names(&self) -> io::Result<Vec<FileName>> {
+        let files = self.host.list(&self.folder).in_file(&self.folder)?;
+        let mut names: Vec<_> =
+            files.iter().filter_map(|(file, _)| FileName::parse(name_of(file)?)).collect();
+        names.sort_unstable();
+        Ok(names)
     }
 
-    pub fn path(&self, number: FileNumber) -> PathBuf {
-        self.folder.join(format!("{number:010}.raftlog"))
+    /// Whether there is a file beyond number 0, in whatever format.
+    pub fn has_later_files(&self) -> io::Result<bool> {
+        let is_later = |name: &str| name.ends_with(ENDING) && !name.starts_with("0000000000");
+        let files = self.host.list(&self.folder).in_file(&self.folder)?;
+        Ok(files.iter().filter_map(|(file, _)| name_of(file)).any(is_later))
     }
 
-    pub fn open(&self, number: FileNumber) -> io::Result<LogFile> {
-        let path = self.path(number);
+    fn path(&self, FileName { number, secret }: FileName) -> PathBuf {
+        self.folder.join(format!("{number:010}-{secret:016x}{ENDING}"))
+    }
+
+    pub fn open(&self, name: FileName) -> io::Result<LogFile> {
+        let path = self.path(name);
         let file = self.host.open(&path, Access::Write).in_file(&path)?;
-        Ok(LogFile { number, path, file })
+        Ok(LogFile { number: name.number, secret: name.secret, path, file })
+    }
+
+    /// Durably, so that no power cut brings one back beside a new file of its number.
+    pub fn remove<'a>(&self, names: impl Iterator<Item = &'a FileName>) -> io::Result<()> {
+        for path in names.map(|name| self.path(*name)) {
+            self.host.remove_file(&path).in_file(&path)?;
+        }
+        self.host.sync_folder(&self.folder)
     }
 
     /// The name is durable before anything is written, so no frame lands under a file's old name.
     pub fn create(&self, number: FileNumber) -> io::Result<LogFile> {
-        let path = self.path(number);
+        let name = FileName { number, secret: self.host.secret() };
+        let path = self.path(name);
         // Without a spare the file starts empty, which is only slower.
         if self.has_spare() {
             self.host.rename(&self.folder.join(SPARE), &path).in_file(&path)?;
@@ -91,7 +129,7 @@ impl Files {
                 .in_file(&path)?;
         }
         self.host.sync_folder(&self.folder)?;
-        self.open(number)
+        self.open(name)
     }
 
     pub fn has_spare(&self) -> bool {

@@ -118,9 +118,9 @@ impl LogFiles {
 
     /// Formatting writes file 0, and every start begins another.
     pub fn was_opened(host: &Arc<dyn Host>, folder: &Path) -> io::Result<bool> {
-        match Files::new(host, folder).numbers() {
+        match Files::new(host, folder).has_later_files() {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
-            numbers => Ok(numbers?.iter().any(|&number| number > 0)),
+            found => found,
         }
     }
 

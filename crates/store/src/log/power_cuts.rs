@@ -180,7 +180,7 @@ fn an_older_file_that_lost_its_last_frame_is_not_taken_for_a_torn_one() {
     life.writer.close();
     let (file, offset) = life.log.index.lock().newest;
     Life::start(folder.path()).writer.close();
-    life.log.files.open(file).unwrap().file.truncate(offset.into()).unwrap();
+    life.log.index.lock().files[&file].file.truncate(offset.into()).unwrap();
     assert!(
         LogFiles::recover(&linux(), folder.path(), size(FILE_BYTES_MIN), &Arc::default()).is_err()
     );

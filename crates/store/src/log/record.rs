@@ -6,7 +6,8 @@
 //!
 //! Files are reused, so what follows the last frame may be old frames, or a client's imitation of
 //! a new one. The stamp is the frame's offset mixed with a secret drawn for this use of the file,
-//! and the checksum covers the file's number too. No input makes a decoder panic.
+//! and the checksum is seeded with the stamp and the file's number. The secret is in the file's name,
+//! and is never taken from its contents. No input makes a decoder panic.
 
 use std::io;
 use std::ops::Range;
@@ -14,8 +15,9 @@ use std::ops::Range;
 use meridian_engine::{Entry, ReplicaState};
 use meridian_model::GroupId;
 use raft::eraftpb::EntryType;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::files::FileNumber;
+use super::files::{FileName, FileNumber};
 use crate::codec::{Input, put_unsigned};
 use crate::failure::{damaged, ensure};
 
@@ -137,10 +139,10 @@ impl Frame {
     }
 
     /// Fills in the header, and returns the frame's length.
-    pub fn seal(&mut self, file: FileNumber, stamp: u64) -> usize {
+    pub fn seal(&mut self, file: FileName, offset: u64) -> usize {
         self.0.resize(self.0.len().next_multiple_of(ALIGNMENT), PADDING);
         let length = u32::try_from(self.0.len()).expect("a write is under 4 GiB");
-        self.0[..8].copy_from_slice(&stamp.to_le_bytes());
+        self.0[..8].copy_from_slice(&(file.secret ^ offset).to_le_bytes());
         self.0[8..12].copy_from_slice(&length.to_le_bytes());
         let checksum = checksum(file, &self.0);
         self.0[12..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
@@ -154,45 +156,18 @@ impl Frame {
     }
 }
 
-fn checksum(file: FileNumber, frame: &[u8]) -> u32 {
-    let mut checksum = crc32fast::Hasher::new_with_initial(file);
-    checksum.update(&frame[..12]);
-    checksum.update(&frame[HEADER_BYTES..]);
-    checksum.finalize()
+/// Not a CRC, which is linear: a client could fill a sector with bytes whose loss it would not notice.
+fn checksum(file: FileName, frame: &[u8]) -> u32 {
+    let seed = xxh3_64_with_seed(&frame[..12], file.number.into());
+    xxh3_64_with_seed(&frame[HEADER_BYTES..], seed) as u32
 }
 
 /// The frame at `offset` of a file, if one was written there whole in this use of the file.
-pub fn frame_at(file: FileNumber, contents: &[u8], offset: usize) -> Option<&[u8]> {
-    frame_with(secret_of(contents)?, file, contents, offset)
-}
-
-/// It is the stamp of a file's first frame.
-pub fn secret_of(contents: &[u8]) -> Option<u64> {
-    contents.first_chunk().copied().map(u64::from_le_bytes)
-}
-
-/// Whether a file whose first frame is bad has a later one. The secret went with the first frame, so
-/// it is guessed from the place where that says it ends, and from any two frames that agree on it.
-pub fn has_later_frame(file: FileNumber, contents: &[u8]) -> bool {
-    let secret_and_end = |offset: usize| {
-        let (stamp, rest) = contents.get(offset..)?.split_first_chunk()?;
-        let length = u32::from_le_bytes(*rest.first_chunk()?) as usize;
-        Some((u64::from_le_bytes(*stamp) ^ offset as u64, offset + length))
-    };
-    let second = secret_and_end(0).map(|it| it.1);
-    (ALIGNMENT..contents.len()).step_by(ALIGNMENT).any(|offset| {
-        secret_and_end(offset).is_some_and(|(secret, end)| {
-            (Some(offset) == second || secret_and_end(end).is_some_and(|next| next.0 == secret))
-                && frame_with(secret, file, contents, offset).is_some()
-        })
-    })
-}
-
-fn frame_with(secret: u64, file: FileNumber, contents: &[u8], offset: usize) -> Option<&[u8]> {
+pub fn frame_at(file: FileName, contents: &[u8], offset: usize) -> Option<&[u8]> {
     let rest = contents.get(offset..)?;
     let header: &[u8; HEADER_BYTES] = rest.first_chunk()?;
     let [low, high, length, expected] = bytemuck::cast::<_, [u32; 4]>(*header).map(u32::from_le);
-    let stamped = u64::from(high) << 32 | u64::from(low) == secret ^ offset as u64;
+    let stamped = u64::from(high) << 32 | u64::from(low) == file.secret ^ offset as u64;
     let frame = rest.get(..length as usize).filter(|frame| stamped && frame.len() >= HEADER_BYTES);
     frame.filter(|frame| checksum(file, frame) == expected)
 }
@@ -284,7 +259,7 @@ mod tests {
     use super::*;
     use crate::testing::mutations;
 
-    const STAMP: u64 = 0x5eed;
+    const FILE: FileName = FileName { number: 4, secret: 0x5eed };
 
     fn sample() -> (Entry, Vec<u8>) {
         let entry = Entry {
@@ -315,18 +290,19 @@ mod tests {
         frame.compact(9, 5);
         frame.manifest(9, b"runs");
         frame.clear(9);
-        let bytes = frame.seal(4, STAMP);
+        let bytes = frame.seal(FILE, 0);
         (entry, frame.padded(bytes).to_vec())
     }
 
     #[test]
     fn a_frame_counts_only_in_its_own_file_and_place_and_unchanged() {
         let (_, frame) = sample();
-        assert_eq!(frame_at(4, &frame, 0), Some(&frame[..]));
-        assert_eq!(frame_at(5, &frame, 0), None);
-        assert_eq!(frame_at(4, &frame.repeat(2), frame.len()), None);
+        assert_eq!(frame_at(FILE, &frame, 0), Some(&frame[..]));
+        assert_eq!(frame_at(FileName { number: 5, ..FILE }, &frame, 0), None);
+        assert_eq!(frame_at(FileName { secret: 5, ..FILE }, &frame, 0), None);
+        assert_eq!(frame_at(FILE, &frame.repeat(2), frame.len()), None);
         for mutant in mutations(&frame, 20_000) {
-            assert!(frame_at(4, &mutant, 0).is_none_or(|found| found == frame));
+            assert!(frame_at(FILE, &mutant, 0).is_none_or(|found| found == frame));
         }
     }
 

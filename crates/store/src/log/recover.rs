@@ -14,9 +14,9 @@ use memmap2::MmapMut;
 use meridian_engine::{EntryInfo, ReplicaState};
 use meridian_model::GroupId;
 
-use super::files::{FileNumber, LogFile};
+use super::files::{FileName, FileNumber, LogFile};
 use super::index::Index;
-use super::record::{ALIGNMENT, Record, frame_at, has_later_frame, records, secret_of};
+use super::record::{ALIGNMENT, Record, frame_at, records};
 use super::writer::{Tail, Writer};
 use super::{LogFiles, LogPosition, LogSize};
 use crate::cache::{Bypass, PAGE_BYTES, Patience};
@@ -74,15 +74,17 @@ impl LogFiles {
 
     /// Fills the index. Returns the newest file that has frames, and their length.
     fn replay(&self) -> io::Result<(FileNumber, u32)> {
-        let numbers = self.files.numbers()?;
+        let names = self.files.names()?;
+        let are_distinct = names.is_sorted_by(|a, b| a.number < b.number);
+        ensure(are_distinct, "two files of the log have one number")?;
         // A power cut may have undone some deletions and not others. Reading a few files more than
         // are needed is harmless, but not across a gap.
-        let unbroken = numbers.chunk_by(|a, b| a + 1 == *b).last().unwrap_or_default();
+        let unbroken = names.chunk_by(|a, b| a.number + 1 == b.number).last().unwrap_or_default();
         let newest = match self.replay_files(unbroken) {
             // The damage may be in a file that was given up, perhaps for that very damage.
             Err(error) if is_damage(&error) => {
                 let oldest = self.oldest_needed(unbroken)?;
-                let needed = &unbroken[unbroken.partition_point(|number| *number < oldest)..];
+                let needed = &unbroken[unbroken.partition_point(|name| name.number < oldest)..];
                 if needed.len() == unbroken.len() {
                     return Err(error);
                 }
@@ -96,18 +98,16 @@ impl LogFiles {
         index.check_whole()?;
         // What a killed process left in the page cache is about to be relied on.
         index.files[&newest].file.sync_data()?;
-        for number in numbers.iter().filter(|number| !(index.oldest..=newest).contains(number)) {
-            self.host.remove_file(&self.files.path(*number))?;
-        }
         let oldest = index.oldest;
+        self.files.remove(names.iter().filter(|name| !(oldest..=newest).contains(&name.number)))?;
         index.files.retain(|number, _| *number >= oldest);
         Ok((newest, bytes))
     }
 
     /// The newest file that has frames tells, because each file's first frame repeats it.
-    fn oldest_needed(&self, numbers: &[FileNumber]) -> io::Result<FileNumber> {
-        for &number in numbers.iter().rev().take(2) {
-            if self.replay_files(&[number])?.is_some() {
+    fn oldest_needed(&self, names: &[FileName]) -> io::Result<FileNumber> {
+        for &name in names.iter().rev().take(2) {
+            if self.replay_files(&[name])?.is_some() {
                 break;
             }
         }
@@ -115,22 +115,22 @@ impl LogFiles {
     }
 
     /// Fills the index afresh. Returns the newest of the files that has frames, and their length.
-    fn replay_files(&self, numbers: &[FileNumber]) -> io::Result<Option<(FileNumber, u32)>> {
+    fn replay_files(&self, names: &[FileName]) -> io::Result<Option<(FileNumber, u32)>> {
         *self.index.lock() = Index::default();
         self.found.lock().clear();
-        let files = numbers.iter().map(|number| self.files.open(*number));
+        let files = names.iter().map(|name| self.files.open(*name));
         let files = files.collect::<io::Result<Vec<_>>>()?;
         let longest = files.iter().try_fold(0, |most, file| file.bytes().map(|it| it.max(most)))?;
         ensure(longest <= u32::MAX.into(), "a file of the log is too long")?;
         // A map is aligned for the device, and goes back to the kernel afterwards.
         let (mut buffer, mut newest) = (MmapMut::map_anon(longest as usize + PAGE_BYTES)?, None);
         for file in files {
-            let (number, is_last) = (file.number, Some(&file.number) == numbers.last());
+            let FileName { number, secret } = file.name();
+            let is_last = Some(&file.name()) == names.last();
             let previous_bytes = newest.map(|(_, bytes)| bytes);
             let bytes = self.replay_file(&file, &mut buffer, previous_bytes).in_file(&file.path)?;
             if bytes > 0 {
                 newest = Some((number, bytes));
-                let secret = secret_of(&buffer).expect("the file has a frame");
                 self.found.lock().push(LogPosition { secret, bytes });
                 self.index.lock().files.insert(number, Arc::new(file));
             } else {
@@ -151,7 +151,7 @@ impl LogFiles {
         Bypass::open(&*self.host, &file.path, false)?.read(buffer, 0, bytes)?;
         let contents = &buffer[..bytes];
         let (mut index, mut offset) = (self.index.lock(), 0);
-        while let Some(frame) = frame_at(file.number, contents, offset) {
+        while let Some(frame) = frame_at(file.name(), contents, offset) {
             if let (0, Some(bytes)) = (offset, previous_bytes) {
                 let follows = records(frame).next().transpose()? == Some(Record::Follows(bytes));
                 ensure(follows, "the file before this one has lost its end")?;
@@ -160,8 +160,7 @@ impl LogFiles {
             offset += frame.len();
         }
         let mut beyond = (offset..contents.len()).step_by(ALIGNMENT);
-        let is_end = beyond.all(|later| frame_at(file.number, contents, later).is_none());
-        let is_end = is_end && (offset > 0 || !has_later_frame(file.number, contents));
+        let is_end = beyond.all(|later| frame_at(file.name(), contents, later).is_none());
         ensure(is_end, "a frame fails its checksum")?;
         Ok(offset as u32)
     }

@@ -49,7 +49,6 @@ pub(super) struct Tail {
     log: Arc<LogFiles>,
     pub frame: Frame,
     file: Arc<LogFile>,
-    secret: u64,
     offset: u32,
     /// How long the file was when it was taken.
     ready_bytes: u64,
@@ -64,8 +63,8 @@ impl Tail {
         frame.follows(previous_bytes);
         frame.oldest(index.oldest);
         drop(index);
-        let (secret, ready_bytes) = (log.host.secret(), file.bytes()?);
-        Ok(Self { log, frame, file, secret, offset: 0, ready_bytes })
+        let ready_bytes = file.bytes()?;
+        Ok(Self { log, frame, file, offset: 0, ready_bytes })
     }
 
     pub fn add(&mut self, batch: LogBatch) {
@@ -87,8 +86,8 @@ impl Tail {
             return Ok(());
         }
         let (began, offset) = (self.log.host.now(), u64::from(self.offset));
-        let LogFile { number, path, file } = &*self.file;
-        let bytes = self.frame.seal(*number, self.secret ^ offset);
+        let (name, LogFile { path, file, .. }) = (self.file.name(), &*self.file);
+        let bytes = self.frame.seal(name, offset);
         let end = offset + bytes as u64;
         // Writing part of a page that is not in the cache would first read it from the disk.
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
@@ -98,9 +97,9 @@ impl Tail {
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);
         counters.log_syncs.add(1);
-        self.log.index.lock().apply(*number, self.offset, &padded[..bytes])?;
+        self.log.index.lock().apply(name.number, self.offset, &padded[..bytes])?;
         self.offset = end.try_into().expect("a file is under 4 GiB");
-        *self.log.synced.lock() = LogPosition { secret: self.secret, bytes: self.offset };
+        *self.log.synced.lock() = LogPosition { secret: name.secret, bytes: self.offset };
         self.frame.reset();
         Ok(())
     }

@@ -74,7 +74,8 @@ fn slot_of(number: u64) -> io::Result<Slot> {
 
 impl Run {
     pub fn new(file: RunFile, summary: Summary, sieves: &Sieves) -> io::Result<Self> {
-        let filter = Filter::locate(&file, summary.filter_offset, summary.decisions, summary.history)?;
+        let filter =
+            Filter::locate(&file, summary.filter_offset, summary.decisions, summary.history)?;
         let share = sieves.insert(filter, file.source(Patience::ReadAhead))?;
         Ok(Self { summary, filter, share, file })
     }

@@ -5,6 +5,7 @@ mod copies;
 mod damage;
 mod failures;
 mod folder;
+mod imitation;
 mod log;
 mod model;
 mod node;
