@@ -54,6 +54,9 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
         cause.is::<Usage>()
             || matches!(cause.downcast_ref(), Some(Faulty { .. } | NoSuch { .. } | Exposed(_)))
     };
+    if let Some(meridian_node::OpenError::Failed { .. }) = error.downcast_ref() {
+        return ExitCode::from(meridian_node::EXIT_DISK_FAILED as u8);
+    }
     ExitCode::from(if error.chain().any(misuse) { 2 } else { 1 })
 }
 

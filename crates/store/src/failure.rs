@@ -58,8 +58,10 @@ pub(crate) fn ensure(holds: bool, otherwise: &str) -> io::Result<()> {
 }
 
 pub(crate) trait Outcome<T> {
-    /// Names the file in the error.
+    /// For a read. Names the file in the error.
     fn in_file(self, path: &Path) -> io::Result<T>;
+    /// For a change to the disk. Its failure says nothing about what was saved before, so it is never damage.
+    fn writing(self, path: &Path) -> io::Result<T>;
 }
 
 impl<T> Outcome<T> for io::Result<T> {
@@ -72,6 +74,13 @@ impl<T> Outcome<T> for io::Result<T> {
                 _ => error.kind(),
             };
             io::Error::new(kind, format!("{}: {error}", path.display()))
+        })
+    }
+
+    fn writing(self, path: &Path) -> io::Result<T> {
+        self.map_err(|error| {
+            let kind = if is_damage(&error) { io::ErrorKind::Other } else { error.kind() };
+            io::Error::new(kind, format!("cannot write {}: {error}", path.display()))
         })
     }
 }

@@ -1,4 +1,7 @@
-//! Seeded mutation, for fuzzing the decoders.
+//! Seeded mutation, for fuzzing the decoders, and tests that watch what the store asks of its disk.
+
+mod failed_writes;
+mod watched;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};

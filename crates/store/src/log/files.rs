@@ -109,9 +109,9 @@ impl Files {
     /// Durably, so that no power cut brings one back beside a new file of its number.
     pub fn remove<'a>(&self, names: impl Iterator<Item = &'a FileName>) -> io::Result<()> {
         for path in names.map(|name| self.path(*name)) {
-            self.host.remove_file(&path).in_file(&path)?;
+            self.host.remove_file(&path).writing(&path)?;
         }
-        self.host.sync_folder(&self.folder)
+        self.host.sync_folder(&self.folder).writing(&self.folder)
     }
 
     /// The name is durable before anything is written, so no frame lands under a file's old name.
@@ -120,16 +120,15 @@ impl Files {
         let path = self.path(name);
         // Without a spare the file starts empty, which is only slower.
         if self.has_spare() {
-            self.host.rename(&self.folder.join(SPARE), &path).in_file(&path)?;
+            self.host.rename(&self.folder.join(SPARE), &path).writing(&path)?;
             self.has_spare.store(false, SeqCst);
         } else {
             self.host
                 .open(&path, Access::Create)
                 .and_then(|file| file.sync_all())
-                .in_file(&path)?;
+                .writing(&path)?;
         }
-        self.host.sync_folder(&self.folder)?;
-        self.open(name)
+        self.host.sync_folder(&self.folder).and_then(|()| self.open(name)).writing(&path)
     }
 
     pub fn has_spare(&self) -> bool {
@@ -152,7 +151,7 @@ impl Files {
     }
 
     fn keep_as_spare(&self, path: &Path) -> io::Result<()> {
-        self.host.rename(path, &self.folder.join(SPARE)).in_file(path)?;
+        self.host.rename(path, &self.folder.join(SPARE)).writing(path)?;
         self.has_spare.store(true, SeqCst);
         Ok(())
     }

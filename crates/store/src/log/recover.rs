@@ -64,11 +64,10 @@ impl LogFiles {
                 filled => filled?,
             }
         }
-        let tail = Tail::begin(log.clone(), newest + 1, newest_bytes);
-        let mut tail = tail.map_err(io::Error::other)?;
+        let mut tail = Tail::begin(log.clone(), newest + 1, newest_bytes)?;
         // A crash came between the two steps of creating or removing these replicas.
         orphans.into_iter().for_each(|group| tail.frame.manifest(group, &[]));
-        tail.write().map_err(io::Error::other)?;
+        tail.write()?;
         Ok((log, Writer::start(tail)?, replicas))
     }
 
@@ -97,7 +96,7 @@ impl LogFiles {
         let mut index = self.index.lock();
         index.check_whole()?;
         // What a killed process left in the page cache is about to be relied on.
-        index.files[&newest].file.sync_data()?;
+        index.files[&newest].file.sync_data().writing(&index.files[&newest].path)?;
         let oldest = index.oldest;
         self.files.remove(names.iter().filter(|name| !(oldest..=newest).contains(&name.number)))?;
         index.files.retain(|number, _| *number >= oldest);

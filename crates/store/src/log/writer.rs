@@ -63,7 +63,7 @@ impl Tail {
         frame.follows(previous_bytes);
         frame.oldest(index.oldest);
         drop(index);
-        let ready_bytes = file.bytes()?;
+        let ready_bytes = file.bytes().writing(&file.path)?;
         Ok(Self { log, frame, file, offset: 0, ready_bytes })
     }
 
@@ -92,7 +92,7 @@ impl Tail {
         // Writing part of a page that is not in the cache would first read it from the disk.
         let padded_end = end.next_multiple_of(PAGE_BYTES as u64).min(self.ready_bytes).max(end);
         let padded = self.frame.padded((padded_end - offset) as usize);
-        file.write(padded, offset).and_then(|()| file.sync_data()).in_file(path)?;
+        file.write(padded, offset).and_then(|()| file.sync_data()).writing(path)?;
         let counters = &self.log.counters;
         counters.log_sync_nanos.add((self.log.host.now() - began).as_nanos() as u64);
         counters.log_bytes_written.add(bytes as u64);

@@ -79,7 +79,7 @@ impl RunFolder {
             run_files(&**host, &path)?.into_iter().map(|it| (it.0, it.1)).collect();
         for (file, _) in host.list(&path).in_file(&path)? {
             if file.extension().is_some_and(|ending| ending == UNION) {
-                host.remove_file(&file).in_file(&file)?;
+                host.remove_file(&file).writing(&file)?;
             }
         }
         let last = found.iter().map(|(_, number)| *number).max().unwrap_or(0);
@@ -165,20 +165,20 @@ impl RunFolder {
 
     pub fn create(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
         let file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
-        let descriptor = self.host.open(&file.path, Access::Create).in_file(&file.path)?;
+        let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
         Ok(self.writer(file, descriptor, 0))
     }
 
     pub fn create_union(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
         let mut file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
         file.path.set_extension(UNION);
-        let descriptor = self.host.open(&file.path, Access::Create).in_file(&file.path)?;
+        let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
         Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, 0) })
     }
 
     /// Carries on from [`FileWriter::suspend`].
     pub fn reopen(self: &Arc<Self>, file: RunFile, checksum: u32) -> io::Result<FileWriter> {
-        let descriptor = self.host.open(&file.path, Access::Write).in_file(&file.path)?;
+        let descriptor = self.host.open(&file.path, Access::Write).writing(&file.path)?;
         Ok(self.writer(file, descriptor, checksum))
     }
 
@@ -369,6 +369,10 @@ impl FileWriter {
         self.file.number
     }
 
+    pub fn path(&self) -> &Path {
+        &self.file.path
+    }
+
     pub fn offset(&self) -> u64 {
         self.file.bytes + self.filled as u64
     }
@@ -397,11 +401,11 @@ impl FileWriter {
         if piece.len() == piece_bytes && !self.is_cached {
             let bypass =
                 self.bypass.take().map_or_else(|| Bypass::open(&*self.file.host, path, true), Ok);
-            self.bypass.insert(bypass.in_file(path)?).write(piece, offset).in_file(path)?;
+            self.bypass.insert(bypass.writing(path)?).write(piece, offset).writing(path)?;
         } else {
-            self.descriptor.write(piece, offset).in_file(path)?;
+            self.descriptor.write(piece, offset).writing(path)?;
             if !piece.is_empty() && end.is_multiple_of(piece_bytes as u64) {
-                self.descriptor.write_back(offset, piece.len()).in_file(path)?;
+                self.descriptor.write_back(offset, piece.len()).writing(path)?;
             }
         }
         self.checksum.update(piece);
@@ -437,8 +441,8 @@ impl FileWriter {
     /// Makes the file durable, and returns it with its checksum.
     pub fn finish(mut self) -> io::Result<(RunFile, u32)> {
         self.write_out()?;
-        self.descriptor.sync_data().in_file(&self.file.path)?;
-        self.folder.host.sync_folder(&self.folder.path)?;
+        self.descriptor.sync_data().writing(&self.file.path)?;
+        self.folder.host.sync_folder(&self.folder.path).writing(&self.folder.path)?;
         self.file.keep_open(self.descriptor);
         Ok((self.file, self.checksum.finalize()))
     }

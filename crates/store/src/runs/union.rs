@@ -13,6 +13,7 @@ use super::filter::{self, Filter};
 use super::run::IDENTITIES;
 use super::sieve::Share;
 use crate::cache::Patience;
+use crate::failure::Outcome;
 
 pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs.
@@ -39,6 +40,7 @@ impl RunArchive {
         publish(union.clone());
         let replaced = self.runs.iter().map(|run| &*run.share);
         let replaced = replaced.chain(self.union.iter().map(|old| &*old.share));
-        sieves.pass_on(replaced, &union.share, filter, union.file.source(Patience::ReadAhead))
+        let written = union.file.source(Patience::ReadAhead);
+        sieves.pass_on(replaced, &union.share, filter, written).writing(&union.file.path)
     }
 }

@@ -15,7 +15,7 @@ use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
 use crate::codec;
-use crate::failure::ensure;
+use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
@@ -158,8 +158,14 @@ impl RunWriter {
     }
 
     fn finish(self) -> io::Result<Run> {
+        ensure(self.digests.unpaired == 0, "nameless postings differ from their decisions")?;
+        // No book has this file yet. If it cannot be read back, it is the write that has failed.
+        let path = self.file.path().to_owned();
+        self.add_filter().writing(&path)
+    }
+
+    fn add_filter(self) -> io::Result<Run> {
         let Self { mut file, mut summary, digests } = self;
-        ensure(digests.unpaired == 0, "nameless postings differ from their decisions")?;
         summary.history = digests.history.wrapping_add(summary.names);
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;

@@ -1,0 +1,64 @@
+//! Whichever change to the disk fails, and however, the node stops and nothing counts as damaged.
+
+use std::path::Path;
+
+use meridian_engine::{Book as _, Decision, Read};
+
+use super::watched::{Watched, decision, founded, save};
+use crate::{Job, OpenError, Options};
+
+/// Enough for a merge, and one run beside it.
+const CHECKPOINTS: u128 = 9;
+
+fn decisions_of(checkpoint: u128) -> Vec<Decision> {
+    (0..200).map(|n| decision(2 * (n * CHECKPOINTS + checkpoint), n as i64, 2)).collect()
+}
+
+/// A start, checkpoints, a merge and a union. Returns how many checkpoints were surely saved.
+fn live_until_stopped(host: &Watched, folder: &Path) -> u128 {
+    let (store, mut book) =
+        match host.start(folder, Options { filter_bytes: 0, ..Options::default() }) {
+            Err(OpenError::Failed { .. }) => {
+                host.watch.lock().has_stopped = true;
+                return 0;
+            }
+            started => started.unwrap(),
+        };
+    for checkpoint in 0..CHECKPOINTS {
+        save(&store, &mut book, &decisions_of(checkpoint));
+        assert_eq!(book.damage(), None, "a failed write was taken for damage");
+        if host.watch.lock().has_stopped {
+            return checkpoint;
+        }
+    }
+    for absent in (101..301).step_by(2) {
+        book.page_in(Read::Decision(decision(absent, 0, 2).transfer.identity));
+        store.step(Job::Read);
+    }
+    store.step(Job::Union);
+    assert_eq!((store.stats().merges, store.stats().unions), (1, 1));
+    assert_eq!(book.damage(), None, "a failed write was taken for damage");
+    CHECKPOINTS
+}
+
+#[test]
+fn any_write_that_fails_stops_the_node_and_damages_nothing() {
+    for number in [libc::EIO, libc::ENOENT] {
+        for changes in 0.. {
+            let (folder, host) = (founded(), Watched::new());
+            host.watch.lock().failure = Some((changes, number));
+            let saved = live_until_stopped(&host, folder.path());
+            if host.watch.lock().failure.is_some() {
+                assert!(changes > 50 && saved == CHECKPOINTS);
+                break;
+            }
+            assert!(host.watch.lock().has_stopped, "change {changes} failed unnoticed");
+
+            let (_store, book) = Watched::new().start(folder.path(), Options::default()).unwrap();
+            assert_eq!(folder.path().join("quarantine").read_dir().unwrap().count(), 0);
+            for it in (0..saved).flat_map(decisions_of) {
+                assert_eq!(book.decision(it.transfer.identity), Ok(Some(it)));
+            }
+        }
+    }
+}
