@@ -1,6 +1,7 @@
 //! Seeded mutation, for fuzzing the decoders, and tests that watch what the store asks of its disk.
 
 mod failed_writes;
+mod reads;
 mod watched;
 
 use rand::rngs::SmallRng;

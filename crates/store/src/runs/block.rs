@@ -52,10 +52,11 @@ impl<const N: usize> Draft<N> {
         self.rows.push(numbers);
     }
 
-    /// Before packing, which leaves under half of the numbers and all of the tails.
+    /// Before packing, which leaves under half of the numbers and all of the tails. A long row counts
+    /// as four numbers, so that its block has enough rows to share the columns' headers.
     #[inline]
     pub fn weight(&self) -> usize {
-        size_of_val(&self.rows[..]) + 2 * self.tails.len()
+        8 * N.min(4) * self.rows.len() + 2 * self.tails.len()
     }
 
     pub fn last(&self) -> Option<[u64; N]> {

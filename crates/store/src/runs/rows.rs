@@ -1,4 +1,4 @@
-//! How postings, decisions and identities are spelled as the rows of a run's tables.
+//! How postings and decisions are spelled as the rows of a run's tables.
 //!
 //! A random id is 16 bytes that nothing can pack, so a run has it as seldom as it can. The owner's
 //! posting of a transfer lies in the same run as its decision. If the wallet has few postings there,
@@ -7,7 +7,6 @@
 
 use std::hint::{black_box, select_unpredictable};
 use std::io;
-use std::ops::RangeInclusive;
 
 use meridian_engine::{PackedDecision, Serial, Slot};
 use meridian_model::packing::Unpacker;
@@ -200,40 +199,6 @@ impl DecisionRow {
     }
 }
 
-/// The table of identities tells roughly when a decision was made: in which *bracket*, of a power of
-/// two of nanoseconds. That is written as its middle, whose trailing zeros give its length and take no room.
-#[derive(Clone, Copy)]
-pub struct Brackets {
-    half: u64,
-}
-
-impl Brackets {
-    /// A lookup goes through a bracket's decisions: this many on average, and at most so many of a burst.
-    const DECISIONS_USUAL: u64 = 32;
-    const DECISIONS_MAX: usize = 1_024;
-
-    /// The longest that suit decisions at these timestamps, which are in order.
-    pub fn suiting(timestamps: &[Timestamp]) -> Self {
-        let span =
-            |(first, last): (&Timestamp, &Timestamp)| last.as_nanos().abs_diff(first.as_nanos());
-        let whole = timestamps.first().zip(timestamps.last()).map_or(0, span);
-        let usual = whole.saturating_mul(Self::DECISIONS_USUAL) / timestamps.len().max(1) as u64;
-        let bursts = timestamps.iter().zip(timestamps.iter().skip(Self::DECISIONS_MAX)).map(span);
-        Self { half: 1 << (bursts.fold(usual, u64::min).max(2).ilog2() - 1) }
-    }
-
-    #[inline]
-    pub fn of(self, timestamp: Timestamp) -> u64 {
-        unsign(timestamp.as_nanos()) & self.half.wrapping_neg() | self.half
-    }
-
-    pub fn timestamps(bracket: u64) -> RangeInclusive<Timestamp> {
-        let below = bracket.wrapping_sub(1);
-        let timestamp = |number| Timestamp::from_nanos(sign(number));
-        timestamp(bracket & below)..=timestamp(bracket | below)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use meridian_engine::Decision;
@@ -275,22 +240,6 @@ mod tests {
                 let mut row = row;
                 row.0[6 + number as usize % 3] ^= scatter(number);
                 let _ = read(row, &mutant);
-            }
-        }
-    }
-
-    #[test]
-    fn a_bracket_has_its_timestamps_and_few_others() {
-        for (first, step) in [(i64::MIN, 0), (-700, 1), (-9_000, 37), (0, i64::MAX / 4_000)] {
-            // A burst, and one long after it.
-            let all = (0..3_000).map(|n| first + n * step).chain([i64::MAX]);
-            let all: Vec<_> = all.map(Timestamp::from_nanos).collect();
-            let brackets = Brackets::suiting(&all);
-            for timestamp in &all {
-                let bracket = Brackets::timestamps(brackets.of(*timestamp));
-                let count = all.iter().filter(|it| bracket.contains(it)).count();
-                assert!(bracket.contains(timestamp));
-                assert!(step == 0 || count <= Brackets::DECISIONS_MAX);
             }
         }
     }

@@ -11,7 +11,7 @@ use meridian_time::Timestamp;
 use super::block::Columns;
 use super::file::{Prefix, RunFile, Source};
 use super::filter::Filter;
-use super::rows::{Brackets, DecisionRow, PostingRow};
+use super::rows::{DecisionRow, PostingRow, sign};
 use super::sieve::{Share, Sieves};
 use super::table::{Cursor, Root};
 use crate::book::{Encoded, Firsts};
@@ -35,7 +35,8 @@ pub const POSTINGS: Table<7> = Table(1, PostingRow::OPTIONAL);
 pub const TOTALS: Table<1> = Table(2, 0);
 /// Of [`DecisionRow`]s.
 pub const DECISIONS: Table<9> = Table(3, DecisionRow::OPTIONAL);
-/// An identity's hash, and the [bracket](Brackets) of its decision.
+/// An identity's hash, and the timestamp of its decision. Nothing less exact bounds a lookup: a merge can
+/// put any number of wide decisions into any stretch of time.
 pub const IDENTITIES: Table<2> = Table(4, 0);
 
 /// All that is needed to read a run. It is kept in the manifest: the file is nothing but blocks.
@@ -218,17 +219,13 @@ impl Run {
         let source = self.file.source(patience);
         let (mut hashes, mut decisions) = (self.cursor(IDENTITIES), self.cursor(DECISIONS));
         hashes.seek(source, &[hash, 0])?;
-        while let Some(&[_, bracket]) = hashes.numbers().filter(|found| found[0] == hash) {
-            let bracket = Brackets::timestamps(bracket);
-            let first = Position { timestamp: *bracket.start(), identity };
-            decisions.seek(source, &DecisionRow::key(first))?;
-            while let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
-                && bracket.contains(&row.position().timestamp)
+        while let Some(&[_, at]) = hashes.numbers().filter(|found| found[0] == hash) {
+            let position = Position { timestamp: Timestamp::from_nanos(sign(at)), identity };
+            decisions.seek(source, &DecisionRow::key(position))?;
+            if let Some((row, tail)) = decisions.row().map(|it| (DecisionRow(it.0), it.1))
+                && row.position() == position
             {
-                if row.position().identity == identity {
-                    return codec::unpack(&row.decision(tail, &mut vec![])?).map(Some);
-                }
-                decisions.advance(source)?;
+                return codec::unpack(&row.decision(tail, &mut vec![])?).map(Some);
             }
             hashes.advance(source)?;
         }

@@ -12,7 +12,7 @@ use super::block::{Block, Columns, Draft};
 use super::file::{FileWriter, RunFile, Source, Stream};
 use crate::failure::{Outcome, ensure};
 
-/// A block is closed at this weight, which packs to about 3 KiB. Smaller ones make a lookup cheaper,
+/// A block is closed at this weight, which packs to 3 to 8 KiB. Smaller ones make a lookup cheaper,
 /// and a scan and the table's size dearer.
 const BLOCK_WEIGHT: usize = 9 << 10;
 /// Well above a block that ends in the largest row.

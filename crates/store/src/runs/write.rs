@@ -10,7 +10,7 @@ use meridian_time::Timestamp;
 use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter;
-use super::rows::{Brackets, DecisionRow, PostingRow};
+use super::rows::{DecisionRow, PostingRow, unsign};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
@@ -214,14 +214,13 @@ pub fn from_memtable(
             Ok(())
         })
     })?;
-    let (mut timestamps, mut tail) = (Vec::with_capacity(own_postings.len()), vec![]);
+    let mut tail = vec![];
     run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
         memtable.decisions.by_position().try_for_each(|(number, decision)| {
             let has_nameless = own_postings[number].is_some_and(|link| is_nameless[link as usize]);
             let (row, position) =
                 (DecisionRow::new(&decision, has_nameless, &mut tail), decision.position);
             digests.add_decision(row, &tail, decision.digest());
-            timestamps.push(position.timestamp);
             summary.decisions += 1;
             summary.newest = summary.newest.max(position.timestamp);
             summary.lowest_id = summary.lowest_id.min(position.identity.id);
@@ -230,10 +229,10 @@ pub fn from_memtable(
         })
     })?;
     run.table(IDENTITIES, |table, run| {
-        let (brackets, pairs) =
-            (Brackets::suiting(&timestamps), memtable.decisions.by_hash(hasher));
-        let mut pairs = pairs.into_iter();
-        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, brackets.of(at)], &[]))
+        let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
+        pairs.try_for_each(|(hash, at)| {
+            table.push(&mut run.file, [hash, unsign(at.as_nanos())], &[])
+        })
     })?;
     run.finish()
 }
