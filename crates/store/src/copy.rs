@@ -76,8 +76,12 @@ impl<'a, W: Write> FrameWriter<'a, W> {
         Ok(())
     }
 
+    fn send_rest(&mut self) -> io::Result<()> {
+        if self.frame.len() > HEADER_BYTES { self.send_frame() } else { Ok(()) }
+    }
+
     pub fn finish(mut self) -> io::Result<()> {
-        self.flush()?;
+        self.send_rest()?;
         self.send_frame()?;
         self.stream.flush()
     }
@@ -95,7 +99,8 @@ impl<W: Write> Write for FrameWriter<'_, W> {
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        if self.frame.len() > HEADER_BYTES { self.send_frame() } else { Ok(()) }
+        self.send_rest()?;
+        self.stream.flush()
     }
 }
 

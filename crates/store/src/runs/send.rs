@@ -71,10 +71,13 @@ impl Offer {
                 frames.write_all(piece)
             };
             let read = match run.read_after(*prefix, send_piece) {
-                // Either disk may have spoilt the part that was sent before. Ours can be checked here.
-                Err(_) if prefix.bytes > 0 => run
-                    .read_whole(|_| services.closing.check())
-                    .map(|checked| checked.and_then(|()| frames.flush()).and(Err(bad_prefix()))),
+                // Either disk may have spoilt the part that was sent before. Ours can be checked here, but
+                // the peer would not wait that long, and only the run's last bytes make it check its own.
+                Err(_) if prefix.bytes > 0 => {
+                    let sent = frames.flush();
+                    let checked = run.read_whole(|_| services.closing.check());
+                    checked.map(|checked| checked.and(sent).and(Err(bad_prefix())))
+                }
                 read => read,
             };
             shelf.check(read).map_err(|Unreadable| no_replica(shelf.group))??;

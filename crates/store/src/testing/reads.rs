@@ -1,10 +1,14 @@
 //! How much is read while somebody waits.
 
+use std::fs;
+use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
+
 use meridian_engine::{Book as _, Decision};
 use meridian_model::LEGS_MAX;
 
-use super::watched::{Watched, decision, founded, save};
-use crate::Options;
+use super::watched::{GROUP, Watched, decision, founded, save};
+use crate::{Options, Store};
 
 /// A few inner blocks, and a leaf that ends in the widest row.
 const LOOKUP_BYTES_MAX: usize = 64 << 10;
@@ -30,4 +34,64 @@ fn a_lookup_reads_a_few_blocks_whatever_was_decided_around_it() {
         }
     }
     assert_eq!(store.stats().merges, 1);
+}
+
+/// The source's end of a connection, whose peer gives up when it has long heard nothing.
+struct Impatient<'a> {
+    stream: UnixStream,
+    source: &'a Watched,
+    /// How many bytes the source may read from its disk between two writes.
+    patience: usize,
+    writes_left: usize,
+}
+
+impl Read for Impatient<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.stream.read(buffer)
+    }
+}
+
+impl Write for Impatient<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let waited = std::mem::take(&mut self.source.watch.lock().bytes_read);
+        if waited > self.patience || self.writes_left == 0 {
+            return Err(io::ErrorKind::BrokenPipe.into());
+        }
+        self.writes_left -= 1;
+        self.stream.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_copy_with_a_spoilt_prefix_ends_although_its_source_is_slow_to_check_itself() {
+    let (theirs, ours, host) = (founded(), founded(), Watched::new());
+    let (source, mut book) = host.start(theirs.path(), Options::default()).unwrap();
+    let all: Vec<_> = (0..20).map(|n| decision(n, n as i64, LEGS_MAX as u64)).collect();
+    save(&source, &mut book, &all);
+    let patience = book.saved_bytes() as usize / 2;
+    let round = |receiver: &Store, writes_left| {
+        let (near, stream) = UnixStream::pair().unwrap();
+        host.watch.lock().bytes_read = 0;
+        let far = Impatient { stream, source: &host, patience, writes_left };
+        std::thread::scope(|scope| {
+            scope.spawn(|| source.send_copy(GROUP, far));
+            receiver.fetch(GROUP, 2).run(|| Ok(near))
+        })
+    };
+    let start = || Watched::new().start(ours.path(), Options::default()).unwrap().0;
+    assert!(round(&start(), 40).is_err());
+    let staged = ours.path().join(format!("books/{GROUP}-1.run"));
+    let mut bytes = fs::read(&staged).unwrap();
+    bytes[8_192..][..512].fill(0);
+    fs::write(staged, bytes).unwrap();
+
+    let receiver = start();
+    assert!(round(&receiver, usize::MAX).is_err());
+    let copy = round(&receiver, usize::MAX).expect("the spoilt part was kept");
+    assert_eq!(book.damage(), None);
+    all.into_iter().for_each(|it| assert_eq!(copy.decision(it.transfer.identity), Ok(Some(it))));
 }
