@@ -6,7 +6,7 @@ use std::io::{self, ErrorKind, IoSliceMut, Write};
 use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -20,6 +20,9 @@ use crate::host::{Access, File, Host, Kind};
 use crate::sickness::{before_access, before_sync, is_sick};
 
 const PIECE_BYTES: usize = 256 << 10;
+/// The ledger is for the node's own user, whatever the umask.
+const FILE_MODE: u32 = 0o600;
+const FOLDER_MODE: u32 = 0o700;
 
 struct Linux {
     since: Instant,
@@ -70,7 +73,7 @@ impl Host for Linux {
     fn open(&self, path: &Path, access: Access) -> io::Result<Arc<dyn File>> {
         before_access();
         let mut options = fs::File::options();
-        options.read(true);
+        options.read(true).mode(FILE_MODE);
         let file = match access {
             Access::Read => options.open(path),
             Access::Write => options.write(true).open(path),
@@ -103,7 +106,7 @@ impl Host for Linux {
 
     fn make_folder(&self, path: &Path) -> io::Result<()> {
         before_access();
-        fs::create_dir(path).or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
+        make_folder(path)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
@@ -131,7 +134,8 @@ impl Host for Linux {
     }
 
     fn lock(&self, folder: &Path) -> io::Result<Option<Box<dyn Send + Sync>>> {
-        fs::create_dir_all(folder)?;
+        folder.parent().map_or(Ok(()), fs::create_dir_all)?;
+        make_folder(folder)?;
         let file = fs::File::open(folder)?;
         match file.try_lock() {
             Ok(()) => Ok(Some(Box::new(Lock(file)))),
@@ -173,6 +177,11 @@ impl Host for Linux {
         // SAFETY: `_exit` has no preconditions.
         unsafe { libc::_exit(EXIT_DISK_FAILED) }
     }
+}
+
+fn make_folder(path: &Path) -> io::Result<()> {
+    let made = fs::DirBuilder::new().mode(FOLDER_MODE).create(path);
+    made.or_else(|error| if path.is_dir() { Ok(()) } else { Err(error) })
 }
 
 /// Advice changes no data, so whether it is taken does not matter.

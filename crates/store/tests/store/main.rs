@@ -6,6 +6,7 @@ mod damage;
 mod failures;
 mod folder;
 mod imitation;
+mod keeping;
 mod log;
 mod model;
 mod node;
