@@ -114,6 +114,11 @@ pub const STRANGER_CALLS: u32 = 64;
 pub const STRANGER_GRACE: Duration = Duration::from_secs(1);
 const _: () = assert!(API_CONNECTIONS - 3 * API_CONNECTIONS / RESERVED_SHARE >= 10_000);
 
+/// How many of a process's descriptors its store may keep for runs. It opens the others for each read.
+pub const fn run_descriptors(descriptors: usize) -> usize {
+    descriptors / 5
+}
+
 /// How many connections each port may have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ports {
@@ -127,7 +132,8 @@ impl Ports {
     /// it and the links to peers will not need, and never more than three quarters.
     pub fn within(descriptors: usize, replicas: usize, nodes: usize) -> Self {
         // A book has under eight runs at each level, and a level holds eight times the one before.
-        let needed = 256 + 48 * replicas + 2 * nodes;
+        // But more replicas may come, so runs can always have their whole share.
+        let needed = 256 + run_descriptors(descriptors).max(48 * replicas) + 2 * nodes;
         let spare = descriptors - needed.clamp(descriptors / 4, descriptors / 4 * 3);
         let spare = spare.saturating_sub(3 * CLOSING_CONNECTIONS).max(4 * RESERVED_SHARE);
         let other = (spare / 16).clamp(RESERVED_SHARE, OTHER_CONNECTIONS);
@@ -366,6 +372,15 @@ pub const fn wallets_within(memory_bytes: u64) -> u64 {
 }
 
 const _: () = assert!(wallets_within(4 << 30) > 42_000_000);
+
+#[test]
+fn runs_that_hold_all_they_may_leave_descriptors_for_the_log_and_the_peers() {
+    for (descriptors, replicas, nodes) in [(1_024, 0, 3), (4_096, 16, 3), (16_384, 1, 600)] {
+        let Ports { api, http, peer } = Ports::within(descriptors, replicas, nodes);
+        let used = api + http + peer + 3 * CLOSING_CONNECTIONS + run_descriptors(descriptors);
+        assert!(descriptors - used >= 256 + 2 * nodes, "{used} of {descriptors}");
+    }
+}
 
 #[test]
 fn the_ports_leave_descriptors_for_the_store_and_room_for_ten_thousand_callers() {

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::GroupId;
+use meridian_model::limits::run_descriptors;
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
@@ -29,7 +30,7 @@ const BYPASSED_PIECES_MIN: u64 = 4;
 /// How the name of a union's file ends. No manifest names one, and a start deletes them all.
 const UNION: &str = "union";
 
-/// Open runs of every store in the process. They may take a quarter of its descriptors.
+/// Open runs of every store in the process. The ports leave them their share of its descriptors.
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
 
 /// Files that no manifest names and nobody reads any more.
@@ -236,7 +237,7 @@ impl RunFile {
     }
 
     fn keep_open(&mut self, descriptor: Arc<dyn File>) {
-        let budget = self.host.open_files_max() / 4;
+        let budget = run_descriptors(self.host.open_files_max() as usize) as u64;
         let take = |held| (held < budget).then_some(held + 1);
         self.descriptor = DESCRIPTORS.fetch_update(SeqCst, SeqCst, take).ok().map(|_| descriptor);
     }
