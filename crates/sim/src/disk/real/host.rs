@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use meridian_model::scatter;
 use meridian_store::{Access, File, Host, Kind, Patience};
 use parking_lot::Mutex;
 
@@ -64,12 +65,14 @@ impl Machine {
         &mut self.tree
     }
 
+    /// Half of the disks that take no more are failing, and not full.
+    fn refusal(&self) -> io::Error {
+        let is_failing = scatter(self.full_until.as_nanos() as u64) & 1 == 1;
+        if is_failing { device_error() } else { ErrorKind::StorageFull.into() }
+    }
+
     fn grow(&mut self) -> io::Result<&mut Tree> {
-        if self.now < self.full_until {
-            Err(ErrorKind::StorageFull.into())
-        } else {
-            Ok(self.change())
-        }
+        if self.now < self.full_until { Err(self.refusal()) } else { Ok(self.change()) }
     }
 }
 
@@ -93,6 +96,11 @@ impl SimulatedHost {
             late_syncs: Vec::new(),
         })))
     }
+}
+
+/// `EIO`, which from a read would mean damage.
+pub fn device_error() -> io::Error {
+    io::Error::from_raw_os_error(5)
 }
 
 pub fn has_ending(path: &Path, ending: &str) -> bool {
@@ -256,7 +264,7 @@ impl File for OpenFile {
         }
         file.cached_until =
             if let Access::Direct { .. } = self.access { Duration::ZERO } else { cached_until };
-        if room < bytes.len() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+        if room < bytes.len() { Err(machine.refusal()) } else { Ok(()) }
     }
 
     fn bytes(&self) -> io::Result<u64> {

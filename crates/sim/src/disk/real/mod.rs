@@ -197,6 +197,9 @@ impl RealStore {
         };
         match stopped_by {
             Some((ErrorKind::StorageFull, _)) => self.count("store: stopped by a full disk"),
+            Some((_, error)) if error.ends_with(&host::device_error().to_string()) => {
+                self.count("store: stopped by a failed write");
+            }
             Some((_, error)) => self.complain(format!("it stopped on a working disk: {error}")),
             None => self.count("store: crashes inside a step"),
         }
