@@ -14,8 +14,10 @@ guessing is gone. A frame's checksum is XXH3, seeded with the stamp. Two files c
 syncs the folder after it has removed a file without frames, and takes two with one number for damage.
 
 No other file is searched for its framing. A run is reached from its manifest by pointers, and the frames of a copy are read in order by their lengths.
+But what a copy has staged is not synced, and only a CRC vouched for it after a power cut. So a run's summary now also has an XXH3 of the whole file,
+seeded with a secret of its book, and the receiver checks that too.
 
-**The cost.** The names and checksums of the log's files change, and a start syncs one folder more. Whoever can list the folder, or read an error
+**The cost.** The names and checksums of the log's files change, a run's summary is 8 bytes longer, and a start syncs one folder more. Whoever can list the folder, or read an error
 that names a file in the node's log, learns that file's secret.
 
-**The tests** are the first three in `crates/store/tests/store/imitation.rs`.
+**The tests** are in `crates/store/tests/store/imitation.rs`.

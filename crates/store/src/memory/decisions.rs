@@ -34,6 +34,11 @@ impl IdentityHasher {
         Self([host.secret(), host.secret()])
     }
 
+    /// Another secret of the book's, for the checksums of its runs.
+    pub fn seed(&self) -> u64 {
+        SipHasher13::new_with_keys(self.0[0], self.0[1]).hash(&[])
+    }
+
     #[inline]
     pub fn hash(&self, identity: Identity) -> u64 {
         let mut bytes = [0; 24];

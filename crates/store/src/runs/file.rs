@@ -15,6 +15,7 @@ use meridian_model::limits::run_descriptors;
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
+use super::sums::Sums;
 use crate::background::Closing;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
@@ -164,30 +165,30 @@ impl RunFolder {
         Ok(file)
     }
 
-    pub fn create(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
+    pub fn create(self: &Arc<Self>, group: GroupId, seed: u64) -> io::Result<FileWriter> {
         let file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
         let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
-        Ok(self.writer(file, descriptor, 0))
+        Ok(self.writer(file, descriptor, Sums::new(seed)))
     }
 
     pub fn create_union(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
         let mut file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
         file.path.set_extension(UNION);
         let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
-        Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, 0) })
+        Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, Sums::new(0)) })
     }
 
     /// Carries on from [`FileWriter::suspend`].
-    pub fn reopen(self: &Arc<Self>, file: RunFile, checksum: u32) -> io::Result<FileWriter> {
+    pub fn reopen(self: &Arc<Self>, file: RunFile, sums: Sums) -> io::Result<FileWriter> {
         let descriptor = self.host.open(&file.path, Access::Write).writing(&file.path)?;
-        Ok(self.writer(file, descriptor, checksum))
+        Ok(self.writer(file, descriptor, sums))
     }
 
     fn writer(
         self: &Arc<Self>,
         file: RunFile,
         descriptor: Arc<dyn File>,
-        checksum: u32,
+        sums: Sums,
     ) -> FileWriter {
         FileWriter {
             folder: self.clone(),
@@ -197,7 +198,7 @@ impl RunFolder {
             filled: 0,
             is_cached: self.is_of_interest(),
             bypass: None,
-            checksum: crc32fast::Hasher::new_with_initial(checksum),
+            sums,
         }
     }
 
@@ -362,7 +363,7 @@ pub struct FileWriter {
     /// Whether what is written from now on is to stay in the page cache.
     pub is_cached: bool,
     bypass: Option<Bypass>,
-    checksum: crc32fast::Hasher,
+    sums: Sums,
 }
 
 impl FileWriter {
@@ -409,7 +410,7 @@ impl FileWriter {
                 self.descriptor.write_back(offset, piece.len()).writing(path)?;
             }
         }
-        self.checksum.update(piece);
+        self.sums.update(piece);
         self.file.bytes = end;
         self.folder.counters.book_bytes_written.add(piece.len() as u64);
         Ok(())
@@ -427,9 +428,9 @@ impl FileWriter {
         Ok(reader)
     }
 
-    /// Returns the whole pieces that are written, and their checksum.
-    pub fn suspend(self) -> (RunFile, u32) {
-        (self.file, self.checksum.finalize())
+    /// Returns the whole pieces that are written, and their checksums.
+    pub fn suspend(self) -> (RunFile, Sums) {
+        (self.file, self.sums)
     }
 
     /// For a file that need not outlast the process.
@@ -439,12 +440,12 @@ impl FileWriter {
         Ok(self.file)
     }
 
-    /// Makes the file durable, and returns it with its checksum.
-    pub fn finish(mut self) -> io::Result<(RunFile, u32)> {
+    /// Makes the file durable, and returns it with its checksums.
+    pub fn finish(mut self) -> io::Result<(RunFile, Sums)> {
         self.write_out()?;
         self.descriptor.sync_data().writing(&self.file.path)?;
         self.folder.host.sync_folder(&self.folder.path).writing(&self.folder.path)?;
         self.file.keep_open(self.descriptor);
-        Ok((self.file, self.checksum.finalize()))
+        Ok((self.file, self.sums))
     }
 }

@@ -18,6 +18,7 @@ mod run;
 mod send;
 mod sieve;
 mod staging;
+mod sums;
 mod table;
 mod union;
 mod write;
@@ -225,7 +226,12 @@ impl RunArchive {
         if memtable.is_empty() {
             return Ok(None);
         }
-        write::from_memtable(self.folder.create(self.group)?, memtable, self.hasher).map(Some)
+        write::from_memtable(
+            self.folder.create(self.group, self.hasher.seed())?,
+            memtable,
+            self.hasher,
+        )
+        .map(Some)
     }
 
     pub fn append(&mut self, run: Option<Run>, state: Arc<[u8]>) {
@@ -244,7 +250,12 @@ impl RunArchive {
             runs.get(..FAN_IN + if higher_levels == 0 { self.group as usize % FAN_IN } else { 0 })
         });
         let runs = due.find(|runs| !busy.contains(&runs[0].summary.level))?.to_vec();
-        Some(Merge { folder: self.folder.clone(), group: self.group, runs })
+        Some(Merge {
+            folder: self.folder.clone(),
+            group: self.group,
+            seed: self.hasher.seed(),
+            runs,
+        })
     }
 
     pub fn substitute(&mut self, merge: &Merge, merged: Run) {
@@ -264,6 +275,7 @@ fn history_of(runs: &[Arc<Run>]) -> u64 {
 pub struct Merge {
     folder: Arc<RunFolder>,
     group: GroupId,
+    seed: u64,
     runs: Vec<Arc<Run>>,
 }
 
@@ -277,6 +289,6 @@ impl Merge {
     }
 
     pub fn write(&self) -> io::Result<Run> {
-        write::from_runs(self.folder.create(self.group)?, &self.runs)
+        write::from_runs(self.folder.create(self.group, self.seed)?, &self.runs)
     }
 }

@@ -60,6 +60,8 @@ pub struct Summary {
     pub filter_offset: u64,
     /// By [`Table`].
     pub roots: [Option<Root>; 5],
+    /// Of the whole file too, for the receiver of a copy: see `sums.rs`.
+    pub seeded_checksum: u64,
 }
 
 pub struct Run {

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 
 use super::file::{FileWriter, Prefix, RunFile, RunFolder};
 use super::run::{Run, Summary};
+use super::sums::Sums;
 use super::{Manifest, RunArchive};
 use crate::copy::{FrameReader, FrameWriter, Throttle};
 use crate::failure::{damaged, ensure};
@@ -58,8 +59,8 @@ impl List {
 enum Part {
     /// Left by an earlier process, and not read since.
     Found(RunFile),
-    /// With the checksum of the file so far.
-    Begun(RunFile, u32),
+    /// With the checksums of the file so far.
+    Begun(RunFile, Sums),
     Whole(Arc<Run>),
 }
 
@@ -160,8 +161,10 @@ impl Staging {
 
     fn read_if_found(&self, run: Staged) -> Option<Staged> {
         let Part::Found(file) = run.part else { return Some(run) };
-        let read = file.read_after(Prefix::default(), |_| self.folder.closing.check());
-        Some(Staged { part: Part::Begun(file, read.ok()?.ok()?), ..run })
+        let mut sums = Sums::new(IdentityHasher::deserialize(&mut &run.id[..]).ok()?.seed());
+        let take = |piece: &[u8]| self.folder.closing.check().map(|()| sums.update(piece));
+        file.read_after(Prefix::default(), take).ok()?.ok()?;
+        Some(Staged { part: Part::Begun(file, sums), ..run })
     }
 
     fn round(
@@ -189,8 +192,8 @@ impl Staging {
             let mut prefix = Prefix::default();
             match staged.iter().find(|run| run.id == *id).map(|run| &run.part) {
                 Some(Part::Whole(run)) => *whole = Some(run.clone()),
-                Some(&Part::Begun(RunFile { bytes, .. }, checksum)) => {
-                    prefix = Prefix { bytes, checksum };
+                Some(Part::Begun(file, sums)) => {
+                    prefix = Prefix { bytes: file.bytes, checksum: sums.crc() };
                 }
                 Some(Part::Found(_)) | None => {}
             }
@@ -204,7 +207,7 @@ impl Staging {
 
         let mut frames = FrameReader::new(stream);
         let fetch = |(id, summary, whole): (_, _, Option<_>)| {
-            whole.map_or_else(|| self.receive_run(staged, id, summary, &mut frames), Ok)
+            whole.map_or_else(|| self.receive_run(staged, id, summary, hasher, &mut frames), Ok)
         };
         let runs = plan.into_iter().map(fetch).collect::<io::Result<_>>()?;
         frames.finish()?;
@@ -228,21 +231,22 @@ impl Staging {
         staged: &mut Vec<Staged>,
         id: RunId,
         summary: Summary,
+        hasher: IdentityHasher,
         stream: &mut impl Read,
     ) -> io::Result<Arc<Run>> {
         let (full_bytes, begun) = (summary.bytes, staged.extract_if(.., |it| it.id == id).next());
         let mut file = match begun.map(|run| run.part) {
-            Some(Part::Begun(file, checksum)) => self.folder.reopen(file, checksum)?,
-            _ => self.folder.create(self.group)?,
+            Some(Part::Begun(file, sums)) => self.folder.reopen(file, sums)?,
+            _ => self.folder.create(self.group, hasher.seed())?,
         };
         self.write_list(staged, (id.clone(), file.number(), full_bytes))?;
         if let Err(broken) = self.fill(&mut file, full_bytes, stream)? {
-            let (file, checksum) = file.suspend();
-            staged.push(Staged { id, full_bytes, part: Part::Begun(file, checksum) });
+            let (file, sums) = file.suspend();
+            staged.push(Staged { id, full_bytes, part: Part::Begun(file, sums) });
             return Err(broken);
         }
-        let (file, checksum) = file.finish()?;
-        if checksum != summary.checksum {
+        let (file, sums) = file.finish()?;
+        if (sums.crc(), sums.seeded()) != (summary.checksum, summary.seeded_checksum) {
             self.folder.counters.copy_runs_refused.add(1);
             return Err(damaged("a run of the copy fails its checksum"));
         }

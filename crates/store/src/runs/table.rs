@@ -281,7 +281,7 @@ mod tests {
         // A leaf holds 23 rows with the long tails or 576 with none, and an inner block 192 children.
         for rows in [0, 1, 22, 23, 24, 46, 576, 577, 4_415, 4_416, 4_417, 4_439, 4_440, 9_000] {
             for tails in TAILS {
-                let mut file = folder.create(0).unwrap();
+                let mut file = folder.create(0, 0).unwrap();
                 let mut cursor = Cursor::new(write_table(&mut file, tails, rows));
                 let reader = file.reader().unwrap();
                 let reader = reader.source(Wait);
@@ -308,7 +308,7 @@ mod tests {
     fn mutated_blocks_never_panic() {
         let (_temporary, folder) = folder();
         for (tails, rows) in TAILS.into_iter().flat_map(|tails| [(tails, 3), (tails, 90)]) {
-            let mut file = folder.create(0).unwrap();
+            let mut file = folder.create(0, 0).unwrap();
             let root = write_table(&mut file, tails, rows).unwrap();
             let mut block = vec![0; root.pointer.bytes as usize];
             file.reader().unwrap().source(Wait).read(root.pointer.offset, &mut block).unwrap();

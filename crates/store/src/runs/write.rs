@@ -111,6 +111,7 @@ impl RunWriter {
             highest_id: 0,
             filter_offset: 0,
             roots: [None; 5],
+            seeded_checksum: 0,
         };
         Self { file, summary, digests: Digests::default() }
     }
@@ -175,8 +176,9 @@ impl RunWriter {
         summary.filter_offset =
             filter::write(&mut file, summary.decisions, summary.history, &mut [(hashes, written)])?;
         let sieves = file.folder.sieves.clone();
-        let (file, checksum) = file.finish()?;
-        let summary = Summary { bytes: file.bytes, checksum, ..summary };
+        let (file, sums) = file.finish()?;
+        let (checksum, seeded_checksum) = (sums.crc(), sums.seeded());
+        let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
         Run::new(file, summary, &sieves)
     }
 }

@@ -10,6 +10,8 @@ use crate::model::Model;
 use crate::node::*;
 
 const SECTOR_BYTES: usize = 512;
+/// To CRC-32 these bytes are the same as zeros, wherever they are.
+const POLYNOMIAL: [u8; 8] = [0x41, 0x06, 0x71, 0xdb, 0x01, 0, 0, 0];
 
 fn newest_log(folder: &Path) -> PathBuf {
     files(folder, ".raftlog").pop().unwrap()
@@ -48,15 +50,13 @@ fn frames_that_a_caller_left_in_a_reused_file_count_for_nothing() {
     assert_eq!(entries_at_start(folder.path()), 1);
 }
 
-/// The bytes are copies of the polynomial of CRC-32, so such a checksum is the same with zeros there.
 #[test]
 fn a_torn_frame_is_not_whole_whatever_a_caller_put_in_the_lost_sector() {
-    let pattern = [0x41, 0x06, 0x71, 0xdb, 0x01, 0, 0, 0];
-    for shift in 0..pattern.len() {
+    for shift in 0..POLYNOMIAL.len() {
         let folder = create();
         let (mut node, _) = Node::open(folder.path());
         append(&mut node, 1, b"confirmed");
-        append(&mut node, 2, &pattern.repeat(200)[shift..]);
+        append(&mut node, 2, &POLYNOMIAL.repeat(200)[shift..]);
         drop(node);
         let file = fs::File::options().write(true).open(newest_log(folder.path())).unwrap();
         file.write_all_at(&[0; SECTOR_BYTES], SECTOR_BYTES as u64).unwrap();
@@ -96,4 +96,25 @@ fn two_flipped_bits_in_a_line_of_a_filter_are_damage() {
     let (_node, book) = Node::open(folder.path());
     // The scrubber would find it too, but only after the book had been opened and asked.
     assert_eq!((book.damage(), book.wallets()), (Some(Damage::Book), 0));
+}
+
+/// What a copy has staged is not synced, so a power cut can take any sector of it.
+#[test]
+fn a_staged_run_is_not_whole_if_it_has_lost_bytes_that_a_crc_does_not_miss() {
+    let (theirs, ours) = (create(), create());
+    let (source, mut book) = Node::open(theirs.path());
+    let mut model = Model::new(1);
+    model.write(Some(&mut book), 12_000);
+    save(&mut book, 1);
+    let receiver = Node::open(ours.path()).0;
+    assert!(receiver.copy_while(&source, |bytes| bytes < 600_000).is_err());
+    drop(receiver);
+    let staged = files(ours.path(), ".run").remove(0);
+    let mut bytes = fs::read(&staged).unwrap();
+    bytes[200_000..].iter_mut().zip(POLYNOMIAL).for_each(|(byte, flips)| *byte ^= flips);
+    fs::write(staged, bytes).unwrap();
+
+    let receiver = Node::open(ours.path()).0;
+    assert!(receiver.copy_from(&source).is_err(), "a spoilt run passed for whole");
+    model.check_all(&receiver.copy_from(&source).unwrap());
 }
