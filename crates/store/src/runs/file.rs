@@ -11,9 +11,11 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::GroupId;
+use meridian_model::limits::run_descriptors;
 use parking_lot::Mutex;
 
 use super::sieve::Sieves;
+use super::sums::Sums;
 use crate::background::Closing;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
 use crate::failure::{Outcome, ensure};
@@ -29,7 +31,7 @@ const BYPASSED_PIECES_MIN: u64 = 4;
 /// How the name of a union's file ends. No manifest names one, and a start deletes them all.
 const UNION: &str = "union";
 
-/// Open runs of every store in the process. They may take a quarter of its descriptors.
+/// Open runs of every store in the process. The ports leave them their share of its descriptors.
 static DESCRIPTORS: AtomicU64 = AtomicU64::new(0);
 
 /// Files that no manifest names and nobody reads any more.
@@ -79,7 +81,7 @@ impl RunFolder {
             run_files(&**host, &path)?.into_iter().map(|it| (it.0, it.1)).collect();
         for (file, _) in host.list(&path).in_file(&path)? {
             if file.extension().is_some_and(|ending| ending == UNION) {
-                host.remove_file(&file).in_file(&file)?;
+                host.remove_file(&file).writing(&file)?;
             }
         }
         let last = found.iter().map(|(_, number)| *number).max().unwrap_or(0);
@@ -163,30 +165,30 @@ impl RunFolder {
         Ok(file)
     }
 
-    pub fn create(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
+    pub fn create(self: &Arc<Self>, group: GroupId, seed: u64) -> io::Result<FileWriter> {
         let file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
-        let descriptor = self.host.open(&file.path, Access::Create).in_file(&file.path)?;
-        Ok(self.writer(file, descriptor, 0))
+        let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
+        Ok(self.writer(file, descriptor, Sums::new(seed)))
     }
 
     pub fn create_union(self: &Arc<Self>, group: GroupId) -> io::Result<FileWriter> {
         let mut file = self.name(group, self.next_number.fetch_add(1, SeqCst), false);
         file.path.set_extension(UNION);
-        let descriptor = self.host.open(&file.path, Access::Create).in_file(&file.path)?;
-        Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, 0) })
+        let descriptor = self.host.open(&file.path, Access::Create).writing(&file.path)?;
+        Ok(FileWriter { is_cached: true, ..self.writer(file, descriptor, Sums::new(0)) })
     }
 
     /// Carries on from [`FileWriter::suspend`].
-    pub fn reopen(self: &Arc<Self>, file: RunFile, checksum: u32) -> io::Result<FileWriter> {
-        let descriptor = self.host.open(&file.path, Access::Write).in_file(&file.path)?;
-        Ok(self.writer(file, descriptor, checksum))
+    pub fn reopen(self: &Arc<Self>, file: RunFile, sums: Sums) -> io::Result<FileWriter> {
+        let descriptor = self.host.open(&file.path, Access::Write).writing(&file.path)?;
+        Ok(self.writer(file, descriptor, sums))
     }
 
     fn writer(
         self: &Arc<Self>,
         file: RunFile,
         descriptor: Arc<dyn File>,
-        checksum: u32,
+        sums: Sums,
     ) -> FileWriter {
         FileWriter {
             folder: self.clone(),
@@ -196,7 +198,7 @@ impl RunFolder {
             filled: 0,
             is_cached: self.is_of_interest(),
             bypass: None,
-            checksum: crc32fast::Hasher::new_with_initial(checksum),
+            sums,
         }
     }
 
@@ -236,7 +238,7 @@ impl RunFile {
     }
 
     fn keep_open(&mut self, descriptor: Arc<dyn File>) {
-        let budget = self.host.open_files_max() / 4;
+        let budget = run_descriptors(self.host.open_files_max() as usize) as u64;
         let take = |held| (held < budget).then_some(held + 1);
         self.descriptor = DESCRIPTORS.fetch_update(SeqCst, SeqCst, take).ok().map(|_| descriptor);
     }
@@ -361,12 +363,16 @@ pub struct FileWriter {
     /// Whether what is written from now on is to stay in the page cache.
     pub is_cached: bool,
     bypass: Option<Bypass>,
-    checksum: crc32fast::Hasher,
+    sums: Sums,
 }
 
 impl FileWriter {
     pub fn number(&self) -> u64 {
         self.file.number
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.file.path
     }
 
     pub fn offset(&self) -> u64 {
@@ -397,14 +403,14 @@ impl FileWriter {
         if piece.len() == piece_bytes && !self.is_cached {
             let bypass =
                 self.bypass.take().map_or_else(|| Bypass::open(&*self.file.host, path, true), Ok);
-            self.bypass.insert(bypass.in_file(path)?).write(piece, offset).in_file(path)?;
+            self.bypass.insert(bypass.writing(path)?).write(piece, offset).writing(path)?;
         } else {
-            self.descriptor.write(piece, offset).in_file(path)?;
+            self.descriptor.write(piece, offset).writing(path)?;
             if !piece.is_empty() && end.is_multiple_of(piece_bytes as u64) {
-                self.descriptor.write_back(offset, piece.len()).in_file(path)?;
+                self.descriptor.write_back(offset, piece.len()).writing(path)?;
             }
         }
-        self.checksum.update(piece);
+        self.sums.update(piece);
         self.file.bytes = end;
         self.folder.counters.book_bytes_written.add(piece.len() as u64);
         Ok(())
@@ -422,9 +428,9 @@ impl FileWriter {
         Ok(reader)
     }
 
-    /// Returns the whole pieces that are written, and their checksum.
-    pub fn suspend(self) -> (RunFile, u32) {
-        (self.file, self.checksum.finalize())
+    /// Returns the whole pieces that are written, and their checksums.
+    pub fn suspend(self) -> (RunFile, Sums) {
+        (self.file, self.sums)
     }
 
     /// For a file that need not outlast the process.
@@ -434,12 +440,12 @@ impl FileWriter {
         Ok(self.file)
     }
 
-    /// Makes the file durable, and returns it with its checksum.
-    pub fn finish(mut self) -> io::Result<(RunFile, u32)> {
+    /// Makes the file durable, and returns it with its checksums.
+    pub fn finish(mut self) -> io::Result<(RunFile, Sums)> {
         self.write_out()?;
-        self.descriptor.sync_data().in_file(&self.file.path)?;
-        self.folder.host.sync_folder(&self.folder.path)?;
+        self.descriptor.sync_data().writing(&self.file.path)?;
+        self.folder.host.sync_folder(&self.folder.path).writing(&self.folder.path)?;
         self.file.keep_open(self.descriptor);
-        Ok((self.file, self.checksum.finalize()))
+        Ok((self.file, self.sums))
     }
 }

@@ -10,12 +10,12 @@ use meridian_time::Timestamp;
 use super::FAN_IN;
 use super::file::FileWriter;
 use super::filter;
-use super::rows::{Brackets, DecisionRow, PostingRow};
+use super::rows::{DecisionRow, PostingRow, unsign};
 use super::run::{DECISIONS, IDENTITIES, OPENINGS, POSTINGS, Run, Summary, TOTALS, Table};
 use super::table::{Cursor, TableWriter};
 use crate::cache::Patience;
 use crate::codec;
-use crate::failure::ensure;
+use crate::failure::{Outcome, ensure};
 use crate::memory::{IdentityHasher, Memtable};
 
 const TOTALS_ROW_BYTES: usize = 2_048;
@@ -111,6 +111,7 @@ impl RunWriter {
             highest_id: 0,
             filter_offset: 0,
             roots: [None; 5],
+            seeded_checksum: 0,
         };
         Self { file, summary, digests: Digests::default() }
     }
@@ -158,8 +159,14 @@ impl RunWriter {
     }
 
     fn finish(self) -> io::Result<Run> {
+        ensure(self.digests.unpaired == 0, "nameless postings differ from their decisions")?;
+        // No book has this file yet. If it cannot be read back, it is the write that has failed.
+        let path = self.file.path().to_owned();
+        self.add_filter().writing(&path)
+    }
+
+    fn add_filter(self) -> io::Result<Run> {
         let Self { mut file, mut summary, digests } = self;
-        ensure(digests.unpaired == 0, "nameless postings differ from their decisions")?;
         summary.history = digests.history.wrapping_add(summary.names);
         // The filter must be in one piece, so it is made last, from the identities just written.
         let written = file.reader()?;
@@ -167,10 +174,11 @@ impl RunWriter {
         let mut hashes = Cursor::new(summary.roots[IDENTITIES.0]);
         hashes.seek(written, &[0, 0])?;
         summary.filter_offset =
-            filter::write(&mut file, summary.decisions, &mut [(hashes, written)])?;
+            filter::write(&mut file, summary.decisions, summary.history, &mut [(hashes, written)])?;
         let sieves = file.folder.sieves.clone();
-        let (file, checksum) = file.finish()?;
-        let summary = Summary { bytes: file.bytes, checksum, ..summary };
+        let (file, sums) = file.finish()?;
+        let (checksum, seeded_checksum) = (sums.crc(), sums.seeded());
+        let summary = Summary { bytes: file.bytes, checksum, seeded_checksum, ..summary };
         Run::new(file, summary, &sieves)
     }
 }
@@ -208,14 +216,13 @@ pub fn from_memtable(
             Ok(())
         })
     })?;
-    let (mut timestamps, mut tail) = (Vec::with_capacity(own_postings.len()), vec![]);
+    let mut tail = vec![];
     run.table(DECISIONS, |table, RunWriter { file, summary, digests }| {
         memtable.decisions.by_position().try_for_each(|(number, decision)| {
             let has_nameless = own_postings[number].is_some_and(|link| is_nameless[link as usize]);
             let (row, position) =
                 (DecisionRow::new(&decision, has_nameless, &mut tail), decision.position);
             digests.add_decision(row, &tail, decision.digest());
-            timestamps.push(position.timestamp);
             summary.decisions += 1;
             summary.newest = summary.newest.max(position.timestamp);
             summary.lowest_id = summary.lowest_id.min(position.identity.id);
@@ -224,10 +231,10 @@ pub fn from_memtable(
         })
     })?;
     run.table(IDENTITIES, |table, run| {
-        let (brackets, pairs) =
-            (Brackets::suiting(&timestamps), memtable.decisions.by_hash(hasher));
-        let mut pairs = pairs.into_iter();
-        pairs.try_for_each(|(hash, at)| table.push(&mut run.file, [hash, brackets.of(at)], &[]))
+        let mut pairs = memtable.decisions.by_hash(hasher).into_iter();
+        pairs.try_for_each(|(hash, at)| {
+            table.push(&mut run.file, [hash, unsign(at.as_nanos())], &[])
+        })
     })?;
     run.finish()
 }
