@@ -8,7 +8,7 @@ rejects, and such a frame never became a call. Its tables never shrink, and a st
 **The fix.** The connection now follows the frames above TLS (`crates/node/src/service/frames.rs`), and gives HTTP/2 a stranger's frames only up to the end of the next call, or 16 at a time.
 The call is denied before more is read. Every stream that HTTP/2 remembers counts as one of the stranger's 64 calls.
 
-A stranger can still hold about 110 KiB with headers that it never finishes. So one that has sent over 4 KiB or 16 frames, or has had a call fail, is *costly*, and a port keeps only 1,024 of those.
+A stranger can still hold over 100 KiB with headers that it never finishes. So one that has sent over 4 KiB or 16 frames, or has had a call fail, is *costly*, and a port keeps only 1,024 of those.
 The oldest from the most crowded address gives way. The socket's buffer of 64 KiB is now made only for a known caller, and only while that has much to say.
 
 **What it costs.** When more than 1,024 clients have a wrong token, the oldest lose their connections before their 30 s are up. A connection's first call always takes the long way through tonic.

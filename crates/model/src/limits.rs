@@ -114,7 +114,7 @@ pub const STRANGER_CALLS: u32 = 64;
 /// at least 32 once it is decoded.
 pub const STRANGER_FIELDS: usize = STRANGER_BYTES / 32;
 /// A stranger is *costly* once it has sent more than a handshake and a first call commonly take, or
-/// has had a call fail. It may then keep twice the memory of an ordinary connection.
+/// has had a call fail. It may then keep two or three times the memory of an ordinary connection.
 pub const PLAIN_STRANGER_BYTES: usize = 4 * KIB;
 pub const PLAIN_STRANGER_FRAMES: usize = 16;
 pub const COSTLY_STRANGERS: usize = 1_024;

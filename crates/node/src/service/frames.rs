@@ -7,6 +7,8 @@
 
 use std::collections::VecDeque;
 
+use meridian_model::limits::FRAME_BYTES;
+
 const PREFACE_BYTES: usize = 24;
 const HEAD_BYTES: usize = 9;
 
@@ -40,8 +42,8 @@ pub struct Frames {
     head: [u8; HEAD_BYTES],
     /// Of the present frame, with its head.
     seen: usize,
-    /// The headers that have begun and not ended, and where the present frame's part of them begins.
-    block: Option<(Vec<u8>, usize)>,
+    /// The headers that have begun and not ended.
+    block: Option<Vec<u8>>,
     /// For each entry that the dynamic table may hold, newest first: the bytes of the buffer that it
     /// keeps. That is none unless it is a pseudo-header.
     table: VecDeque<u32>,
@@ -102,7 +104,7 @@ impl Frames {
             }
             if self.seen < HEAD_BYTES {
                 self.head[self.seen..][..part.len()].copy_from_slice(part);
-            } else if let Some((block, _)) = &mut self.block {
+            } else if let Some(block) = &mut self.block {
                 block.extend_from_slice(part);
             }
             self.seen += part.len();
@@ -122,15 +124,14 @@ impl Frames {
             return Err(Malformed);
         }
         // A longer one ends the connection, with nothing reserved for it.
-        self.longest = self.longest.max(length.min(meridian_model::limits::FRAME_BYTES));
+        self.longest = self.longest.max(length.min(FRAME_BYTES));
         if kind == HEADERS || kind == CONTINUATION {
-            let (block, start) = self.block.get_or_insert_default();
-            *start = block.len();
-            if *start + length > BLOCK_BYTES_MAX {
+            let block = self.block.get_or_insert_default();
+            if block.len() + length > BLOCK_BYTES_MAX {
                 return Err(Malformed);
             }
             block.reserve_exact(length);
-            self.longest_block = self.longest_block.max(*start + length);
+            self.longest_block = self.longest_block.max(block.len() + length);
         }
         Ok(())
     }
@@ -139,7 +140,7 @@ impl Frames {
         let [_, _, _, kind, flags, stream @ ..] = self.head;
         (self.seen, self.count) = (0, self.count + 1);
         if kind == HEADERS
-            && let Some((block, _)) = &mut self.block
+            && let Some(block) = &mut self.block
         {
             unwrap_headers(block, flags, stream_of(stream)).ok_or(Malformed)?;
         }
@@ -147,7 +148,7 @@ impl Frames {
         if kind == DATA || block.is_some() {
             self.streams.push(stream_of(stream));
         }
-        if let Some((block, _)) = block {
+        if let Some(block) = block {
             self.blocks += 1;
             self.read_fields(&block).ok_or(Malformed)?;
         }
