@@ -31,7 +31,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use places::{Key, Places};
 pub use refusals::Refusals;
 pub use socket::{Connection, Socket, adopt, buffered, secure};
-use turns::Turns;
+use turns::{Stage, Turns};
 use usage::Usage;
 
 pub struct Ports {
@@ -69,6 +69,8 @@ pub struct Place {
     key: Key,
     pub address: SocketAddr,
     is_stranger: AtomicBool,
+    /// The node has sent its side of the handshake.
+    is_greeted: AtomicBool,
     is_costly: AtomicBool,
     calls_denied: AtomicU32,
     /// Of the first token that it showed.
@@ -127,6 +129,7 @@ impl Port {
                 key: Key::new(address.ip(), serial),
                 address,
                 is_stranger: true.into(),
+                is_greeted: false.into(),
                 is_costly: false.into(),
                 calls_denied: 0.into(),
                 role: OnceLock::new(),
@@ -142,7 +145,13 @@ impl Port {
             let socket = Socket::new(stream, place.clone());
             let _descriptor = descriptor.expect("the semaphore is never closed");
             let work = Box::pin(serve(socket, Accepted { place: place.clone(), _descriptor }));
+            let from = place.key.address();
             tokio::spawn(place.in_turns(work));
+            // A flood is accepted as fast as it comes, so that other addresses get through. But honest
+            // callers at its own address would drown in it, so then the kernel's queue holds it back.
+            if self.turns.has_crowd(from) && self.places.lock().knows(from) {
+                self.turns.let_lines_move().await;
+            }
         }
     }
 
@@ -197,8 +206,12 @@ impl Place {
     async fn in_turns(self: Arc<Self>, mut work: impl Future<Output = ()> + Unpin) {
         while futures_util::poll!(&mut work).is_pending() {
             futures_util::pending!();
-            let is_costly = self.is_costly.load(Relaxed);
-            let mut turn = pin!(self.port.turns.wait(self.key.address(), is_costly));
+            let stage = match [&self.is_costly, &self.is_greeted].map(|it| it.load(Relaxed)) {
+                [true, _] => Stage::Costly,
+                [false, true] => Stage::Plain,
+                [false, false] => Stage::Greeting,
+            };
+            let mut turn = pin!(self.port.turns.wait(self.key.address(), stage));
             std::future::poll_fn(|context| match self.is_stranger() && self.is_open() {
                 true => turn.as_mut().poll(context),
                 false => Poll::Ready(()),

@@ -57,6 +57,12 @@ impl<T> Places<T> {
         self.known[role as usize].values()
     }
 
+    /// Whether a connection from that address has shown a token.
+    pub fn knows(&self, address: IpAddr) -> bool {
+        let from_there = Key(address, 0)..=Key(address, u64::MAX);
+        self.known.iter().any(|known| known.range(from_there.clone()).next().is_some())
+    }
+
     fn known_count(&self) -> usize {
         self.known.iter().map(BTreeMap::len).sum()
     }

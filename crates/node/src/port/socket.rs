@@ -18,6 +18,8 @@ use tokio_rustls::TlsAcceptor;
 use super::{Charge, Place};
 
 const BUFFER_BYTES: usize = 64 << 10;
+/// The node's side of a handshake is longer, with its certificate. A request to try again is not.
+const GREETING_BYTES: usize = 512;
 
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Duplex for T {}
@@ -50,7 +52,8 @@ pub struct Socket {
     has_moved: bool,
     is_blocked: bool,
     read_as_stranger: usize,
-    /// A stranger's last read was a full one, so the others are due a turn.
+    written_to_stranger: usize,
+    /// A stranger must wait for a turn before its first read, and after a full one.
     must_yield: bool,
     /// What has been read ahead. Only a known caller has this, and only while it has much to say.
     ahead: Option<(BytesMut, Charge)>,
@@ -66,7 +69,8 @@ impl Socket {
             has_moved: false,
             is_blocked: false,
             read_as_stranger: 0,
-            must_yield: false,
+            written_to_stranger: 0,
+            must_yield: true,
             ahead: None,
         }
     }
@@ -92,6 +96,10 @@ impl Socket {
     /// What it has sent is acted on between two reads, so its first call can still make it known.
     #[cold]
     fn read_stranger(&mut self, context: &mut Context, out: &mut ReadBuf) -> Poll<io::Result<()>> {
+        // One that is closing has skipped its turn, and must not get its handshake that way.
+        if !self.place.is_open() {
+            return Poll::Pending;
+        }
         if std::mem::take(&mut self.must_yield) {
             context.waker().wake_by_ref();
             return Poll::Pending;
@@ -163,6 +171,10 @@ impl AsyncWrite for Socket {
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
         let written = self.stream()?.poll_write_vectored(context, slices);
+        if let (true, Poll::Ready(Ok(bytes))) = (self.place.is_stranger(), &written) {
+            self.written_to_stranger += bytes;
+            self.place.is_greeted.store(self.written_to_stranger >= GREETING_BYTES, Relaxed);
+        }
         if std::mem::replace(&mut self.is_blocked, written.is_pending()) != written.is_pending() {
             self.place.account(|usage| usage.is_blocked = written.is_pending());
         }

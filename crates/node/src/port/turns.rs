@@ -2,50 +2,130 @@
 //!
 //! A crowd can open its connections at leisure and then make them all ready at once. If each were
 //! a task in the thread's queue, every step of a newcomer's handshake would wait for all of them.
-//! So they wait in lines, by address and by whether they are costly, and only the first of each
-//! line is in the queue.
+//! So they wait in lines, by address and by how far they have come, and only one of each line is
+//! in the queue.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::IpAddr;
+use std::task::{Poll, Waker};
 
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 
 /// Addresses that fall in one line wait for each other. More lines would make a round longer.
 const LINES: usize = 32;
+/// A line of so many is a flood, or a crowd that will take a while.
+const CROWD: usize = 64;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Its handshake has not been answered. That is the dearest step, and costs a caller nothing
+    /// to ask for. The newest goes first: in a flood the oldest is about to lose its place anyway.
+    Greeting,
+    Plain,
+    Costly,
+}
+
+#[derive(Default)]
+struct Line {
+    tickets: u64,
+    waiting: BTreeMap<u64, Waker>,
+    /// The ticket whose turn it is.
+    called: Option<u64>,
+}
+
+/// Passes the turn on, or leaves the line, when it is dropped.
+struct Ticket<'a> {
+    line: &'a Mutex<Line>,
+    number: u64,
+    stage: Stage,
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let line = &mut *self.line.lock();
+        line.waiting.remove(&self.number);
+        if line.called == Some(self.number) {
+            let next = match self.stage {
+                Stage::Greeting => line.waiting.pop_last(),
+                Stage::Plain | Stage::Costly => line.waiting.pop_first(),
+            };
+            line.called = next.as_ref().map(|(number, _)| *number);
+            next.inspect(|(_, waker)| waker.wake_by_ref());
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Turns {
-    lines: [[Mutex<()>; LINES]; 2],
+    /// Indexed by stage.
+    lines: [[Mutex<Line>; LINES]; 3],
     hasher: RandomState,
 }
 
 impl Turns {
-    pub async fn wait(&self, address: IpAddr, is_costly: bool) {
-        let line = self.hasher.hash_one(address) as usize % LINES;
-        let _first = self.lines[usize::from(is_costly)][line].lock().await;
+    fn line(&self, address: IpAddr, stage: Stage) -> &Mutex<Line> {
+        &self.lines[stage as usize][self.hasher.hash_one(address) as usize % LINES]
+    }
+
+    pub fn has_crowd(&self, address: IpAddr) -> bool {
+        self.line(address, Stage::Greeting).lock().waiting.len() >= CROWD
+    }
+
+    /// Lets each line move on by a handshake. That takes two turns, and a turn takes two rounds.
+    pub async fn let_lines_move(&self) {
+        for _ in 0..4 {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    pub async fn wait(&self, address: IpAddr, stage: Stage) {
+        let line = self.line(address, stage);
+        let number = {
+            let mut line = line.lock();
+            line.tickets += 1;
+            line.tickets
+        };
+        let _ticket = Ticket { line, number, stage };
+        std::future::poll_fn(|context| {
+            let mut line = line.lock();
+            if *line.called.get_or_insert(number) == number {
+                return Poll::Ready(());
+            }
+            line.waiting.insert(number, context.waker().clone());
+            Poll::Pending
+        })
+        .await;
+        // Whoever else is ready joins the line meanwhile, and does not run ahead of other lines.
         tokio::task::yield_now().await;
     }
 }
 
 #[test]
-fn a_newcomer_does_not_wait_for_a_costly_crowd_even_from_its_own_address() {
+fn a_newcomer_does_not_wait_for_a_crowd_of_handshakes_or_costly_ones_from_its_own_address() {
     use std::sync::Arc;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     let (turns, served) = (Arc::new(Turns::default()), Arc::new(AtomicUsize::new(0)));
-    let arrive = |is_costly, steps| {
+    let arrive = |steps: &'static [Stage]| {
         let (turns, served) = (turns.clone(), served.clone());
         tokio::spawn(async move {
-            for _ in 0..steps {
-                turns.wait([192, 0, 2, 1].into(), is_costly).await;
+            for &stage in steps {
+                turns.wait([192, 0, 2, 1].into(), stage).await;
             }
             served.fetch_add(1, Relaxed)
         })
     };
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-    let before_it = runtime.block_on(async {
-        (0..1_000).for_each(|_| drop(arrive(true, 1)));
-        arrive(false, 5).await.unwrap()
+    runtime.block_on(async {
+        let both = |_| [arrive(&[Stage::Greeting]), arrive(&[Stage::Costly])];
+        let crowd: Vec<_> = (0..1_000).flat_map(both).collect();
+        let before_it = arrive(&[Stage::Greeting, Stage::Plain, Stage::Plain]).await.unwrap();
+        assert!(before_it < 200, "{before_it}");
+        // Some leave while they wait, and all the others still get their turns.
+        crowd.iter().step_by(3).for_each(|task| task.abort());
+        futures_util::future::join_all(crowd).await;
     });
-    assert!(before_it < 100, "{before_it}");
+    let is_empty = |line: &Mutex<Line>| line.lock().called.is_none();
+    assert!(turns.lines.iter().flatten().all(is_empty));
 }
