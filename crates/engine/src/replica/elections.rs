@@ -7,6 +7,7 @@
 
 use std::cmp::Reverse;
 
+use meridian_model::Few;
 use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
@@ -220,7 +221,24 @@ impl Replica {
 
     /// Of the slowest voter, which a majority may need.
     fn lag(&self, lane: &Lane) -> Span {
-        self.electorate().map(|voter| self.lag_of(lane, voter)).max().unwrap_or(Span::ZERO)
+        let lags = self.electorate().map(|voter| self.lag_of(lane, voter));
+        lags.max().unwrap_or(Span::ZERO) + self.disk_lag(lane)
+    }
+
+    /// How long the quickest majority waits for its disks, as votes and answers to heartbeats do too.
+    /// One disk that hangs counts only if the group cannot do without it.
+    fn disk_lag(&self, lane: &Lane) -> Span {
+        let vitals_of = |voter: ReplicaId| match voter == self.id {
+            true => Some(lane.health.vitals),
+            false => {
+                Some(lane.links.trips(lane.endpoint(voter.node(), self.group)?, lane.now)?.told)
+            }
+        };
+        let mut waits: Few<_> =
+            self.electorate().filter_map(vitals_of).map(|it| it.writes).collect();
+        waits.sort_unstable();
+        let wait = waits.get(self.electorate().count() / 2).map_or(Span::ZERO, |&it| it.into());
+        (wait - timing::DISK_SLOW).max(Span::ZERO)
     }
 
     pub(super) fn lag_of(&self, lane: &Lane, peer: ReplicaId) -> Span {
@@ -245,8 +263,12 @@ impl Replica {
 
     pub(super) fn await_leader(&mut self, lane: &mut Lane) {
         // A slow leader is not gone, and neither is a slow candidate that we have voted for.
-        let awaited = self.leader().unwrap_or(ReplicaId(self.raft.raft.vote));
-        let lag = if awaited.0 == INVALID_ID { self.lag(lane) } else { self.lag_of(lane, awaited) };
+        let awaited = ReplicaId(self.raft.raft.vote);
+        let lag = match self.leader() {
+            Some(leader) => self.lag_of(lane, leader),
+            None if awaited.0 == INVALID_ID => self.lag(lane),
+            None => self.lag_of(lane, awaited) + self.disk_lag(lane),
+        };
         let stagger = (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane);
         self.election_at = lane.now + timing::ELECTION + lag * 2 + stagger;
     }

@@ -1,0 +1,81 @@
+//! Disks that are slow, and stay so, cost only time: progress is judged while the fault lasts.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_time::Span;
+
+const SECOND: Span = Span::from_secs(1);
+const FOR_GOOD: Span = Span::from_secs(600);
+const CALLERS: u64 = 6;
+
+fn slow(node: NodeId, millis: i64) -> Fault {
+    Fault::SlowSyncs { node, by: Span::from_millis(millis), length: FOR_GOOD }
+}
+
+fn payment(caller: u64, round: u64) -> Request {
+    let legs = [Leg { wallet: 2 * caller, change: -1 }, Leg { wallet: 2 * caller + 1, change: 1 }];
+    let transfer =
+        Transfer::new((1 + round).into(), None, legs.into_iter().collect(), None, "".into());
+    Request::Transfer(transfer.unwrap())
+}
+
+/// Each caller sends three transfers in turn, each again and again until it is confirmed.
+fn payments_go_on(seed: u64, faults: &[Fault]) -> Result<(), Violation> {
+    let mut world = World::new(Shape { groups: 6, ..Shape::default() }, seed, Options::default());
+    let front = Endpoint { node: 2, lane: 0 };
+    world.run_for(SECOND * 8)?;
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+    for wallet in 0..2 * CALLERS {
+        world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+    }
+    world.run_for(SECOND * 2)?;
+    faults.iter().for_each(|fault| world.inject(fault.clone()));
+    world.run_for(SECOND * 2)?;
+
+    let (began, mut callers) = (world.now(), [(0, None::<usize>); CALLERS as usize]);
+    while callers.iter().any(|&(confirmed, _)| confirmed < 3) {
+        let elections = world.coverage()["elections"];
+        assert!(
+            world.now() - began < SECOND * 45,
+            "{faults:?}: {callers:?} after {elections} elections"
+        );
+        for (caller, (confirmed, call)) in (0..).zip(&mut callers).filter(|it| it.1.0 < 3) {
+            match call.map(|call| world.calls()[call].reply()) {
+                Some(None) => {}
+                Some(Some(Reply::Transfer(_))) => (*confirmed, *call) = (*confirmed + 1, None),
+                _ => {
+                    *call = Some(world.calls().len());
+                    world.ask(front, payment(caller, *confirmed));
+                }
+            }
+        }
+        world.run_for(Span::from_millis(250))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn payments_go_on_while_all_disks_stay_slow() -> Result<(), Violation> {
+    for (seed, millis) in (1..).zip([300, 600, 800, 1_000]) {
+        payments_go_on(seed, &[0, 1, 2].map(|node| slow(node, millis)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn and_while_one_stays_slow_beside_a_dead_node() -> Result<(), Violation> {
+    for (seed, millis) in (1..).zip([300, 500, 800, 1_000]) {
+        let dead = Fault::Crash { node: 0, loss: Loss::Unsynced, length: FOR_GOOD };
+        payments_go_on(seed, &[slow(1, millis), dead])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_is_elected_while_all_disks_are_slow() -> Result<(), Violation> {
+    for (seed, millis) in (1..).zip([600, 800, 1_000, 1_500]) {
+        let dead = Fault::Crash { node: 0, loss: Loss::Unsynced, length: FOR_GOOD };
+        payments_go_on(seed, &[slow(1, millis), slow(2, millis), dead])?;
+    }
+    Ok(())
+}
