@@ -202,6 +202,11 @@ impl BulkReads {
         letters
     }
 
+    /// Of those that wait for the disk: when the oldest was asked, and of which group.
+    pub fn oldest_at_disk(&self) -> Option<(Monotonic, GroupId)> {
+        self.at_disk.iter().map(|(_, job)| (job.since, job.group)).min()
+    }
+
     /// How long the lane may sleep.
     pub fn wait(&self) -> Span {
         if self.known.is_empty() { Span::MAX } else { POLL }

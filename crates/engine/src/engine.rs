@@ -388,6 +388,8 @@ impl<D: Disk> Engine<D> {
             lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
             self.front.keep_in_touch(lane);
+            let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
+            reads.for_each(|(since, group)| lane.probe_disk(since, group));
         }
         let is_rerouted = std::mem::take(&mut lane.routes.found);
         let thorough = is_rerouted || ticks;

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, GroupId};
-use meridian_time::Span;
+use meridian_time::{Monotonic, Span};
 
 use crate::group::Groups;
 use crate::lane::{Caller, Lane};
@@ -24,7 +24,8 @@ pub struct Letter {
 
 #[derive(Default)]
 pub struct Paging {
-    waiting: VecDeque<(PagingIn, Letter)>,
+    /// Oldest first, each with the time at which it began to wait.
+    waiting: VecDeque<(PagingIn, Monotonic, Letter)>,
     unpolled: usize,
 }
 
@@ -73,7 +74,7 @@ impl Paging {
         match (deferral, &letter.message) {
             (Deferral::Until(paging_in), _) => {
                 lane.counters.paged_in += 1;
-                self.waiting.push_back((paging_in, letter));
+                self.waiting.push_back((paging_in, lane.now, letter));
             }
             (Deferral::Refused, &LedgerMessage::Ask { call, stamp, .. }) => {
                 lane.answer(
@@ -93,11 +94,11 @@ impl Paging {
     pub fn take_ready(&mut self) -> Option<Letter> {
         while self.unpolled > 0 {
             self.unpolled -= 1;
-            let (mut is_done, letter) = self.waiting.pop_front().expect("it is counted");
+            let (mut is_done, since, letter) = self.waiting.pop_front().expect("it is counted");
             if is_done() {
                 return Some(letter);
             }
-            self.waiting.push_back((is_done, letter));
+            self.waiting.push_back((is_done, since, letter));
         }
         None
     }
@@ -105,6 +106,11 @@ impl Paging {
     /// Starts a pass of [`Paging::take_ready`] over all that wait.
     pub fn begin_turn(&mut self) {
         self.unpolled = self.waiting.len();
+    }
+
+    /// Since when the oldest has waited, and for which group.
+    pub fn oldest(&self) -> Option<(Monotonic, GroupId)> {
+        self.waiting.front().map(|(_, since, letter)| (*since, letter.group))
     }
 
     /// How long the lane may sleep.

@@ -198,3 +198,28 @@ fn a_removed_replica_is_kept_until_its_removal_is_on_every_voters_disk() -> Resu
     assert_eq!(stage.count("replicas_destroyed"), 1);
     Ok(())
 }
+
+/// Nothing is written meanwhile, so the lane has no late write to tell it of the fault.
+#[test]
+fn a_quiet_leader_whose_disk_hangs_hands_over_for_a_read_of_old_history() -> Result<(), Violation> {
+    let limits = Limits { unsaved_bytes: 100_000, ..Limits::default() };
+    let mut stage = Stage::new(Shape { nodes: 3, groups: 1, limits, ..quick() }, 1)?;
+    stage.load(1, SECOND * 4)?;
+    let leader = stage.0.leader_of(0).unwrap();
+    stage.0.inject(Fault::Crash { node: leader, loss: Loss::Unsynced, length: SECOND });
+    stage.0.run_for(SECOND * 15)?;
+    assert_eq!(stage.0.leader_of(0), Some(leader));
+
+    stage.0.inject(hung(leader, 5));
+    let old = stage.0.calls().iter().find_map(|call| match &call.request {
+        Request::Transfer(transfer) => Some(transfer.identity),
+        _ => None,
+    });
+    let (front, paged_in) = (Endpoint { node: (leader + 1) % 3, lane: 0 }, stage.count("paged_in"));
+    stage.0.ask(front, Request::Lookup(old.unwrap()));
+    stage.0.run_for(SECOND)?;
+    assert!(stage.count("paged_in") > paged_in, "the lookup must need the disk");
+    let reply = stage.0.calls().last().unwrap().reply();
+    assert!(matches!(reply, Some(Reply::Lookup(Found::Final(_)))), "{reply:?}");
+    stage.judge()
+}

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use meridian_model::GroupId;
 use meridian_time::{Monotonic, Span};
 
 use super::Books;
@@ -41,6 +42,15 @@ impl super::Lane {
     /// The age of the oldest write that is not yet durable.
     pub fn disk_wait(&self) -> Span {
         self.unsynced.batches.front().map_or(Span::ZERO, |&(_, at, _)| self.now - at)
+    }
+
+    /// For a read of `group` that has waited for the disk `since` then. Only a late write shows that a disk
+    /// hangs, so a lane that has nothing to write makes one that changes nothing.
+    pub fn probe_disk(&mut self, since: Monotonic, group: GroupId) {
+        if self.now - since > timing::TICK && self.unsynced.batches.is_empty() {
+            self.write(group, LogWrite::Compact(0));
+            self.batch.sync = true;
+        }
     }
 
     /// Whether a call that waits for the disk might never return.
