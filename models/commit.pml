@@ -6,6 +6,8 @@
  * may be read late, twice or never. A deposed owner's leader goes on acting on what it knew.
  * Every transfer has one leg on the participant's only wallet, which starts at 1.
  *
+ * With WRITE_OFF the owner's log once loses a Commit that it had committed, and keeps its Begin.
+ *
  * Left out: reads, leases and clocks (every coordinator's stamp is 1, the worst case for ties),
  * and waiting, which here is simply a step that is not enabled yet.
  */
@@ -49,6 +51,7 @@ mtype vote[ATTEMPTS];
 byte vote_stamp[ATTEMPTS];
 bool asked[ATTEMPTS], said_commit[ATTEMPTS], said_abort[ATTEMPTS];
 byte watermark;
+bool written_off;
 
 /* What clients have been told, and how often each transfer was posted. */
 mtype told[TRANSFERS];
@@ -63,6 +66,7 @@ hidden byte busy;
 #define mine(a) (opened_in[a] == term)
 #define lost(a) (owner[a] == 0 && !mine(a))
 #define over(a) (owner[a] == committed || owner[a] == declined || owner[a] == aborted || lost(a))
+#define forgotten(a) (a < shard[LOG].watermark && shard[LOG].state[a] == 0)
 #define room (owner_proposed < TAIL)
 
 /* P5: in the order (timestamp, transfer) the wallet never overdraws, and each decline was earned. */
@@ -218,9 +222,31 @@ end:
 #endif
             participant_proposes(fenced, a, 0) }
     :: d_step { shard[VIEW].state[a] == prepared && said_commit[a] && proposed < TAIL ->
-            instant = timestamp(a); participant_proposes(committed, a, instant) }
+            participant_proposes(committed, a, told_at[transfer[a]]) }
     :: d_step { shard[VIEW].state[a] == prepared && said_abort[a] && proposed < TAIL ->
             participant_proposes(aborted, a, 0) }
+
+#ifdef WRITE_OFF
+    :: d_step { owner[a] == committed && !written_off ->
+            written_off = true; term++; drop_all(owner_tail, owner_proposed);
+            owner[a] = prepared; vote[a] = 0; vote_stamp[a] = 0; asked[a] = false;
+            for (i : 0 .. ATTEMPTS - 1) { ending[i] = false }; skip }
+    :: d_step { asked[a] && vote[a] == 0 && (shard[LOG].state[a] == prepared || shard[LOG].state[a] == committed) ->
+            vote[a] = prepared; vote_stamp[a] = shard[LOG].stamp[a] }
+#ifndef FORGOTTEN_IS_SILENT
+    /* The participant has forgotten the attempt, and looks for its transfer in the wallet's history.
+       The owner's leader first commits an entry, so the attempt is open in the present term. */
+    :: d_step { asked[a] && forgotten(a) && vote[a] == 0 && owner[a] == prepared ->
+#ifdef FORGOTTEN_IS_FENCED
+            vote[a] = fenced }
+#else
+            vote[a] = (posted[transfer[a]] > 0 -> prepared : fenced); vote_stamp[a] = told_at[transfer[a]] }
+#endif
+#endif
+#ifdef DEPOSED_TRUSTS_HISTORY
+    :: d_step { asked[a] && forgotten(a) && posted[transfer[a]] > 0 && !said_commit[a] -> said_commit[a] = true }
+#endif
+#endif
 
     /* Atomicity: nobody hears of both endings, and the owner's log agrees with what was said. */
     :: d_step { said_commit[a] && (said_abort[a] || owner[a] == aborted) -> assert(false) }
@@ -289,4 +315,9 @@ init {
         for (a : 0 .. ATTEMPTS - 1) { run life_of_attempt(a) }
         run owner_shard(); run participant_shard()
     }
+#ifdef WRITE_OFF
+    /* Progress: when nothing more can happen, no attempt is open. */
+    timeout;
+    for (a : 0 .. ATTEMPTS - 1) { assert(owner[a] != prepared) }
+#endif
 }

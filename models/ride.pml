@@ -6,7 +6,11 @@
  * the money. The log says which credits a rider rides on, and only its leader knows for how much.
  *
  * Left out: declines, and waiting, which here is simply a step that is not enabled yet.
+ *
+ * With CIRCLE it is the other half instead: that riders on two wallets do come to an ending.
  */
+
+#ifndef CIRCLE
 
 #define CREDITS 2
 #define DEBITS 3
@@ -26,7 +30,10 @@ hidden short unclaimed, lendable, lacking, sum;
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
 #define min(a, b) ((a) < (b) -> (a) : (b))
-#ifdef COMMIT_BEFORE_CREDIT
+#ifdef OBEYS_ANY_COMMIT
+/* After a write-off, one owner may call a credit aborted and another its rider committed. */
+#define covered(d, c) (credit[c].state != open || !debit[d].rides[c])
+#elif defined(COMMIT_BEFORE_CREDIT)
 #define covered(d, c) (credit[c].state != aborted || !debit[d].rides[c])
 #else
 #define covered(d, c) (credit[c].state == committed || !debit[d].rides[c])
@@ -139,3 +146,67 @@ init {
         run leader()
     }
 }
+
+#else
+
+/*
+ * A careful attempt pays Carol from Bob's wallet, and sends its credit once its debit is claimed.
+ * Carol's own attempt pays Bob out of that credit. Each coordinator has handed over by the end, so
+ * neither attempt is timed out. A Prepare is a flag that stays set: it is read late, twice or never.
+ */
+
+#define TERMS 3
+
+mtype = { claimed, logged, fenced, open, committed, aborted };
+/* Bob's group. A new leader loses a claim that is not yet in the log. */
+byte term = 1;
+mtype bobs_debit;
+bool bob_has_money = true, bob_rides;
+/* The careful attempt. Its first Prepare names a term that Bob's group had begun by then. */
+mtype careful;
+byte named_term;
+bool resent, said_claimed, credit_sent, credit_lends;
+/* Carol's attempt, which always rides. Its credit to Bob lends. */
+mtype carols;
+
+#ifdef TRUSTS_A_CLOCK
+/* A clock that is behind makes any Prepare look younger than the tenure. */
+#define may_ride true
+#else
+#define may_ride (named_term == term)
+#endif
+
+active proctype two_riders() {
+    do
+    :: d_step { careful == 0 -> careful = open; named_term = term }
+    :: d_step { careful == 0 -> careful = open; named_term = term - 1 }
+    :: d_step { careful == open && !resent -> resent = true }
+    :: d_step { careful == open && said_claimed && !credit_sent -> credit_sent = true; credit_lends = !resent }
+    :: d_step { careful == open && credit_lends && carols == 0 -> carols = open }
+
+    :: d_step { bob_has_money && bobs_debit == 0 -> bob_has_money = false }
+    :: d_step { careful != 0 && bobs_debit == 0 && bob_has_money -> bobs_debit = claimed; said_claimed = true }
+    :: d_step { careful != 0 && bobs_debit == 0 && !bob_has_money && carols == open && may_ride ->
+            bobs_debit = claimed; bob_rides = true; said_claimed = true }
+#ifdef RESENT_RIDES
+    :: d_step { resent && bobs_debit == 0 && !bob_has_money && carols == open -> bobs_debit = claimed; bob_rides = true }
+#endif
+    :: d_step { bobs_debit == claimed -> bobs_debit = logged }
+    :: d_step { term < TERMS -> term++;
+            if
+            :: bobs_debit == claimed -> bobs_debit = 0; bob_rides = false
+            :: else
+            fi }
+
+    /* The successors end the attempts, by the participants' durable words alone. */
+    :: d_step { careful == open && bobs_debit == 0 -> bobs_debit = fenced }
+    :: d_step { careful == open && (bobs_debit == fenced || !credit_sent || (bob_rides && carols == aborted)) -> careful = aborted }
+    :: d_step { careful == open && bobs_debit == logged && credit_sent && (!bob_rides || carols == committed) -> careful = committed }
+    :: d_step { carols == open && careful != open -> carols = careful }
+
+    /* Progress: when nothing more can happen, no attempt is open. */
+    :: timeout -> assert(careful != open && carols != open); break
+    od
+}
+
+#endif

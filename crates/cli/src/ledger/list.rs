@@ -13,13 +13,17 @@ use meridian_model::{Commit, Position, StatementLine, Transfer, WalletBalance, W
 use meridian_time::Timestamp;
 use serde::Serialize;
 
+use super::half_applied;
 use super::json::{Exact, Id, exact, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
 use super::times::{self, Moment, date, read_at};
 use super::{Failed, Session, explain, progress};
 use crate::common::table;
 
-const ADVICE: &str = "Stop payments, keep every data folder, and report this.";
+const ADVICE: &str = "After a write-off or a restore, `meridian audit --transfers` names the \
+    transfers that are half applied. Otherwise stop payments, keep every data folder, and report this.";
+const REPAIR: &str =
+    "Each needs a correcting transfer: see the runbook's \"Half-applied transfers\".";
 
 #[derive(clap::Args)]
 struct PeriodArgs {
@@ -104,6 +108,13 @@ pub struct Audit {
     /// Also check each wallet's balance against the journal. This reads all of history.
     #[arg(long, conflicts_with = "balances")]
     journal: bool,
+    /// Also name every transfer that is half applied, as after a write-off. This reads the statement
+    /// of every wallet.
+    #[arg(long, conflicts_with_all = ["balances", "journal"])]
+    transfers: bool,
+    /// With --transfers, look only at what happened after this. [default: the beginning]
+    #[arg(long, value_name = "TIME", requires = "transfers")]
+    after: Option<Moment>,
     #[command(flatten)]
     session: Session,
 }
@@ -128,6 +139,19 @@ impl Audit {
             let found = Reconciled { totals: audit.into(), journal };
             self.session.output.print(&found, |it| format!("{}\n{}", it.totals, it.journal))?;
             ensure!(found.journal.matches, "balances do not match the journal\n{ADVICE}");
+            adds_up = found.totals.adds_up;
+        } else if self.transfers {
+            let period = PeriodArgs { after: self.after, until: None }.resolve(&client).await;
+            let period = Period { until: at, ..self.session.explain(period)? };
+            let bar = progress("{spinner} reading every statement and the journal, {elapsed}");
+            let found = half_applied::find(&client, period).await;
+            bar.finish_and_clear();
+            let (audit, half_applied) = self.session.explain(found)?;
+            let found = Compared { totals: audit.into(), half_applied };
+            self.session
+                .output
+                .print(&found, |it| format!("{}\n{}", it.totals, it.half_applied))?;
+            ensure!(found.half_applied.is_empty(), "transfers are half applied\n{REPAIR}");
             adds_up = found.totals.adds_up;
         } else {
             let bar = progress("{spinner} adding up, {elapsed}");
@@ -350,6 +374,13 @@ struct Reconciled {
     #[serde(flatten)]
     totals: Totals,
     journal: Reconciliation,
+}
+
+#[derive(Serialize)]
+struct Compared {
+    #[serde(flatten)]
+    totals: Totals,
+    half_applied: half_applied::List,
 }
 
 #[derive(Serialize)]

@@ -3,6 +3,7 @@
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
 
+mod half_applied;
 mod json;
 mod list;
 mod read;

@@ -11,6 +11,7 @@ mod damage;
 mod digests;
 mod exchange;
 mod faults;
+mod half_applied;
 mod harness;
 mod healing;
 mod ledger;

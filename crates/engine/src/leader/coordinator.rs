@@ -19,7 +19,7 @@ use crate::lane::{Lane, Sent};
 use crate::ledger::{PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
-use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Vote};
+use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote};
 
 pub struct Attempt {
     prepare: PrepareNumber,
@@ -200,6 +200,15 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             Vote::Fenced if attempt.inherited => self.abort(serial, Ending::Retry),
+            // If we have been deposed, a later leader has ended the attempt, and what was found may be
+            // a later one's. If we commit another entry and it is still open, its ending was written off.
+            Vote::Recalled(found) if attempt.inherited => {
+                self.lane.counters.attempts_recalled += 1;
+                let vote = found.map_or(Vote::Fenced, Vote::Prepared);
+                let then = Rare::Recalled(serial, participant, vote);
+                self.tenure.log_then(&Record::Close(Timestamp::ZERO), then);
+            }
+            Vote::Recalled(_) => {}
             _ if attempt.inherited => {}
             // What it rode on there was aborted.
             Vote::Fenced => self.abort(serial, Ending::Lost),
@@ -339,8 +348,8 @@ impl<B: Book> Leader<'_, B> {
                 } else if !self.lane.should_resend(group, sent, timing::RESEND) {
                     stranded |= self.lane.routes.leader(group).is_none();
                 } else if attempt.inherited {
-                    let fence = LedgerMessage::Fence { attempt: id };
-                    attempt.participants[at].sent = self.lane.ask_leader(group, fence);
+                    let transfer = &self.tenure.transfers[&attempt.identity].transfer;
+                    attempt.send_fence(self.lane, transfer, id, at);
                 } else {
                     let underway = &self.tenure.transfers[&attempt.identity];
                     attempt.send_prepare(self.lane, underway, id, self.tenure.watermark, at);
@@ -427,6 +436,14 @@ impl Attempt {
                 self.send_prepare(lane, underway, id, watermark, at);
             }
         }
+    }
+
+    fn send_fence(&mut self, lane: &mut Lane, transfer: &Transfer, id: AttemptId, at: usize) {
+        let (sharding, to) = (lane.config.topology.sharding, &mut self.participants[at]);
+        let leg = transfer.legs.iter().find(|leg| sharding.group_of(leg.wallet) == to.group);
+        let leg = *leg.expect("a leg made it a participant");
+        let trace = Trace { identity: self.identity, leg, stamp: self.stamp };
+        to.sent = lane.ask_leader(to.group, LedgerMessage::Fence { attempt: id, trace });
     }
 
     fn send_prepare(

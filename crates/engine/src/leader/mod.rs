@@ -14,6 +14,7 @@ mod opening;
 mod participant;
 mod prefetch;
 mod reads;
+mod recall;
 mod tables;
 mod transfers;
 
@@ -35,6 +36,7 @@ use legs::Unfit;
 use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
+use recall::Search;
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
 
@@ -52,6 +54,7 @@ enum Rare {
     SteppedAside(Identity),
     Rejected(Identity, Invalid),
     Fenced(AttemptId),
+    Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
     Answer(Caller, Timestamp, Answer),
     Opened,
@@ -95,6 +98,7 @@ pub struct Tenure {
     careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
     aging: Aging,
+    searches: VecDeque<Search>,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -156,6 +160,7 @@ impl Tenure {
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
             aging: Aging::new(lane.now, state.prepared.next_number()),
+            searches: VecDeque::new(),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
@@ -187,6 +192,7 @@ impl Tenure {
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
             || !self.transfers.is_empty()
+            || !self.searches.is_empty()
             || self.escrow.has_alarms()
     }
 
@@ -310,7 +316,7 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
-            LedgerMessage::Fence { attempt } => self.fence(from, attempt),
+            LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::Vote { serial, participant, vote } => {
                 self.count(serial, participant, vote)
@@ -345,6 +351,7 @@ impl<B: Book> Leader<'_, B> {
             Rare::SteppedAside(identity) => self.stepped_aside(identity),
             Rare::Rejected(identity, why) => self.rejected(identity, why),
             Rare::Fenced(attempt) => self.fenced(attempt),
+            Rare::Recalled(serial, participant, vote) => self.count(serial, participant, vote),
             Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
             Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
             Rare::Opened => self.tenure.openings.finish_oldest(),
@@ -413,6 +420,7 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.watermark = self.ledger.watermark();
         self.end_patience();
         self.end_rests();
+        self.search_history();
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();

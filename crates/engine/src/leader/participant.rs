@@ -13,12 +13,16 @@ use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
-use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
+use crate::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
 /// How many more times than another a harmless guest is let off wait-die. That outlasts a drain.
 const HARMLESS_PATIENCE: u8 = 6;
+const POSTED_LATE: &str =
+    "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
+const LEFT_OUT: &str =
+    "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
 
 pub struct Guest {
     /// Who waits for our vote.
@@ -234,7 +238,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Does nothing to a guest that is not parked.
-    fn unpark_guest(&mut self, attempt: AttemptId) -> Option<(Endpoint, Prepare, Few<Posting>)> {
+    pub(super) fn unpark_guest(
+        &mut self,
+        attempt: AttemptId,
+    ) -> Option<(Endpoint, Prepare, Few<Posting>)> {
         self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
         let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
             self.tenure.guests.remove(&attempt)
@@ -286,8 +293,10 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId) {
-        if !self.is_unseen(from, attempt) {
+    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
+        if self.ledger.state.visitors.recall(attempt) == Memory::Past {
+            return self.recall(from, attempt, trace);
+        } else if !self.is_unseen(from, attempt) {
             return;
         }
         self.unpark_guest(attempt);
@@ -318,6 +327,7 @@ impl<B: Book> Leader<'_, B> {
             &mut Stage::Prepared { prepare, .. } => {
                 let place = guest.place;
                 self.tenure.guests.remove(&attempt);
+                let committed = committed.and_then(|at| self.posting_time(prepare, at));
                 match committed {
                     Some(timestamp) => self.post(prepare, timestamp),
                     None => {
@@ -340,6 +350,22 @@ impl<B: Book> Leader<'_, B> {
             Stage::Parked(_) => drop(self.unpark_guest(attempt)),
             Stage::Fencing => {}
         }
+    }
+
+    /// When to post a guest that its owner has committed `at`. That is `at`, unless a write-off has
+    /// made a group forget what it had said. If we prepared it a second time, it lands at the new stamp.
+    /// If a credit that it spends was lost, its legs here are left out, since they would overdraw.
+    #[inline]
+    fn posting_time(&mut self, prepare: PrepareNumber, at: Timestamp) -> Option<Timestamp> {
+        let earliest = self.ledger.earliest_commit(prepare);
+        let (counter, what) = match earliest {
+            Some(earliest) if earliest <= at => return Some(at),
+            Some(_) => (&mut self.lane.counters.legs_posted_late, POSTED_LATE),
+            None => (&mut self.lane.counters.legs_left_out, LEFT_OUT),
+        };
+        *counter += 1;
+        self.lane.note(self.ledger.group, self.tenure.term, what);
+        earliest
     }
 
     /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came

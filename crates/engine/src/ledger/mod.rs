@@ -229,6 +229,13 @@ impl<B: Book> Ledger<B> {
         self.state.prepared.get(number).expect("the Prepare is committed and open")
     }
 
+    /// The lowest timestamp at which an open Prepare may be posted, if its credits have committed.
+    #[inline]
+    pub fn earliest_commit(&self, number: PrepareNumber) -> Option<Timestamp> {
+        let Standing::Covered(earliest) = self.state.rides.standing(number) else { return None };
+        Some(earliest.max(self.prepared(number).stamp))
+    }
+
     /// Posts an attempt that is known to be committed, although the log does not say so yet.
     pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
         let posted = self.try_post(number, timestamp);

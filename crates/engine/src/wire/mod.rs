@@ -226,6 +226,8 @@ pub enum LedgerMessage {
     /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
     Fence {
         attempt: AttemptId,
+        /// What to look for if the attempt has been forgotten.
+        trace: Trace,
     },
     Vote {
         serial: Serial,
@@ -311,12 +313,25 @@ pub struct Prepare {
     pub legs: Few<Leg>,
 }
 
+/// What an attempt has left in a participant's history, if it committed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Trace {
+    pub identity: Identity,
+    /// One of the participant's legs.
+    pub leg: Leg,
+    /// The owner's stamp, which no commit of it is below.
+    pub stamp: Timestamp,
+}
+
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Vote {
     /// Durable: the Prepare is committed with this stamp.
     Prepared(Timestamp),
     /// Durable: the attempt will never get our vote.
     Fenced,
+    /// The owner's watermark had passed the attempt. Its transfer is posted here at this timestamp or
+    /// prepared at this stamp, or it is neither. See `leader::recall`.
+    Recalled(Option<Timestamp>),
     /// The rest bind no one, so only the leader that opened the attempt may act on them.
     Busy,
     /// The Prepare has been proposed. The transfer now has this age, which it may have inherited from a drain.
@@ -363,7 +378,7 @@ impl Message {
         let other = match self {
             Self::Ledger { message, .. } => match message {
                 LedgerMessage::Prepare(Prepare { attempt, .. })
-                | LedgerMessage::Fence { attempt }
+                | LedgerMessage::Fence { attempt, .. }
                 | LedgerMessage::Resolve { attempt, .. } => attempt.owner,
                 LedgerMessage::Vote { participant, .. }
                 | LedgerMessage::Inquire { participant, .. } => *participant,

@@ -1,0 +1,4 @@
+//! Stories of the commit protocol and of escrow, among three groups that share no node.
+
+mod story;
+mod write_offs;

@@ -1,0 +1,133 @@
+//! What the stories share.
+
+use meridian_model::*;
+use meridian_sim::{CallId, Cut, Fault, Loss, Options, Shape, Violation, World, play_the_operator};
+use meridian_time::Span;
+
+pub type Ending = Result<(), Violation>;
+
+pub const MOMENT: Span = Span::from_millis(5);
+pub const SECOND: Span = Span::from_secs(1);
+
+pub struct Story {
+    pub world: World,
+    transfers: u128,
+}
+
+impl Story {
+    pub fn begin(seed: u64) -> Result<Self, Violation> {
+        let shape = Shape { nodes: 9, groups: 3, ..Shape::default() };
+        let mut story = Self { world: World::new(shape, seed, Options::default()), transfers: 0 };
+        story.wait(SECOND * 5)?;
+        Ok(story)
+    }
+
+    /// The group's nodes, its leader first.
+    pub fn nodes(&self, group: usize) -> [NodeId; 3] {
+        self.world.topology().placement[group].wanted[..].try_into().unwrap()
+    }
+
+    /// Opens the group's first wallets with these balances.
+    pub fn open<const N: usize>(&mut self, group: GroupId, balances: [i64; N]) -> [WalletId; N] {
+        let sharding = self.world.topology().sharding;
+        let mut wallets = (0..).filter(|&wallet| sharding.group_of(wallet) == group);
+        balances.map(|opening_balance| {
+            let terms = Terms { currency: Currency(*b"EUR"), opening_balance, overdraft_limit: 0 };
+            let wallet = wallets.next().unwrap();
+            let call = self.ask(group, Request::Open { terms, wallets: vec![wallet] });
+            assert!(matches!(self.reply(call), Reply::Opened { .. }));
+            wallet
+        })
+    }
+
+    pub fn wait(&mut self, length: Span) -> Ending {
+        self.world.run_for(length)
+    }
+
+    /// Asks the node that leads `group`.
+    pub fn ask(&mut self, group: GroupId, request: Request) -> CallId {
+        let node = self.world.leader_of(group).expect("it has a leader");
+        self.world.ask(Endpoint { node, lane: 0 }, request).unwrap()
+    }
+
+    /// The first leg is the owner's, whose leader is asked.
+    pub fn send(&mut self, legs: &[(WalletId, i64)]) -> CallId {
+        let group = self.world.topology().sharding.group_of(legs[0].0);
+        self.send_by(self.world.leader_of(group).expect("it has a leader"), legs)
+    }
+
+    pub fn send_by(&mut self, node: NodeId, legs: &[(WalletId, i64)]) -> CallId {
+        self.transfers += 1;
+        let owner = legs[0].0;
+        let legs = legs.iter().map(|&(wallet, change)| Leg { wallet, change }).collect();
+        let transfer = Transfer::new(self.transfers, Some(owner), legs, None, "".into());
+        self.world.ask(Endpoint { node, lane: 0 }, Request::Transfer(transfer.unwrap())).unwrap()
+    }
+
+    /// Waits for it.
+    pub fn reply(&mut self, call: CallId) -> Reply {
+        while self.world.calls()[call].end.is_none() {
+            self.wait(Span::from_micros(200)).unwrap();
+        }
+        self.world.calls()[call].reply().unwrap().clone()
+    }
+
+    pub fn verdict(&mut self, call: CallId) -> Verdict {
+        match self.reply(call) {
+            Reply::Transfer(outcome) => outcome.verdict,
+            other => panic!("no outcome, but {other:?}"),
+        }
+    }
+
+    /// Makes the call again, and waits for the reply.
+    pub fn repeat(&mut self, call: CallId) -> Reply {
+        let call = self.ask(2, self.world.calls()[call].request.clone());
+        self.reply(call)
+    }
+
+    pub fn balances(&mut self, wallets: &[WalletId]) -> Vec<i64> {
+        let wallets = wallets.iter().copied().collect();
+        let call = self.ask(2, Request::Balances { wallets, at: ReadAt::Strong });
+        match self.reply(call) {
+            Reply::Balances { balances, .. } => balances.to_vec(),
+            other => panic!("no balances, but {other:?}"),
+        }
+    }
+
+    pub fn delay(&mut self, from: NodeId, to: NodeId, length: Span) {
+        let cut = Cut { from: vec![from], to: vec![to], delays: true };
+        self.world.inject(Fault::Cut { cut, length });
+    }
+
+    pub fn mute(&mut self, from: NodeId, to: &[NodeId]) {
+        let cut = Cut { from: vec![from], to: to.to_vec(), delays: false };
+        self.world.inject(Fault::Cut { cut, length: SECOND * 1_000 });
+    }
+
+    /// They stay down until they are started.
+    pub fn stop(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
+        }
+    }
+
+    /// Does as the runbook says: the survivors run, the `lost` are written off, and come back empty.
+    pub fn write_off(&mut self, lost: &[NodeId]) -> Ending {
+        self.world.inject(Fault::Mend);
+        let down: Vec<_> = self.world.node_ids().filter(|&it| !self.world.is_up(it)).collect();
+        for node in down {
+            let loss = if lost.contains(&node) { Loss::Everything } else { Loss::Unsynced };
+            self.world.inject(Fault::Start { node, loss });
+        }
+        for _ in 0..2 {
+            self.wait(SECOND * 6)?;
+            play_the_operator(&mut self.world, &|node, _| lost.contains(&node));
+        }
+        assert!(self.count("write_offs") > 0);
+        self.wait(SECOND * 10)
+    }
+
+    pub fn count(&self, what: &str) -> u64 {
+        self.world.coverage().get(what).copied().unwrap_or(0)
+    }
+}

@@ -1,0 +1,105 @@
+//! After a write-off one group has forgotten what others remember. No group may be lost or stuck for that.
+
+use meridian_model::{Reply, Verdict};
+use meridian_sim::{Fault, Weather};
+
+use crate::story::{Ending, MOMENT, SECOND, Story};
+
+#[test]
+fn a_last_copy_outlives_a_rider_whose_credit_was_written_off() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob, bystander]) = (story.open(0, [100]), story.open(1, [0, 500]));
+    let [carol] = story.open(2, [0]);
+    let ([a1, a2, a3], [b1, b2, b3]) = (story.nodes(0), story.nodes(1));
+    story.stop(&[a3]);
+    story.wait(SECOND)?;
+
+    // Bob pays Carol out of Alice's credit. His third replica hears how neither ends.
+    story.delay(b1, a1, MOMENT * 6);
+    let credit = story.send(&[(alice, -9), (bob, 9)]);
+    story.wait(MOMENT * 2)?;
+    let rider = story.send(&[(carol, 9), (bob, -9)]);
+    story.wait(MOMENT * 2)?;
+    assert_eq!(story.count("rides"), 1);
+    story.stop(&[b3]);
+    assert_eq!([credit, rider].map(|call| story.verdict(call)), [Verdict::Confirmed; 2]);
+    story.wait(SECOND)?;
+
+    story.stop(&[a1, a2, b1, b2]);
+    story.write_off(&[a1, a2, b1, b2])?;
+    assert_eq!(story.count("flawed_ledgers"), 0);
+    assert_eq!(story.world.unsettled(), None);
+    // The credit is lost. So Bob's leg is left out of the rider, which stays confirmed.
+    assert_eq!(story.balances(&[alice, bob, carol, bystander]), [100, 0, 9, 500]);
+    assert_eq!(story.repeat(rider), story.reply(rider));
+    Ok(())
+}
+
+#[test]
+fn a_last_copy_outlives_a_commit_below_a_prepare_that_it_made_again() -> Ending {
+    for seed in 1..=40 {
+        let mut story = Story::begin(seed)?;
+        let ([alice], [bob], [b1, b2, b3]) =
+            (story.open(0, [100]), story.open(1, [0]), story.nodes(1));
+        story.wait(SECOND)?;
+
+        // The Prepare commits on the followers' disks alone, and a copy of its frame is very late.
+        story.world.inject(Fault::SlowDisk { node: b1, length: MOMENT * 10 });
+        let weather = Weather { repeated: 100, delay: SECOND * 60, ..Weather::default() };
+        story.world.inject(Fault::Weather { weather, length: MOMENT });
+        let payment = story.send_by(story.nodes(0)[1], &[(alice, -9), (bob, 9)]);
+        assert_eq!(story.verdict(payment), Verdict::Confirmed);
+        story.stop(&[b1, b2, b3]);
+
+        // A read then makes sure that the second stamp is above the commit.
+        story.write_off(&[b2, b3])?;
+        story.balances(&[bob]);
+        story.wait(SECOND * 40)?;
+        assert_eq!(story.count("flawed_ledgers"), 0);
+        assert_eq!(story.world.unsettled(), None);
+        if story.count("legs_posted_late") > 0 {
+            assert_eq!(story.balances(&[alice, bob]), [91, 9]);
+            return Ok(());
+        }
+    }
+    panic!("no copy came after the write-off");
+}
+
+#[test]
+fn attempts_that_their_participants_have_forgotten_end_as_they_did_before() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice, spare], [bob, dave]) = (story.open(0, [100, 100]), story.open(1, [0, 1_000]));
+    let ([carol], [a1, a2, a3], [b1, ..]) = (story.open(2, [0]), story.nodes(0), story.nodes(1));
+    story.wait(SECOND)?;
+
+    // Alice's third replica has both Begins and neither ending. Bob is paid many times before
+    // either reaches him, so that his group has to look far for them.
+    story.delay(a1, b1, MOMENT * 30);
+    let paid = story.send(&[(alice, -10), (bob, 9), (carol, 1)]);
+    let declined = story.send(&[(alice, 5_000), (bob, -5_000)]);
+    story.wait(MOMENT * 2)?;
+    story.mute(a1, &[a3]);
+    for _ in 0..20 {
+        (0..30).for_each(|_| _ = story.send(&[(dave, -1), (bob, 1)]));
+        story.wait(MOMENT)?;
+    }
+    assert_eq!(story.verdict(paid), Verdict::Confirmed);
+    assert_eq!(story.verdict(declined), Verdict::Declined { wallet: bob });
+    story.stop(&[a3]);
+
+    // Later Prepares let the participants forget both. They move none of their money.
+    for _ in 0..20 {
+        story.send(&[(spare, -1), (alice, 1), (bob, 0), (carol, 0)]);
+        story.wait(MOMENT)?;
+    }
+
+    story.stop(&[a1, a2]);
+    story.write_off(&[a1, a2])?;
+    assert_eq!(story.world.unsettled(), None);
+    assert_eq!(story.count("attempts_inherited"), 2);
+    assert_eq!(story.balances(&[alice, bob, carol, dave]), [90, 609, 1, 400]);
+    assert_eq!(story.repeat(paid), story.reply(paid));
+    let again = story.repeat(declined);
+    assert!(matches!(again, Reply::Transfer(it) if it.verdict != Verdict::Confirmed), "{again:?}");
+    Ok(())
+}
