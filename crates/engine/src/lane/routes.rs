@@ -38,6 +38,8 @@ pub struct Routes {
     /// Each group's newest leader to have announced itself, with its term. These are for clients,
     /// who then learn of any move from whichever node they ask next.
     pub announced: Vec<Option<(NodeId, u64)>>,
+    /// The newest term that each group is known to have begun.
+    terms: Vec<u64>,
     /// A leader was found since the last sweep.
     pub found: bool,
 }
@@ -67,7 +69,15 @@ impl Routes {
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
         let announced = vec![None; topology.sharding.groups as usize];
-        Self { routes, announced, found: false }
+        Self { routes, terms: vec![0; announced.len()], announced, found: false }
+    }
+
+    pub fn term(&self, group: GroupId) -> u64 {
+        self.terms[group as usize]
+    }
+
+    pub fn hear_term(&mut self, group: GroupId, term: u64) {
+        self.terms[group as usize] = self.term(group).max(term);
     }
 
     #[inline]
@@ -170,6 +180,7 @@ impl Lane {
             *known = Some((leader.node, term));
             self.links.forget_round_trips(leader);
         }
+        self.routes.hear_term(group, term);
         self.routes.learn(group, leader);
     }
 

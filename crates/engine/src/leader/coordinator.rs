@@ -176,7 +176,8 @@ impl<B: Book> Leader<'_, B> {
         {
             attempt.payers_missing -= 1;
             let underway = self.tenure.transfers.get_mut(&attempt.identity).expect("it is open");
-            if let Vote::Claimed { since, depth } = vote {
+            if let Vote::Claimed { since, depth, term } = vote {
+                self.lane.routes.hear_term(participant, term);
                 attempt.depth = attempt.depth.max(depth);
                 underway.since = underway.since.min(since);
             }
@@ -471,6 +472,7 @@ impl Attempt {
             is_funded: is_in_order && self.payers_missing == usize::from(to.is_payer_missing),
             is_careful: self.is_careful && to.is_payer_missing,
             may_ride: is_in_order && underway.may_ride(),
+            term: if self.is_careful { lane.routes.term(to.group) } else { 0 },
             is_harmless: self.is_harmless,
             depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),

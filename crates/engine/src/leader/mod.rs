@@ -75,7 +75,6 @@ impl Then {
 
 pub struct Tenure {
     term: u64,
-    began_at: Monotonic,
     floor: Timestamp,
     /// The highest timestamp that has been proposed.
     closing: Timestamp,
@@ -139,7 +138,6 @@ impl Tenure {
         let leased = if lane.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
         let mut tenure = Box::new(Self {
             term,
-            began_at: lane.now,
             floor: state.closed.max(leased),
             closing: state.closed,
             lease_end: Timestamp::ZERO,

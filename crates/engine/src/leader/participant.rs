@@ -114,8 +114,9 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
-            // It may be a copy of one that we claimed and lost, whose credits have been drawn on since.
-            Ok(ref postings) if prepare.is_careful && self.may_predate_tenure(prepare.stamp) => {
+            // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
+            // been drawn on since. One that names this term was sent after the earlier ones had ended.
+            Ok(ref postings) if prepare.is_careful && prepare.term != self.tenure.term => {
                 self.rule_on_guest(from, &Prepare { may_ride: false, ..prepare.clone() }, postings)
             }
             Ok(ref postings) => self.rule_on_guest(from, prepare, postings),
@@ -124,11 +125,6 @@ impl<B: Book> Leader<'_, B> {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
             }
         }
-    }
-
-    fn may_predate_tenure(&self, stamp: Timestamp) -> bool {
-        let age = self.lane.now - self.tenure.began_at;
-        self.lane.clock.map_or(true, |own| stamp - timing::STAMP_AHEAD_MAX <= own.latest - age)
     }
 
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
@@ -167,7 +163,8 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
                 if is_careful {
-                    self.vote(from, attempt, Vote::Claimed { since, depth: claimant.depth });
+                    let (depth, term) = (claimant.depth, self.tenure.term);
+                    self.vote(from, attempt, Vote::Claimed { since, depth, term });
                 }
             }
             Ruling::Wait if is_careful || self.tenure.escrow.may_park(bid) => {

@@ -307,6 +307,8 @@ pub struct Prepare {
     /// Its credits are not sent until [`Vote::Claimed`] comes.
     pub is_careful: bool,
     pub may_ride: bool,
+    /// If it is careful, the newest term that the participant's group is known to have begun.
+    pub term: u64,
     /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
     pub is_harmless: bool,
     /// The participant's legs only.
@@ -339,6 +341,8 @@ pub enum Vote {
         since: Timestamp,
         /// As in [`Prepare::depth`].
         depth: u32,
+        /// The voter's, for [`Prepare::term`].
+        term: u64,
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,

@@ -107,6 +107,7 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         needs_clock,
         is_careful,
         may_ride,
+        term,
         is_harmless,
         depth,
         legs,
@@ -119,6 +120,9 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
     put!(out, a, b, c, flags);
     if *depth > 0 {
         put!(out, depth);
+    }
+    if *is_careful {
+        put!(out, term);
     }
     put!(out, count(legs));
     legs.iter().for_each(|leg| put!(out, leg.wallet, leg.change));
@@ -214,6 +218,7 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
     let depth = if flags & 32 == 0 { 0 } else { take!(input, u32) };
     let [is_funded, needs_clock, is_careful, may_ride, is_harmless] =
         [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
+    let term = if is_careful { take!(input, u64) } else { 0 };
     Some(Prepare {
         attempt,
         watermark,
@@ -225,6 +230,7 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
         needs_clock,
         is_careful,
         may_ride,
+        term,
         is_harmless,
         depth,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
@@ -279,6 +285,7 @@ mod tests {
             is_harmless: n.is_multiple_of(3),
             depth: n as u32 % 3,
             may_ride: n > 300,
+            term: if n >= 300 { n } else { 0 },
             legs,
         };
         let tell = |message| Message::Ledger { group, message };
