@@ -8,6 +8,11 @@
 //! [`fits_any_terms`] if it can refuse a wallet that is not overdrawn, and into the tests' twin.
 
 use crate::ports::Account;
+use crate::sizes::OPEN_PREPARES_MAX;
+
+/// A credit is small if so many like it would fit in its wallet. All the small ones that can be
+/// undecided at once then take an eighth of the room at most.
+const SMALL_CREDITS: i128 = 8 * OPEN_PREPARES_MAX as i128;
 
 /// The sums of the legs that are prepared on a wallet, and may yet commit or abort.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,8 +30,10 @@ pub enum Fit {
     Short,
     /// That depends on how they end. At worst the wallet would lack this much.
     Undecided { lacking: i128 },
-    /// The balance could pass the greatest there is. That is never worth waiting for.
+    /// The balance would pass the greatest there is, however they end.
     Overflows,
+    /// It would pass it only if they end in some ways.
+    MayOverflow,
 }
 
 /// All that the rules need to know of one wallet.
@@ -63,11 +70,27 @@ impl Funds {
     }
 
     #[inline(always)]
+    fn room(self) -> i128 {
+        i128::from(i64::MAX) - self.balance
+    }
+
+    /// Whether a credit takes so much of the wallet's room that, while undecided, it could keep others out.
+    #[inline(always)]
+    pub fn is_large(self, change: i64) -> bool {
+        i128::from(change) * SMALL_CREDITS > self.room()
+    }
+
+    #[inline(always)]
     pub fn fit(self, change: i64) -> Fit {
         let change = i128::from(change);
         if change >= 0 {
-            let highest = self.balance + self.undecided.credits + change;
-            if change > 0 && highest > i64::MAX.into() { Fit::Overflows } else { Fit::Fits }
+            if change == 0 || change <= self.room() - self.undecided.credits {
+                Fit::Fits
+            } else if change > self.room() + self.undecided.debits {
+                Fit::Overflows
+            } else {
+                Fit::MayOverflow
+            }
         } else if -change <= self.least() {
             Fit::Fits
         } else if -change > self.most() {
@@ -147,8 +170,8 @@ mod tests {
             let fit = funds.fit(change);
             met.insert(std::mem::discriminant(&fit));
             match fit {
-                Fit::Fits | Fit::Short => assert_eq!(count(fit), endings.len()),
-                Fit::Overflows => assert!(count(fit) > 0),
+                Fit::Fits | Fit::Short | Fit::Overflows => assert_eq!(count(fit), endings.len()),
+                Fit::MayOverflow => assert!(count(Fit::Fits) > 0 && count(Fit::Overflows) > 0),
                 Fit::Undecided { lacking } => {
                     assert!(count(Fit::Fits) > 0 && count(Fit::Short) > 0);
                     let worst = endings.iter().min().unwrap();
@@ -165,6 +188,6 @@ mod tests {
                 assert_eq!(posted(account, account.balance.into(), change), Fit::Fits);
             }
         }
-        assert_eq!(met.len(), 4, "each answer came up");
+        assert_eq!(met.len(), 5, "each answer came up");
     }
 }

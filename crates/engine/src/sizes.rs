@@ -17,7 +17,7 @@ const NUMBER: usize = 10;
 /// The most that [`Limits::requests`](crate::Limits::requests) may be.
 pub const REQUESTS_MAX: usize = 32_768;
 /// A leader takes no guest once it has four times its lane's requests under way.
-const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
+pub const OPEN_PREPARES_MAX: usize = 4 * REQUESTS_MAX;
 
 /// The legs, and beside them the group's own postings.
 const TRANSFER_BYTES_MAX: usize = FIXED + REFERENCE_BYTES_MAX + LEGS_MAX * 4 * NUMBER;

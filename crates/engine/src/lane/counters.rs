@@ -29,7 +29,7 @@ counters! {
     steps_aside rests claims_forgone drains strict_drains ages_inherited ages_kept
     attempts_inherited inherited_commits inherited_aborts commits_relogged fences
     inquiries inquiry_commits inquiry_aborts repeated_prepares late_prepares
-    legs_left_out legs_posted_late attempts_recalled
+    legs_left_out legs_posted_late attempts_recalled trials
     leases reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
     starts_proved rejoined votes_withheld vouches superseded releases write_offs

@@ -8,15 +8,18 @@
 //! Two rules keep the two from disagreeing. Nobody hears of an Abort until it is committed, and its
 //! proposer never commits that attempt. A successor aborts only on a participant's durable word
 //! that it will never prepare.
+//!
+//! A *trial* is an attempt that claims nothing anywhere, and only asks whether it could. It can be
+//! declined like any other, but never commits, since no participant prepares it.
 
 use meridian_model::{Endpoint, Few, GroupId, Identity, Invalid, Outcome, Transfer, Verdict};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::escrow::{Claimant, Ruling};
-use super::transfers::Underway;
+use super::transfers::{Backing, Underway};
 use super::{Leader, Rare, Then};
 use crate::lane::{Lane, Sent};
-use crate::ledger::{PrepareNumber, Record, Standing};
+use crate::ledger::{Posting, PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote};
@@ -38,6 +41,7 @@ pub struct Attempt {
     /// As in [`Claimant::depth`], of the debits so far.
     depth: u32,
     is_careful: bool,
+    is_trial: bool,
     /// It is careful, has one payer elsewhere, and nobody has lately waited for its wallets here.
     is_harmless: bool,
     has_resent: bool,
@@ -55,6 +59,8 @@ struct Participant {
 enum Ending {
     Retry,
     Lost,
+    /// A trial that every participant would have prepared.
+    Passed,
     Declined(Outcome),
     Invalid(Invalid),
 }
@@ -93,6 +99,9 @@ impl<B: Book> Leader<'_, B> {
         let participants = self.participants(&underway.transfer);
         if participants.iter().any(|other| self.lane.route(other.group).is_none()) {
             return false;
+        } else if ruling == Ruling::Unbacked || underway.backing == Backing::Wanted {
+            self.begin_trial(underway, stamp, participants);
+            return true;
         }
         let (serial, identity) = (self.next_serial(), underway.transfer.identity);
         self.tenure.batch.begin(serial, stamp, &underway.postings, &underway.transfer);
@@ -117,6 +126,21 @@ impl<B: Book> Leader<'_, B> {
         true
     }
 
+    /// Every participant is asked as a payer would be, since a transfer that any one of them is
+    /// bound to refuse costs its sender nothing.
+    #[cold]
+    fn begin_trial(&mut self, underway: &Underway, stamp: Timestamp, mut asked: Few<Participant>) {
+        self.lane.counters.trials += 1;
+        asked.iter_mut().for_each(|it| it.is_payer_missing = true);
+        let (serial, identity) = (self.next_serial(), underway.transfer.identity);
+        self.tenure.batch.begin(serial, stamp, &[], &underway.transfer);
+        let prepare = self.tenure.await_prepare(stamp, Then::Begun(serial));
+        let mut attempt = Attempt::new(prepare, identity, stamp, asked, self.lane.now);
+        (attempt.is_trial, attempt.is_careful, attempt.is_harmless) = (true, true, true);
+        attempt.send_prepares(self.lane, underway, self.ledger.own(serial), self.tenure.watermark);
+        self.tenure.attempts.insert(serial, Box::new(attempt));
+    }
+
     pub(super) fn inherit_attempt(&mut self, prepare: PrepareNumber) {
         self.lane.counters.attempts_inherited += 1;
         let prepared = self.ledger.prepared(prepare);
@@ -126,7 +150,8 @@ impl<B: Book> Leader<'_, B> {
             (transfer.identity, prepared.stamp, prepared.body.postings());
         let mut attempt =
             Attempt::new(prepare, identity, stamp, self.participants(&transfer), self.lane.now);
-        attempt.inherited = true;
+        // Any other attempt has the owner's own leg.
+        (attempt.inherited, attempt.is_trial) = (true, postings.is_empty());
         self.tenure.attempts.insert(serial, Box::new(attempt));
         let other =
             self.tenure.transfers.insert(identity, Underway::inherited(stamp, transfer, postings));
@@ -191,7 +216,12 @@ impl<B: Book> Leader<'_, B> {
             }
         }
         match vote {
+            Vote::Claimed { .. } if attempt.is_trial && attempt.payers_missing == 0 => {
+                self.abort(serial, Ending::Passed);
+            }
             Vote::Claimed { .. } => {}
+            // It can only be what a later attempt has posted.
+            Vote::Prepared(_) if attempt.is_trial => self.abort(serial, Ending::Retry),
             Vote::Prepared(stamp) => {
                 attempt.participants[at].prepared = true;
                 attempt.votes_missing -= 1;
@@ -220,6 +250,11 @@ impl<B: Book> Leader<'_, B> {
             Vote::Contended => {
                 self.lane.counters.contended_votes += 1;
                 self.tenure.careful_until = self.lane.now + timing::CAREFUL;
+                self.abort(serial, Ending::Lost);
+            }
+            Vote::Unbacked => {
+                let underway = self.tenure.transfers.get_mut(&attempt.identity);
+                underway.expect("it is open").backing = Backing::Wanted;
                 self.abort(serial, Ending::Lost);
             }
             Vote::Declined { wallet, at } => {
@@ -256,16 +291,16 @@ impl<B: Book> Leader<'_, B> {
             ending => ending,
         };
         attempt.ending = Some(ending);
-        self.lane.counters.claims_forgone +=
-            u64::from(self.tenure.escrow.is_sought(&underway.postings));
-        self.tenure.escrow.forgo(&underway.postings, attempt.stamp);
+        let claims = attempt.claims(underway);
+        self.lane.counters.claims_forgone += u64::from(self.tenure.escrow.is_sought(claims));
+        self.tenure.escrow.forgo(claims, attempt.stamp);
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
                 Some(Record::Decline(Decision { transfer, outcome, attempt: serial }))
             }
             Ending::Invalid(why) => Some(underway.rejection(serial, why)),
-            Ending::Retry | Ending::Lost => None,
+            Ending::Retry | Ending::Lost | Ending::Passed => None,
         };
         // Both go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
@@ -277,11 +312,15 @@ impl<B: Book> Leader<'_, B> {
         let attempt =
             self.tenure.attempts.remove(&serial).expect("it stays until its Abort commits");
         self.lane.counters.inherited_aborts += u64::from(attempt.inherited);
-        let underway = self.release(self.ledger.own(serial), &attempt, None);
+        let mut underway = self.release(self.ledger.own(serial), &attempt, None);
         let (after, answer) = match attempt.ending {
             Some(Ending::Declined(outcome)) => (outcome.timestamp, Answer::Outcome(outcome)),
             Some(Ending::Invalid(why)) => (attempt.stamp, Answer::Invalid(why)),
             Some(Ending::Lost) => return self.step_aside(underway),
+            Some(Ending::Passed) if !attempt.inherited && self.lane.clock.is_ok() => {
+                underway.backing = Backing::Shown;
+                return self.rule_on_own(underway);
+            }
             _ => (attempt.stamp, Answer::Again),
         };
         self.reply(underway, after, answer);
@@ -295,7 +334,12 @@ impl<B: Book> Leader<'_, B> {
         committed: Option<Timestamp>,
     ) -> Box<Underway> {
         let underway = self.tenure.transfers.remove(&attempt.identity).expect("it has an attempt");
-        self.tenure.escrow.release(&underway.postings, attempt.stamp, underway.place, committed);
+        self.tenure.escrow.release(
+            attempt.claims(&underway),
+            attempt.stamp,
+            underway.place,
+            committed,
+        );
         underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
@@ -398,11 +442,17 @@ impl Attempt {
             payers_missing: participants.iter().filter(|it| it.is_payer_missing).count(),
             depth: 0,
             is_careful: false,
+            is_trial: false,
             is_harmless: false,
             has_resent: false,
             participants,
             ending: None,
         }
+    }
+
+    #[inline]
+    fn claims<'a>(&self, underway: &'a Underway) -> &'a [Posting] {
+        if self.is_trial { &[] } else { &underway.postings }
     }
 
     /// Of the slowest leader whose vote it lacks, or our own.
@@ -474,6 +524,8 @@ impl Attempt {
             may_ride: is_in_order && underway.may_ride(),
             term: if self.is_careful { lane.routes.term(to.group) } else { 0 },
             is_harmless: self.is_harmless,
+            is_backed: underway.backing == Backing::Shown,
+            is_trial: self.is_trial,
             depth: self.depth,
             needs_clock: underway.second_clock == Some(to.group),
             legs: legs.copied().collect(),

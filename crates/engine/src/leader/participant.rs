@@ -77,6 +77,7 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         age,
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
+        is_backed: prepare.is_backed || prepare.is_funded || prepare.is_trial,
         is_watched: !prepare.is_careful,
     }
 }
@@ -155,6 +156,10 @@ impl<B: Book> Leader<'_, B> {
         let stamp = self.tenure.stamp_above_floor(stamp);
         let coordinator = Some(from);
         match self.rule(bid) {
+            Ruling::Claim | Ruling::Ride if prepare.is_trial => {
+                self.vote(from, attempt, Vote::Claimed { since, depth, term: self.tenure.term });
+            }
+            Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (Ruling::Claim | Ruling::Ride) => {
                 self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));

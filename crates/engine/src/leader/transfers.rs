@@ -24,6 +24,16 @@ const LOSSES_MAX: u8 = 16;
 /// A rider can lose even if it is the oldest, so after this many losses it waits for sure money.
 const RIDING_LOSSES_MAX: u8 = 2;
 
+/// Whether a transfer's payers in other groups have been seen to hold the money.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Backing {
+    Unknown,
+    /// A participant wants to know, so the next attempt is a trial.
+    Wanted,
+    /// They have, or there are none.
+    Shown,
+}
+
 /// A transfer that is parked or being attempted. There is one at a time for an identity.
 pub struct Underway {
     /// None if an earlier tenure began it.
@@ -33,6 +43,7 @@ pub struct Underway {
     pub since: Timestamp,
     /// Set if `stamp` is from one clock: the participant that adds the second.
     pub second_clock: Option<GroupId>,
+    pub backing: Backing,
     losses: u8,
     /// Whether it is yet to be found unaffordable for the first time.
     may_hope: bool,
@@ -56,11 +67,14 @@ impl Underway {
         transfer: Transfer,
         postings: Few<Posting>,
     ) -> Self {
+        let debits = transfer.legs.iter().filter(|leg| leg.change < 0).count();
+        let pays_here = debits == postings.iter().filter(|it| it.change < 0).count();
         Self {
             caller,
             stamp,
             since: stamp,
             second_clock: None,
+            backing: if pays_here { Backing::Shown } else { Backing::Unknown },
             losses: 0,
             may_hope: true,
             transfer,
@@ -74,7 +88,8 @@ impl Underway {
     #[inline]
     pub fn bid(&self) -> Bid<'_> {
         let (age, may_ride) = (Age::new(self.since, self.transfer.identity), self.may_ride());
-        Bid { postings: &self.postings, age, stamp: self.stamp, may_ride, is_watched: false }
+        let (postings, is_backed) = (&self.postings, self.backing == Backing::Shown);
+        Bid { postings, age, stamp: self.stamp, may_ride, is_backed, is_watched: false }
     }
 
     #[inline]
@@ -213,7 +228,7 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn rule_on_own(&mut self, mut underway: Box<Underway>) {
+    pub(super) fn rule_on_own(&mut self, mut underway: Box<Underway>) {
         let identity = underway.transfer.identity;
         let stamp = self.tenure.stamp_above_floor(underway.stamp);
         // Thousands that were parked can have their turn at once.
@@ -222,13 +237,13 @@ impl<B: Book> Leader<'_, B> {
         }
         let may_hope = std::mem::take(&mut underway.may_hope);
         match self.rule(underway.bid()) {
-            ruling @ (Ruling::Claim | Ruling::Ride) => {
+            ruling if ruling > Ruling::Ride && underway.second_clock.is_some() => {
+                return self.reply(underway, stamp, Answer::NeedsWitness);
+            }
+            ruling @ (Ruling::Claim | Ruling::Ride | Ruling::Unbacked) => {
                 if !self.begin(&mut underway, stamp, ruling) {
                     return self.reply(underway, stamp, Answer::Again);
                 }
-            }
-            _ if underway.second_clock.is_some() => {
-                return self.reply(underway, stamp, Answer::NeedsWitness);
             }
             Ruling::Wait => {
                 self.lane.counters.debits_parked += 1;
@@ -252,6 +267,8 @@ impl<B: Book> Leader<'_, B> {
                 let wallet = self.ledger.book.account(slot).wallet;
                 let why = Invalid::Overflow { wallet };
                 let record = underway.rejection(self.next_serial(), why);
+                // Like a decline it is a read at `stamp`, below which no debit may now make room.
+                self.tenure.log(&Record::Close(stamp));
                 self.tenure.log_then(&record, Rare::Rejected(identity, why));
             }
         }

@@ -31,7 +31,7 @@ pub(super) fn broken_by_posting(
     }
     match Funds::of(account(), Undecided::default()).fit(change) {
         Fit::Fits => None,
-        Fit::Overflows => Some(Rule::NoOverflow),
+        Fit::Overflows | Fit::MayOverflow => Some(Rule::NoOverflow),
         Fit::Short | Fit::Undecided { .. } => Some(Rule::NoOverdraft),
     }
 }

@@ -311,6 +311,10 @@ pub struct Prepare {
     pub term: u64,
     /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
     pub is_harmless: bool,
+    /// Whether the transfer's debits in all other groups have passed a trial.
+    pub is_backed: bool,
+    /// It must not be prepared. [`Vote::Claimed`] then says only that it could have been.
+    pub is_trial: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
 }
@@ -346,6 +350,8 @@ pub enum Vote {
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,
+    /// It has a large credit here, so it must first pass a trial.
+    Unbacked,
     Declined {
         wallet: WalletId,
         at: Timestamp,

@@ -110,12 +110,23 @@ fn put_prepare(out: &mut Vec<u8>, group: GroupId, prepare: &Prepare) {
         term,
         is_harmless,
         depth,
+        is_backed,
+        is_trial,
         legs,
     } = prepare;
     let (AttemptId { owner, serial }, Currency([a, b, c])) = (attempt, currency);
     put!(out, PREPARE, group, stamp.as_nanos(), owner, serial.term, serial.sequence);
     put!(out, watermark.term, watermark.sequence, since.as_nanos(), identity.owner, identity.id);
-    let flags = [is_funded, needs_clock, is_careful, may_ride, is_harmless, &(*depth > 0)];
+    let flags = [
+        is_funded,
+        needs_clock,
+        is_careful,
+        may_ride,
+        is_harmless,
+        &(*depth > 0),
+        is_backed,
+        is_trial,
+    ];
     let flags = flags.iter().rfold(0, |flags, &&flag| flags << 1 | u8::from(flag));
     put!(out, a, b, c, flags);
     if *depth > 0 {
@@ -216,8 +227,8 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
     let (identity, currency) = (take_identity(input)?, Currency(input.array()?));
     let flags = take!(input, u8);
     let depth = if flags & 32 == 0 { 0 } else { take!(input, u32) };
-    let [is_funded, needs_clock, is_careful, may_ride, is_harmless] =
-        [1, 2, 4, 8, 16].map(|bit| flags & bit != 0);
+    let [is_funded, needs_clock, is_careful, may_ride, is_harmless, is_backed, is_trial] =
+        [1, 2, 4, 8, 16, 64, 128].map(|bit| flags & bit != 0);
     let term = if is_careful { take!(input, u64) } else { 0 };
     Some(Prepare {
         attempt,
@@ -233,6 +244,8 @@ fn take_prepare(input: &mut Unpacker, stamp: Timestamp) -> Option<Prepare> {
         term,
         is_harmless,
         depth,
+        is_backed,
+        is_trial,
         legs: take_list(input, |it| Some(Leg { wallet: take!(it, u64), change: take!(it, i64) }))?,
     })
 }
@@ -285,6 +298,8 @@ mod tests {
             is_harmless: n.is_multiple_of(3),
             depth: n as u32 % 3,
             may_ride: n > 300,
+            is_backed: n == 1,
+            is_trial: n == 300,
             term: if n >= 300 { n } else { 0 },
             legs,
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use meridian_engine::{Account, Decision};
 use meridian_model::{GroupId, Identity, StatementLine, Verdict, WalletId};
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::{Check, Judgement, Violation, require};
 use crate::World;
@@ -20,6 +20,12 @@ impl Wallet {
     pub fn balance_at(&self, at: Timestamp) -> i64 {
         let past = &self.lines[..self.lines.partition_point(|line| line.position.timestamp <= at)];
         past.last().map_or(self.account.terms.opening_balance, |line| line.balance_after)
+    }
+
+    /// The most that it held at any place in the order from one timestamp to the other.
+    pub fn most_between(&self, from: Timestamp, until: Timestamp) -> i64 {
+        let lines = self.lines.iter().filter(|it| (from..=until).contains(&it.position.timestamp));
+        lines.map(|it| it.balance_after).fold(self.balance_at(from - Span::NANOSECOND), i64::max)
     }
 }
 

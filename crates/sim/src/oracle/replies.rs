@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use meridian_engine::LOGGED_AHEAD_MAX;
 use meridian_model::{
     Commit, CommitWait, Currency, Failure, Found, GroupId, Identity, Invalid, Leg, Page, ReadAt,
     Reply, Request, Rows, Scan, Terms, Total, Transfer, Verdict, WalletBalance, WalletId,
@@ -273,9 +274,15 @@ impl Judge<'_> {
             (Invalid::WrongCurrency { wallet, holds, expected }, Request::Transfer(_)) => {
                 holds != expected && terms(wallet).is_some_and(|terms| terms.currency == holds)
             }
-            // Pending credits count, so all that can be said is that the wallet is a very rich one.
-            (Invalid::Overflow { wallet }, Request::Transfer(_)) => {
-                terms(wallet).is_some_and(|terms| terms.opening_balance > i64::MAX / 2)
+            // It names no timestamp. The leader's own may be a little ahead of the reply.
+            (Invalid::Overflow { wallet }, Request::Transfer(transfer)) => {
+                let (from, until) = match call.end {
+                    Some((end, _)) if !two_were_wrong => (call.start, end + LOGGED_AHEAD_MAX),
+                    _ => (Timestamp::ZERO, Timestamp::MAX),
+                };
+                let most = self.ledger.wallets.get(&wallet).map(|it| it.most_between(from, until));
+                let leg = transfer.legs.iter().find(|leg| leg.wallet == wallet && leg.change > 0);
+                most.zip(leg).is_some_and(|(most, leg)| most.checked_add(leg.change).is_none())
             }
             (Invalid::FutureTimestamp { timestamp }, _) => {
                 timestamp > call.start || call.by_wrong_clock || two_were_wrong

@@ -1,7 +1,8 @@
 //! What a seed's clients ask for: a few wallets near zero, so that nearly everything contends.
 //!
 //! The euro wallets are opened before the storm, all alike. The dollar wallets are opened during
-//! it, and include an issuer and one that is close to overflowing.
+//! it, and include an issuer and one that is close to overflowing. Now and then one offers another
+//! nearly the greatest amount there is, which only that one can pay.
 
 use meridian_history::Setup;
 use meridian_model::{
@@ -147,6 +148,9 @@ impl Workload {
             (parties[0], owner) = (self.dice.pick(&self.euro_wallets), None);
         }
         let mut changes = vec![self.dice.between(1, self.amount_max)];
+        if in_dollars && parties.len() == 2 && self.dice.percent(20) {
+            changes[0] = i64::MAX - self.dice.between(0, 20);
+        }
         changes.extend(
             (2..parties.len()).map(|_| self.dice.between(-self.amount_max, self.amount_max)),
         );

@@ -1,4 +1,5 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod overflow;
 mod story;
 mod write_offs;

@@ -5,6 +5,9 @@
 //! may *ride*: it draws what it lacks from particular ones, and commits only if they do, and later.
 //! **No unit of money is given to two debits**, so none overdraws at its timestamp.
 //!
+//! A credit that may overflow tries again later. So that an empty wallet cannot bring that about, a
+//! large credit is claimed only once it is *backed*: its payers have been seen to hold the money.
+//!
 //! Only what is left waits, on every wallet that could hold it up: see [`waiting`]. Deadlock is
 //! avoided by wait-die: see [`Escrow::may_park`].
 
@@ -49,6 +52,8 @@ pub struct Bid<'a> {
     /// Its request's stamp, below which it cannot be declined.
     pub stamp: Timestamp,
     pub may_ride: bool,
+    /// Whether its debits in other groups have been claimed, or have passed a trial.
+    pub is_backed: bool,
     /// Whether it must leave its queues as soon as wait-die is against it.
     pub is_watched: bool,
 }
@@ -68,8 +73,10 @@ pub enum Ruling {
     Claim,
     /// It is covered once it has [drawn on credits](Escrow::draw).
     Ride,
+    /// It has a large credit, and is not backed.
+    Unbacked,
     Wait,
-    /// It pays a wallet that is being drained, so it must try again later.
+    /// It pays a wallet that is being drained or may be full, so it must try again later.
     Yield,
     Decline(Slot),
     /// The wallet could not have paid at this timestamp.
@@ -180,6 +187,10 @@ impl Escrow {
             ruling = ruling.max(match funds.fit(change) {
                 Fit::Overflows => return Ruling::Overflow(slot),
                 Fit::Short => return Ruling::Decline(slot),
+                Fit::Fits | Fit::MayOverflow if !bid.is_backed && funds.is_large(change) => {
+                    Ruling::Unbacked
+                }
+                Fit::MayOverflow => Ruling::Yield,
                 Fit::Fits
                     if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) =>
                 {
