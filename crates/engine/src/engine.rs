@@ -251,11 +251,11 @@ impl<D: Disk> Engine<D> {
         lane.health.hear(from.node, header.vitals, lane.now);
         lane.hear_time(from, &header);
         let fresh = lane.links.receive(from, &header, lane.now);
-        let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);
+        let (mut rest, sharding) = (Unpacker(messages), lane.config.topology.sharding);
         while !rest.0.is_empty() {
             // Most messages are for the inbox, so each is unpacked there.
             let (_, message) = self.lane.inbox.push_mut((from, Message::Alive));
-            if wire::take(&mut rest, message).is_none() || !message.fits(groups) {
+            if wire::take(&mut rest, message).is_none() || !message.fits(sharding) {
                 self.lane.inbox.pop();
                 self.lane.counters.frames_malformed += 1;
                 return;

@@ -58,3 +58,22 @@ pub fn decode_all(bytes: &[u8]) {
 pub fn describe_frame(frame: &[u8]) -> String {
     format!("{:?}", wire::messages_of(frame))
 }
+
+/// The frame with only its messages about the ledger, each of which `mutate` may change, for fuzzing.
+#[cfg(feature = "sabotage")]
+pub fn forge_frame(frame: &[u8], mut mutate: impl FnMut(&mut Vec<u8>)) -> Option<Vec<u8>> {
+    use wire::Message::{Answer, Ledger};
+    let mut forged = frame.get(..wire::Header::BYTES)?.to_vec();
+    for mut message in wire::messages_of(frame) {
+        let mut bytes = vec![];
+        wire::put(&mut bytes, &message);
+        mutate(&mut bytes);
+        let input = &mut meridian_model::packing::Unpacker(&bytes);
+        if wire::take(input, &mut message).is_some()
+            && matches!(message, Ledger { .. } | Answer { .. })
+        {
+            wire::put(&mut forged, &message);
+        }
+    }
+    (forged.len() > wire::Header::BYTES).then_some(forged)
+}

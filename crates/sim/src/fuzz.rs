@@ -1,5 +1,6 @@
 //! Mutation fuzzing of the engine's decoders, starting from the bytes of real runs: frames, log
 //! entries and checkpoint states. Random bytes would fail at the first tag and reach nothing.
+//! Mutants of the messages about the ledger are also given to running nodes.
 
 use std::collections::BTreeMap;
 
@@ -10,6 +11,7 @@ use crate::run::Run;
 use crate::{Options, World};
 
 const SEEDS: u64 = 40;
+const FORGED_SEEDS: u64 = 100;
 const MUTANTS_EACH: usize = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,7 +73,26 @@ fn no_mutant_of_real_bytes_panics_a_decoder() {
     println!("{} mutants of {} specimens", all.len() * MUTANTS_EACH, all.len());
 }
 
+/// A peer that lies can stop a group or tear a transfer, so the oracle's verdict does not count.
+#[test]
+fn no_mutant_of_a_ledger_message_panics_a_node() {
+    let mut refused = 0;
+    for seed in 0..FORGED_SEEDS {
+        let mut run = Run::new(seed, Options::default());
+        drop(run.play_among_forgeries(Dice::new(seed)));
+        refused += run.world.coverage().get("frames_malformed").copied().unwrap_or(0);
+    }
+    assert!(refused > FORGED_SEEDS, "only {refused} mutants were refused");
+}
+
 impl crate::World {
+    pub(crate) fn forge(&mut self, frame: &[u8]) -> Option<Vec<u8>> {
+        let dice = self.forger.as_mut()?;
+        let other = frame.to_vec();
+        let is_due = dice.percent(10);
+        is_due.then(|| meridian_engine::forge_frame(frame, |it| mutate(it, &[&other], dice)))?
+    }
+
     pub(crate) fn keep_specimen(&mut self, origin: Origin, bytes: &[u8]) {
         self.specimens.entry((origin, bytes.len())).or_insert_with(|| bytes.to_vec());
     }

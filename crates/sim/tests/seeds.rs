@@ -4,7 +4,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// A seed tells another story whenever the engine or the nemesis changes, so no list of seeds can
 /// guard a fix. What can be held on to is that seeds keep coming to the places where faults were.
-const RARE_PATHS: [&str; 35] = [
+const RARE_PATHS: [&str; 36] = [
     "aimed: at a candidate",
     "aimed: at a vote",
     "aimed: at a change of members",
@@ -19,6 +19,7 @@ const RARE_PATHS: [&str; 35] = [
     "client: refused",
     "client: unknown",
     "fell_sick",
+    "trials",
     "installs",
     "votes_withheld",
     "vouches",

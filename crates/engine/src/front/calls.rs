@@ -1,11 +1,13 @@
 //! The requests under way on a lane, and how each is split into questions for groups.
 
-use meridian_model::{Few, GroupId, ReadAt, Reply, Request, Sharding, Transfer, prefetch_whole};
+use meridian_model::{
+    Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, prefetch_whole,
+};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Sent;
 use crate::ports::Ticket;
-use crate::wire::{CallId, Query, Sequence};
+use crate::wire::{Answer, CallId, Query, Sequence};
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;
@@ -91,6 +93,38 @@ impl Call {
             }
         }
         asking.unanswered
+    }
+
+    /// Whether the answer is of the kind and the size that was asked for. Our callers rely on that.
+    #[inline]
+    pub fn could_get(&self, group: GroupId, after: Timestamp, answer: &Answer) -> bool {
+        let Stage::Asking(asking) = &self.stage else { return true };
+        match (answer, &self.request) {
+            (Answer::Again | Answer::NeedsWitness | Answer::NotLeader | Answer::Invalid(_), _)
+            | (Answer::Conflict, Request::Transfer(_))
+            | (Answer::Opened { .. }, Request::Open { .. })
+            | (Answer::Found(_), Request::Lookup(_)) => true,
+            (Answer::Outcome(outcome), Request::Transfer(_)) => outcome.timestamp <= after,
+            (Answer::Balances(balances), Request::Balances { .. }) => {
+                balances.len() == asking.places_in(group).len()
+            }
+            (Answer::Blocked(stamp), Request::Balances { at: ReadAt::Unblocked, .. }) => {
+                *stamp <= self.stamp
+            }
+            (Answer::Page(page), &Request::Scan { scan, .. }) => {
+                let is_of = |scan| {
+                    matches!(
+                        (&page.rows, scan),
+                        (Rows::Balances(_), Scan::Balances { .. })
+                            | (Rows::Totals(_), Scan::Totals { .. })
+                            | (Rows::Journal(_), Scan::Journal { .. })
+                            | (Rows::Statement(_), Scan::Statement { .. })
+                    )
+                };
+                is_of(scan) && page.next.is_none_or(is_of)
+            }
+            _ => false,
+        }
     }
 }
 

@@ -237,6 +237,10 @@ impl Front {
             }
         }
         let Some(call) = self.calls.get(id) else { return };
+        if !call.could_get(group, after, &answer) {
+            lane.counters.frames_malformed += 1;
+            return;
+        }
         let Stage::Asking(asking) = &mut call.stage else { return };
         let Ok(at) = asking.parts.binary_search_by_key(&group, |part| part.group) else { return };
         let part = &mut asking.parts[at];

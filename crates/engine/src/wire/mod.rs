@@ -3,6 +3,7 @@
 //! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
+mod fitting;
 mod packed;
 mod replication;
 
@@ -380,35 +381,5 @@ impl Message {
                 | Self::Ping
                 | Self::Alive
         )
-    }
-
-    /// Whether every group that it names exists.
-    #[inline]
-    pub fn fits(&self, groups: u32) -> bool {
-        let other = match self {
-            Self::Ledger { message, .. } => match message {
-                LedgerMessage::Prepare(Prepare { attempt, .. })
-                | LedgerMessage::Fence { attempt, .. }
-                | LedgerMessage::Resolve { attempt, .. } => attempt.owner,
-                LedgerMessage::Vote { participant, .. }
-                | LedgerMessage::Inquire { participant, .. } => *participant,
-                LedgerMessage::WhoLeads | LedgerMessage::Ask { .. } => 0,
-            },
-            _ => 0,
-        };
-        match *self {
-            Self::Leading { group, .. }
-            | Self::NotLeading { group, .. }
-            | Self::Answer { group, .. }
-            | Self::Ledger { group, .. }
-            | Self::Digests { group, .. }
-            | Self::Replica { group, .. } => group.max(other) < groups,
-            Self::Alive
-            | Self::Ping
-            | Self::Hello { .. }
-            | Self::Welcome { .. }
-            | Self::Witness { .. }
-            | Self::Witnessed { .. } => true,
-        }
     }
 }

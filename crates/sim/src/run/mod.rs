@@ -37,8 +37,9 @@ use workload::Workload;
 const CALM_MAX: Span = secs(90);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
-/// The counters of the replicas' checks of themselves and each other. No seed's faults may trip one.
-const ALARMS: [&str; 4] = ["flawed_ledgers", "disputes", "breaches", "wrong_copies"];
+/// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
+const ALARMS: [&str; 5] =
+    ["flawed_ledgers", "disputes", "breaches", "wrong_copies", "frames_malformed"];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
 const TIMEKEEPING_EVERY: u64 = 8;
 /// One seed in so many also runs a second cluster, whose membership is attacked.
@@ -176,6 +177,14 @@ impl Run {
         self.calm(self.world.now(), true)?;
         self.world.judge()?;
         oracle::second_opinion(&self.world, self.workload.setup.clone())
+    }
+
+    #[cfg(test)]
+    pub fn play_among_forgeries(&mut self, forger: Dice) -> Result<(), Violation> {
+        self.insist_on(self.workload.opening());
+        self.calm(self.world.now(), false)?;
+        self.world.forger = Some(forger);
+        self.storm().map(drop)
     }
 
     fn insist_on(&mut self, requests: Vec<Request>) {

@@ -130,6 +130,9 @@ pub struct World {
     pub(crate) traffic: Vec<Traffic>,
     #[cfg(test)]
     pub(crate) specimens: crate::fuzz::Specimens,
+    /// If set, a mutant goes ahead of some frames.
+    #[cfg(test)]
+    pub(crate) forger: Option<Dice>,
     pub(crate) clients: Vec<daemon::Client>,
     scheduler: daemon::Scheduler,
     options: Options,
@@ -189,6 +192,8 @@ impl World {
             traffic: Vec::new(),
             #[cfg(test)]
             specimens: BTreeMap::new(),
+            #[cfg(test)]
+            forger: None,
             clients: Vec::new(),
             scheduler: daemon::Scheduler::default(),
             options,
@@ -333,6 +338,10 @@ impl World {
                 machine.oscillator.set_drift(raw(self.now), machine.healthy_drift_ppb);
             }
             Event::Frame { from, lane, frame } => {
+                #[cfg(test)]
+                if let Some(forged) = self.forge(&frame) {
+                    self.deliver(at(lane), Input::Frame { from, frame: forged.into() });
+                }
                 let read_at = self.nodes[usize::from(node)].core.pass(self.now, frame.len());
                 let input = Input::Frame { from, frame: frame.into() };
                 if read_at > self.now {

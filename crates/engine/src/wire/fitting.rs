@@ -1,0 +1,135 @@
+//! Whether a peer's message is one that our own code could have sent.
+//!
+//! The leader and the front rely on that, and assert it. But a peer may map wallets to groups
+//! differently, or have bad memory. So what does not fit is dropped as it arrives, like a lost frame.
+
+use meridian_model::{
+    GroupId, LEGS_MAX, Leg, OPEN_WALLETS_MAX, READ_WALLETS_MAX, REFERENCE_BYTES_MAX, Scan,
+    Sharding, Transfer, WalletId,
+};
+use meridian_time::Timestamp;
+
+use super::{AttemptId, LedgerMessage, Message, Prepare, Query, Vote};
+
+/// In the year 2225. Each stamp must be above the last, so there has to be room above any that is taken.
+const TIMESTAMP_MAX: Timestamp = Timestamp::from_nanos(i64::MAX / 8 * 7);
+
+impl Message {
+    #[inline]
+    pub fn fits(&self, sharding: Sharding) -> bool {
+        match *self {
+            Self::Ledger { group, ref message } => {
+                group < sharding.groups && Recipient { group, sharding }.takes(message)
+            }
+            Self::Answer { group, after, .. } => group < sharding.groups && after <= TIMESTAMP_MAX,
+            Self::Leading { group, .. }
+            | Self::NotLeading { group, .. }
+            | Self::Digests { group, .. }
+            | Self::Replica { group, .. } => group < sharding.groups,
+            Self::Alive
+            | Self::Ping
+            | Self::Hello { .. }
+            | Self::Welcome { .. }
+            | Self::Witness { .. }
+            | Self::Witnessed { .. } => true,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Recipient {
+    group: GroupId,
+    sharding: Sharding,
+}
+
+impl Recipient {
+    #[inline]
+    fn takes(self, message: &LedgerMessage) -> bool {
+        match *message {
+            LedgerMessage::WhoLeads => true,
+            LedgerMessage::Ask { stamp, ref query, .. } => {
+                stamp <= TIMESTAMP_MAX && self.answers(query)
+            }
+            LedgerMessage::Prepare(Prepare { attempt, identity, stamp, ref legs, .. }) => {
+                self.is_guest(attempt, identity.owner)
+                    && is_stamp(stamp)
+                    && are_in_form(legs)
+                    && legs.iter().all(|leg| self.holds(leg.wallet))
+            }
+            LedgerMessage::Fence { attempt, trace } => {
+                self.is_guest(attempt, trace.identity.owner) && self.holds(trace.leg.wallet)
+            }
+            LedgerMessage::Resolve { attempt, committed } => {
+                self.is_other(attempt.owner) && committed.is_none_or(is_stamp)
+            }
+            LedgerMessage::Vote { participant, vote, .. } => {
+                let stamp = match vote {
+                    Vote::Prepared(at) | Vote::Declined { at, .. } => Some(at),
+                    Vote::Recalled(found) => found,
+                    _ => None,
+                };
+                self.is_other(participant) && stamp.is_none_or(is_stamp)
+            }
+            LedgerMessage::Inquire { participant, identity, .. } => {
+                self.is_other(participant) && self.holds(identity.owner)
+            }
+        }
+    }
+
+    /// Of a wallet that lives elsewhere it would say that it does not exist.
+    #[inline]
+    fn answers(self, query: &Query) -> bool {
+        let holds_all = |wallets: &[WalletId], most: usize| {
+            wallets.len() <= most && wallets.iter().all(|&wallet| self.holds(wallet))
+        };
+        match query {
+            Query::Transfer(transfer) | Query::HastyTransfer(transfer) => {
+                self.holds(transfer.identity.owner) && is_whole(transfer)
+            }
+            Query::Open { terms, wallets } => {
+                terms.check().is_ok() && holds_all(wallets, OPEN_WALLETS_MAX)
+            }
+            Query::Lookup(identity) => self.holds(identity.owner),
+            Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
+            Query::Scan { scan: Scan::Statement { wallet, .. }, .. } => self.holds(*wallet),
+            Query::Scan { .. } => true,
+        }
+    }
+
+    #[inline]
+    fn holds(self, wallet: WalletId) -> bool {
+        self.sharding.group_of(wallet) == self.group
+    }
+
+    #[inline]
+    fn is_other(self, group: GroupId) -> bool {
+        group != self.group && group < self.sharding.groups
+    }
+
+    #[inline]
+    fn is_guest(self, attempt: AttemptId, owner: WalletId) -> bool {
+        attempt.owner != self.group && attempt.owner == self.sharding.group_of(owner)
+    }
+}
+
+#[inline]
+fn is_stamp(timestamp: Timestamp) -> bool {
+    Timestamp::ZERO < timestamp && timestamp <= TIMESTAMP_MAX
+}
+
+#[inline]
+fn are_in_form(legs: &[Leg]) -> bool {
+    (1..=LEGS_MAX).contains(&legs.len())
+        && legs.is_sorted_by(|one, next| one.wallet < next.wallet)
+        && legs.iter().all(|leg| leg.change != i64::MIN)
+}
+
+/// Whether [`Transfer::new`] could have made it.
+#[inline]
+fn is_whole(Transfer { identity, legs, reference, .. }: &Transfer) -> bool {
+    are_in_form(legs)
+        && reference.len() <= REFERENCE_BYTES_MAX
+        && legs.iter().map(|leg| i128::from(leg.change)).sum::<i128>() == 0
+        && legs.iter().any(|leg| leg.change < 0)
+        && legs.iter().any(|leg| leg.wallet == identity.owner)
+}
