@@ -11,7 +11,7 @@ use meridian_model::{Endpoint, Position};
 use meridian_time::{Span, Timestamp};
 
 use super::{Guest, Leader};
-use crate::ledger::Standing;
+use crate::ledger::{PrepareNumber, Standing};
 use crate::ports::{Book, Slot};
 use crate::wire::{AttemptId, Trace, Vote};
 
@@ -26,37 +26,31 @@ pub struct Search {
     trace: Trace,
     slot: Slot,
     after: Position,
-    /// The floor when it began. The attempt was not open then, and is never prepared again.
+    /// The floor when it began, and the attempt's Prepare if that was open. None is made again.
     until: Timestamp,
+    open: Option<PrepareNumber>,
 }
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
-        if let Some(prepare) = self.tenure.guests.get(&attempt).and_then(Guest::prepare) {
-            // The owner will ask again if the Prepare is not yet committed, or its credits undecided.
-            let is_committed = self.ledger.state.prepared.get(prepare).is_some();
-            if is_committed && self.ledger.state.rides.standing(prepare) != Standing::Waiting {
-                self.vote(to, attempt, Vote::Recalled(self.ledger.earliest_commit(prepare)));
-            }
-            return;
-        }
         self.unpark_guest(attempt);
         let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
             return self.vote(to, attempt, Vote::Recalled(None));
         };
+        let open = self.tenure.guests.get(&attempt).and_then(Guest::prepare);
         let (searches, until) = (&mut self.tenure.searches, self.tenure.floor);
         if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
             search.to = to;
         } else if searches.len() < SEARCHES_MAX {
             let after = Position::end_of(trace.stamp - Span::NANOSECOND);
-            searches.push_back(Search { to, attempt, trace, slot, after, until });
+            searches.push_back(Search { to, attempt, trace, slot, after, until, open });
         }
     }
 
     pub(super) fn search_history(&mut self) {
         for _ in 0..PAGES_PER_SWEEP {
             let Some(search) = self.tenure.searches.pop_front() else { return };
-            let Search { to, attempt, trace, slot, after, until } = search;
+            let Search { trace, slot, after, until, .. } = search;
             // If not, the tenure is about to end, and the owner asks the next leader.
             let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
                 return;
@@ -68,8 +62,29 @@ impl<B: Book> Leader<'_, B> {
                 (None, Some(last)) => {
                     self.tenure.searches.push_back(Search { after: last.position, ..search });
                 }
-                _ => self.vote(to, attempt, Vote::Recalled(found.map(|it| it.position.timestamp))),
+                _ => self.end_search(search, found.map(|it| it.position.timestamp)),
             }
         }
+    }
+
+    fn end_search(&mut self, Search { to, attempt, open, .. }: Search, posted: Option<Timestamp>) {
+        let found = match (posted, open) {
+            (_, None) => posted,
+            // A later attempt has posted the transfer, so this one was aborted, and we missed that.
+            (Some(_), Some(_)) => {
+                self.resolve(attempt, None);
+                posted
+            }
+            (None, Some(prepare)) => {
+                let is_open = self.tenure.guests.contains_key(&attempt)
+                    && self.ledger.state.prepared.get(prepare).is_some();
+                // The owner will ask again.
+                if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {
+                    return;
+                }
+                self.ledger.earliest_commit(prepare)
+            }
+        };
+        self.vote(to, attempt, Vote::Recalled(found));
     }
 }
