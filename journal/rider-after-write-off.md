@@ -23,7 +23,7 @@ Nor can the group put the credit back. Its owner has forgotten it, so a retry wo
 **The cost.** Payments pay nothing. The new audit reads one statement for each wallet, twice if it finds anything, and keeps 8 bytes for each wallet.
 
 **What is left.** A former leader may have posted a commit ahead of its log, which its group then aborts after a write-off. That replica goes into quarantine and is refilled.
-It is never the last copy, since another replica logged the Abort.
+The replica that logged the Abort is sound. Only if that one is lost too, in a second disaster before the refill, is no sound copy left.
 
 **Tests.** `a_last_copy_outlives_a_rider_whose_credit_was_written_off` and `a_last_copy_outlives_a_commit_below_a_prepare_that_it_made_again` are in `crates/sim/tests/commit`.
 `crates/cli/tests/cluster/half_applied.rs` tests the audit on real processes. `ride.pml` with `OBEYS_ANY_COMMIT` finds the overdraft.
