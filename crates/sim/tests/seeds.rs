@@ -19,6 +19,7 @@ const RARE_PATHS: [&str; 36] = [
     "client: refused",
     "client: unknown",
     "fell_sick",
+    "trials",
     "installs",
     "votes_withheld",
     "vouches",
