@@ -56,6 +56,15 @@ impl Courier {
         Ok(self.call(node, async |mut admin| admin.offer_cluster_file(offer).await).await?.conflict)
     }
 
+    /// Asks for a promise, or for a change to be accepted. It takes an operator.
+    pub async fn vote(
+        &self,
+        request: pb::VoteOnChangeRequest,
+    ) -> Result<pb::VoteOnChangeReply, Cause> {
+        self.call(request.node as NodeId, async |mut admin| admin.vote_on_change(request).await)
+            .await
+    }
+
     async fn call<R>(
         &self,
         node: NodeId,

@@ -2,13 +2,16 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::fs::File;
 
 use meridian_model::{GroupId, NodeId, Topology};
+use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Error, Node, Pin, Result};
 
 /// What one epoch changes.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Change {
     pub add: Vec<Node>,
     pub retire: Vec<String>,
@@ -16,7 +19,8 @@ pub struct Change {
 }
 
 /// A group, and the node that is to lead it. It becomes a [`Pin`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Lead {
     pub group: GroupId,
     pub node: NodeId,
@@ -36,6 +40,31 @@ const SLOW: f64 = 1.15;
 /// Whether a group's extra load has changed by more than noise would.
 fn has_changed(before: u16, now: f64) -> bool {
     (now - f64::from(before)).abs() > (f64::from(before) / 4.0).max(0.75)
+}
+
+impl Change {
+    /// The same, with a new tag for each node that it adds.
+    pub fn tagged(&self) -> Self {
+        self.with_tags(|| Some(crate::secrets::random_hex::<8>()))
+    }
+
+    /// Whether both ask for the same, as a command and its repetition do.
+    pub fn repeats(&self, other: &Self) -> bool {
+        self.with_tags(|| None) == other.with_tags(|| None)
+    }
+
+    fn with_tags(&self, tag: impl Fn() -> Option<String>) -> Self {
+        let add = self.add.iter().map(|node| Node { tag: tag(), ..node.clone() });
+        Self { add: add.collect(), ..self.clone() }
+    }
+
+    pub fn to_text(&self) -> std::result::Result<String, String> {
+        toml::to_string(self).map_err(|error| error.to_string())
+    }
+
+    pub fn parse(text: &str) -> std::result::Result<Self, String> {
+        toml::from_str(text).map_err(|error| error.to_string())
+    }
 }
 
 impl Lead {
@@ -58,35 +87,35 @@ impl ClusterFile {
             next.nodes[usize::from(id)].retired.get_or_insert(epoch);
         }
         for &Lead { group, node, extra_load } in &change.pin {
-            let node = next.nodes[usize::from(node)].name.clone();
+            let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };
+            let node = next.nodes.get(usize::from(node)).ok_or_else(unknown)?.name.clone();
             next.pins.push(Pin { epoch, group, node, extra_load });
         }
         next.validate()?;
         Ok(next)
     }
 
-    /// Applies `change` to the file as it now is on disk, with certificates for the new nodes.
+    /// Applies `change` to the file as it now is on disk, and asks no node. That is sound only for
+    /// a file that every node reads, and that nobody else changes.
     pub fn commit(&self, change: &Change) -> Result<Self> {
-        self.commit_if(change, |_| Ok(()))
+        let _lock = self.lock_for_change()?;
+        let current = Self::load(&self.path)?;
+        let next = current.with(&change.tagged())?;
+        next.certify_joiners(next.epoch)?;
+        current.adopt(&next)
     }
 
-    /// The same, but the new epoch is saved only once `approve` has let it pass.
-    pub fn commit_if<E: From<Error>>(
-        &self,
-        change: &Change,
-        approve: impl FnOnce(&Self) -> std::result::Result<(), E>,
-    ) -> std::result::Result<Self, E> {
-        // Two editors must not both write the same epoch. The file itself is replaced, not locked.
-        let lock = std::fs::File::open(self.folder()).and_then(|it| it.lock().map(|()| it));
-        let _lock = lock.map_err(Error::io("lock", self.folder()))?;
-        let current = Self::load(&self.path)?;
-        let next = current.with(change)?;
-        if let Some(secrets) = next.secrets() {
-            (current.nodes.len()..next.nodes.len())
-                .try_for_each(|id| secrets.certify(&next, id as NodeId))?;
-        }
-        approve(&next)?;
-        Ok(current.adopt(&next)?)
+    /// Makes the editors of one copy take turns. The file itself is replaced, so it cannot be the lock.
+    pub fn lock_for_change(&self) -> Result<File> {
+        let lock = File::open(self.folder()).and_then(|it| it.lock().map(|()| it));
+        lock.map_err(Error::io("lock", self.folder()))
+    }
+
+    /// Makes keys for the nodes that joined in `epoch`, unless they have them.
+    pub fn certify_joiners(&self, epoch: u32) -> Result<()> {
+        let Some(secrets) = self.secrets() else { return Ok(()) };
+        let mut joiners = (0..).zip(&self.nodes).filter(|(_, node)| node.joined == epoch);
+        joiners.try_for_each(|(id, _)| secrets.certify_once(self, id))
     }
 
     /// Up to `limit` pins that even out `records`, which is indexed by group, over the nodes' weights.

@@ -144,6 +144,8 @@ pub struct Node {
     pub joined: u32,
     /// The epoch from which it is given no replicas.
     pub retired: Option<u32>,
+    /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
+    pub tag: Option<String>,
 }
 
 /// From `epoch` on, `group` is led by `node`, until a later pin or that node's retirement.
@@ -306,6 +308,27 @@ pub fn create_folder(path: &Path, mode: u32) -> std::io::Result<()> {
     std::fs::DirBuilder::new().recursive(true).mode(mode).create(&path)?;
     let mut parents = path.ancestors().skip(1).take(missing);
     parents.try_for_each(|parent| std::fs::File::open(parent)?.sync_all())
+}
+
+fn seal(text: &str) -> String {
+    format!("# {}", hex::encode(ring::digest::digest(&ring::digest::SHA256, text.as_bytes())))
+}
+
+/// With a checksum, for the files that are kept in a data folder.
+pub(crate) fn write_sealed(path: &Path, text: &str) -> Result<()> {
+    write_atomically(path, &format!("{}\n{text}", seal(text)), 0o644)
+}
+
+/// `None` if there is no such file.
+pub(crate) fn read_sealed(path: &Path) -> Result<Option<String>> {
+    let unseal = |text: String| match text.split_once('\n') {
+        Some((first, rest)) if first == seal(rest) => Ok(rest.to_owned()),
+        _ => Err(std::io::Error::other("it is damaged")),
+    };
+    match std::fs::read_to_string(path).and_then(unseal) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(Error::io("read", path)),
+    }
 }
 
 pub(crate) fn write_atomically(path: &Path, text: &str, mode: u32) -> Result<()> {

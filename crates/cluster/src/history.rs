@@ -7,15 +7,14 @@
 use std::fmt::Write;
 use std::fs::File;
 
-use crate::{ClusterFile, Error, Node, Pin, Result, validate};
+use crate::{ClusterFile, Error, Pin, Result, validate};
 
 impl ClusterFile {
     /// Equal for two copies only if they have the same history.
     pub fn history_digest(&self) -> String {
-        let mut text = format!("{} {}\n", self.id, self.epoch);
-        for Node { region, machine, lanes, weight, joined, retired, .. } in &self.nodes {
-            let retired = retired.unwrap_or(u32::MAX);
-            let _ = writeln!(text, "{region} {lanes} {weight} {joined} {retired} {machine}");
+        let mut text = format!("{} {} {}\n", self.id, self.epoch, self.shape());
+        for node in &self.nodes {
+            let _ = writeln!(text, "{} {}", node.retired.unwrap_or(u32::MAX), node.identity());
         }
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");

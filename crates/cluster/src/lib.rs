@@ -4,8 +4,10 @@
 //! was retired, and [`ClusterFile::topology`] replays that history to the same answer everywhere.
 
 mod address;
+mod ballot;
 mod change;
 mod file;
+mod fixed;
 mod history;
 mod layout;
 mod placement;
@@ -13,8 +15,10 @@ mod secrets;
 mod validate;
 
 pub use address::Address;
+pub use ballot::{Electorate, Vote};
 pub use change::{Change, Lead};
 pub use file::*;
+pub use fixed::{Edition, Roster};
 pub use layout::*;
 pub use secrets::*;
 

@@ -157,6 +157,12 @@ fn check_nodes(cluster: &ClusterFile) -> Verdict {
             (1..=WEIGHT_MAX).contains(&node.weight),
             "the `weight` of `{name}` must be from 1 to {WEIGHT_MAX}"
         );
+        require!(
+            node.tag.as_ref().is_none_or(|tag| {
+                (1..=32).contains(&tag.len()) && tag.chars().all(|c| c.is_ascii_alphanumeric())
+            }),
+            "the `tag` of `{name}` must be up to 32 letters and digits"
+        );
         require!(*joined <= epoch, "`{name}` joined in epoch {joined}, but `epoch` is {epoch}");
         require!(
             node.retired.is_none_or(|retired| *joined < retired && retired <= epoch),
@@ -227,7 +233,7 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
         let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
         let nodes = nodes.map(|(id, it)| {
             let retired = it.retired.filter(|&retired| retired <= old.epoch);
-            (id, it.region, it.machine.clone(), it.lanes, it.weight, it.joined, retired)
+            (id, it.identity(), retired)
         });
         let pins = cluster.pins.iter().filter(|pin| pin.epoch <= old.epoch).cloned();
         (nodes.collect::<Vec<_>>(), pins.collect::<Vec<_>>())

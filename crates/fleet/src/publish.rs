@@ -1,18 +1,19 @@
 //! Changing the cluster file of a running cluster, from any copy of it.
 //!
-//! A new epoch is first offered to one node: the first in the file that answers. Of two writers who
-//! both reach it, one is refused before anything has changed. Only a partition or a crash can let both
-//! through, and then nodes and surveys report that the histories have parted.
+//! A change counts once a majority of the nodes has taken it: see `propose`. Only then does it get
+//! into any copy of the file, and only then do its new nodes get keys.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use meridian_client::{Cause, Courier, Role};
 use meridian_cluster::{Change, ClusterFile};
 use meridian_model::NodeId;
 
-use crate::block_on;
+use crate::propose::Proposer;
+use crate::{Quorum, block_on};
 
 const FETCH_WAIT: Duration = Duration::from_secs(2);
 /// It takes two syncs, on a disk that may be busy.
@@ -23,28 +24,54 @@ pub struct Canvass {
     /// Our copy, with all the epochs that continue it.
     pub newest: ClusterFile,
     answered: Vec<NodeId>,
+    /// Those to which no connection could be made, as opposed to those that were slow.
+    stopped: Vec<NodeId>,
     /// A node whose file does not, and why.
     parted: Option<anyhow::Error>,
 }
 
 impl Canvass {
     pub fn of(ours: &ClusterFile) -> Result<Self> {
-        let courier = Courier::new(ours, Role::Auditor, FETCH_WAIT)?;
-        let ask = (0..ours.nodes.len() as NodeId).map(|node| courier.fetch(node, ours));
-        let mut canvass = Self { newest: ours.clone(), answered: Vec::new(), parted: None };
+        let (answered, stopped) = (Vec::new(), Vec::new());
+        let mut canvass = Self { newest: ours.clone(), answered, stopped, parted: None };
+        // The answers may name more nodes, and those may know of later epochs still.
+        let mut asked = 0;
+        while asked < canvass.newest.nodes.len() {
+            let nodes = asked as NodeId..canvass.newest.nodes.len() as NodeId;
+            asked = canvass.newest.nodes.len();
+            canvass.ask(nodes)?;
+        }
+        Ok(canvass)
+    }
+
+    fn ask(&mut self, nodes: Range<NodeId>) -> Result<()> {
+        let ours = self.newest.clone();
+        let courier = Courier::new(&ours, Role::Auditor, FETCH_WAIT)?;
+        let ask = nodes.clone().map(|node| courier.fetch(node, &ours));
         let mut last_seen = None;
-        for ((id, node), answer) in (0..).zip(&ours.nodes).zip(block_on(join_all(ask))) {
+        for (id, answer) in nodes.zip(block_on(join_all(ask))) {
+            if matches!(answer, Err(Cause::Connection(_))) {
+                self.stopped.push(id);
+            }
             let Ok(text) = answer else { continue };
-            canvass.answered.push(id);
+            self.answered.push(id);
             let Some(text) = text.filter(|it| last_seen.as_ref() != Some(it)) else { continue };
             let theirs = ClusterFile::parse(&text, &ours.path);
-            match theirs.and_then(|theirs| canvass.newest.extended_by(&theirs)) {
-                Ok(newest) => canvass.newest = newest,
-                Err(error) => canvass.parted = Some(parted(&node.name, &error)),
+            match theirs.and_then(|theirs| self.newest.extended_by(&theirs)) {
+                Ok(newest) => self.newest = newest,
+                Err(error) => self.parted = Some(parted(&ours.nodes[usize::from(id)].name, &error)),
             }
             last_seen = Some(text);
         }
-        Ok(canvass)
+        Ok(())
+    }
+
+    pub(crate) fn has_answered(&self, node: NodeId) -> bool {
+        self.answered.binary_search(&node).is_ok()
+    }
+
+    pub(crate) fn is_stopped(&self, node: NodeId) -> bool {
+        self.stopped.binary_search(&node).is_ok()
     }
 
     pub fn check_none_parted(&mut self) -> Result<()> {
@@ -61,11 +88,60 @@ impl Canvass {
     /// Makes the next epoch, and gives it to the nodes. Returns it, and the names of those that did not
     /// take it. They will fetch it from a peer, unless none did.
     pub fn publish(&self, change: &Change) -> Result<(ClusterFile, Vec<String>)> {
-        let courier = Courier::new(&self.newest, Role::Operator, OFFER_WAIT)?;
-        let next = self.newest.commit_if(change, |next| self.ask_the_first(&courier, next))?;
-        let text = next.to_text()?;
-        let nodes = || (0..).zip(&self.newest.nodes).filter(|(_, node)| node.retired.is_none());
-        let offer = async |node| match self.answered.contains(&node) {
+        self.publish_by(change, Quorum::Majority)
+    }
+
+    pub fn publish_by(
+        &self,
+        change: &Change,
+        quorum: Quorum,
+    ) -> Result<(ClusterFile, Vec<String>)> {
+        let _lock = self.newest.lock_for_change()?;
+        let (ours, mut base) = (change.tagged(), self.newest.adopt(&self.newest)?);
+        if let Some(secrets) = base.secrets().filter(|_| !ours.add.is_empty()) {
+            secrets.check_authority()?;
+        }
+        loop {
+            let wanted = base.with(&ours)?;
+            let courier = Courier::new(&base, Role::Operator, OFFER_WAIT)?;
+            let proposer = Proposer { base: &base, courier: &courier, quorum };
+            let (next, other) = match proposer.choose(&ours, self)? {
+                Some(chosen) => (base.with(&chosen)?, Some(chosen).filter(|it| !it.repeats(&ours))),
+                // Another command may have completed our change for us.
+                None => match Self::of(&base)?.newest {
+                    newest if wanted.check_successor(&newest).is_ok() => (newest, None),
+                    _ => bail!("someone else has just changed the cluster file: try again"),
+                },
+            };
+            // The keys first, since a change that is in the file is never completed again.
+            let certified = next.certify_joiners(wanted.epoch);
+            let Some(other) = other else {
+                certified?;
+                let next = base.adopt(&next)?;
+                return self.hand_out(&base, &next).map(|missed| (next, missed));
+            };
+            let next = base.adopt(&next)?;
+            self.hand_out(&base, &next)?;
+            // New pins make no difference to what an operator means by a change of the nodes.
+            if !(other.add.is_empty() && other.retire.is_empty() && ours.pin.is_empty()) {
+                let keys =
+                    certified.err().map_or(String::new(), |it| format!(" (with no keys: {it})"));
+                bail!(
+                    "another command, which may have been interrupted, came first. Its change is now \
+                     epoch {}: it {}{keys}.\nYours was not made: if it is still wanted, try again",
+                    next.epoch,
+                    describe(&other)
+                );
+            }
+            base = next;
+        }
+    }
+
+    /// Returns the names of the nodes of `base` that did not take `next`.
+    fn hand_out(&self, base: &ClusterFile, next: &ClusterFile) -> Result<Vec<String>> {
+        let (courier, text) = (Courier::new(base, Role::Operator, OFFER_WAIT)?, next.to_text()?);
+        let nodes = || base.active_nodes();
+        let offer = async |node| match self.has_answered(node) || self.is_stopped(node) {
             true => courier.offer(node, &text).await,
             false => Err(Cause::NoAnswer),
         };
@@ -78,7 +154,7 @@ impl Canvass {
                 Err(_) => missed.push(node.name.clone()),
             }
         }
-        Ok((next, missed))
+        Ok(missed)
     }
 
     /// Offers the newest file to every node that answered. The next survey shows who took it.
@@ -88,21 +164,15 @@ impl Canvass {
         block_on(join_all(self.answered.iter().map(|&node| courier.offer(node, &text))));
         Ok(())
     }
-
-    fn ask_the_first(&self, courier: &Courier, next: &ClusterFile) -> Result<()> {
-        let text = next.to_text()?;
-        for &node in &self.answered {
-            match block_on(courier.offer(node, &text)) {
-                Ok(None) => break,
-                Ok(Some(_)) => bail!("someone else has just changed the cluster file: try again"),
-                Err(denial @ Cause::Denied(_)) => return Err(denial).context("access denied"),
-                Err(_) => {}
-            }
-        }
-        Ok(())
-    }
 }
 
-fn parted(node: &str, why: &impl std::fmt::Display) -> anyhow::Error {
+fn describe(change: &Change) -> String {
+    let added = change.add.iter().map(|node| format!("adds {} on {}", node.name, node.api.host));
+    let retired = change.retire.iter().map(|name| format!("retires {name}"));
+    let pinned = change.pin.first().map(|_| format!("pins {} groups", change.pin.len()));
+    added.chain(retired).chain(pinned).collect::<Vec<_>>().join(", ")
+}
+
+pub(crate) fn parted(node: &str, why: &impl std::fmt::Display) -> anyhow::Error {
     anyhow::anyhow!("{node}'s cluster file has parted from this one; see the runbook ({why})")
 }

@@ -68,6 +68,10 @@ impl Surveyor {
     pub fn survey(&self) -> Survey<'_> {
         let ask = async |node: NodeId| {
             let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
+            // A successor may have the address of a retired node, under the same name or another.
+            if status.name != self.cluster.nodes[usize::from(node)].name {
+                return Err(format!("{} has its address", status.name));
+            }
             status.groups.sort_by_key(|replica| replica.group);
             Ok(status)
         };

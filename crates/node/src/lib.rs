@@ -11,6 +11,7 @@
 //! A node that is told to stop hands over its leads, and then ends as in a crash, which must be safe.
 
 mod crew;
+mod folder;
 mod host;
 mod lane;
 mod leave;
@@ -24,6 +25,7 @@ mod peers;
 mod port;
 mod reload;
 mod service;
+mod spread;
 mod start;
 
 use std::sync::Arc;
@@ -68,6 +70,8 @@ pub struct Options {
 struct Node {
     id: NodeId,
     options: Options,
+    /// The data folder that it was started on.
+    folder: std::path::PathBuf,
     /// The newest cluster file that it follows.
     cluster: ArcSwap<ClusterFile>,
     /// Held from reading the file to following it, so that epochs are followed in order.

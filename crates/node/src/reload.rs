@@ -3,21 +3,18 @@
 //! A file that is faulty, or that does not continue the one we follow, is reported and ignored:
 //! an operator's slip must not stop a running node.
 //!
-//! A new epoch comes from whoever made it, or from a peer: each node compares with one, now and then. Either
+//! A new epoch comes from whoever made it, or from a peer: see `spread`. Either
 //! way it goes into the file first, so a node never follows an epoch that a restart would forget.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use meridian_client::{Courier, Role};
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{Change, ClusterFile, Vote};
 use meridian_engine::Input;
 use meridian_model::NodeId;
 use meridian_timekeeper::cluster::node_clock_options;
-use rand::seq::IteratorRandom;
 use tokio::task::spawn_blocking;
 
 use crate::Node;
@@ -26,10 +23,6 @@ use crate::peers::Peer;
 /// Well within a clock's pause after a step, so that nodes whose files change together never serve
 /// from the old masters and the new ones at once.
 const PERIOD: Duration = Duration::from_millis(100);
-/// Between two peers being asked, if the first answered and if it did not.
-const ASKING: Duration = Duration::from_secs(5);
-const ASKING_AGAIN: Duration = Duration::from_secs(1);
-const ANSWER_WAIT: Duration = Duration::from_secs(3);
 
 /// Some file systems keep times to the second, or to two.
 const TIMES_COARSEST: Duration = Duration::from_secs(2);
@@ -69,44 +62,44 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
     (0..).zip(&cluster.nodes).map(peer).collect()
 }
 
-/// For a node that was down or cut off when an epoch was made. A peer is picked at random, so the cost
-/// for each node does not grow with the cluster. Epochs go both ways, since a node that is far enough
-/// behind knows of no living peer to ask.
-pub async fn ask_peers(node: Arc<Node>) {
-    loop {
-        let ours = node.cluster.load_full();
-        let others = ours.active_nodes().filter(|&(id, _)| id != node.id);
-        let Some((peer, entry)) = others.choose(&mut rand::rng()) else { return };
-        // It reads the keys from their files, and this thread must answer while the disk hangs.
-        let file = ours.clone();
-        let courier = move || Courier::new(&file, Role::Operator, ANSWER_WAIT);
-        let answer = match spawn_blocking(courier).await.expect("a panic ends the process") {
-            Ok(courier) => courier.reconcile(peer, &ours).await.ok(),
-            Err(_) => None,
-        };
-        let gap = if answer.is_some() { ASKING } else { ASKING_AGAIN };
-        if let Some(text) = answer.flatten()
-            && let Err(error) = node.adopt(text).await
-        {
-            node.files_refused.fetch_add(1, Relaxed);
-            tracing::error!(peer = entry.name, %error, "cannot take a peer's cluster file");
-        }
-        tokio::time::sleep(gap).await;
-    }
-}
-
 impl Node {
     /// Saves the epochs of another copy of the file that continue ours.
     /// They are followed before it returns, so that whoever asks next is told of them.
     pub(crate) async fn adopt(self: &Arc<Self>, text: String) -> meridian_cluster::Result<()> {
         let node = self.clone();
-        let save = move || {
-            let _turn = node.following.lock();
-            let followed = node.cluster.load_full();
-            let offered = ClusterFile::parse(&text, &followed.path)?;
-            node.follow(followed.adopt(&followed.extended_by(&offered)?)?)
+        spawn_blocking(move || node.take(&text).map(drop)).await.expect("a panic ends the process")
+    }
+
+    /// Votes on what is to follow `base`, unless we already know.
+    pub(crate) async fn vote(
+        self: &Arc<Self>,
+        base: String,
+        ballot: u64,
+        change: Option<Change>,
+    ) -> meridian_cluster::Result<Option<Vote>> {
+        let node = self.clone();
+        let vote = move || {
+            let (base, ours) = (node.take(&base)?, node.cluster.load_full());
+            let vote = || base.vote(&node.folder, ballot, change.as_ref());
+            (ours.epoch == base.epoch).then(vote).transpose()
         };
-        spawn_blocking(save).await.expect("a panic ends the process")
+        spawn_blocking(vote).await.expect("a panic ends the process")
+    }
+
+    /// Returns the copy that was offered.
+    fn take(&self, text: &str) -> meridian_cluster::Result<ClusterFile> {
+        let _turn = self.following.lock();
+        let followed = self.cluster.load_full();
+        let offered = ClusterFile::parse(text, &followed.path)?;
+        let next = followed.extended_by(&offered).inspect_err(|error| {
+            if matches!(error, meridian_cluster::Error::Parted { .. }) {
+                self.transport.editions.give_up_on(offered.epoch);
+            }
+        })?;
+        if next.epoch > followed.epoch {
+            self.follow(followed.adopt(&next)?)?;
+        }
+        Ok(offered)
     }
 
     pub(crate) fn follow_cluster_file(&self) -> ! {
@@ -147,13 +140,22 @@ impl Node {
         current.check_successor(&next)?;
         self.follow_masters(&current, &next)?;
         let topology = Arc::new(next.topology());
+        // Before the engines, so that nothing they send by it reaches a node that contradicts it.
+        self.transport.editions.follow(next.roster());
         for lane in 0..self.lanes.count() {
             self.lanes.tell(lane, Input::Topology(topology.clone()));
         }
         // The transport last, so that no engine gets a frame from a node it has not heard of.
         self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
-        self.cluster.store(Arc::new(next));
+        let next = Arc::new(next);
+        self.cluster.store(next.clone());
+        self.transport.editions.followed(next.epoch);
+        if next.nodes.len() > current.nodes.len()
+            && let Err(error) = next.remember_in(&self.folder)
+        {
+            tracing::warn!(%error, "the data folder does not remember the new nodes");
+        }
         Ok(())
     }
 

@@ -10,8 +10,8 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Proof, Stored};
-use meridian_model::{Endpoint, GroupId, NodeId, Topology, limits};
-use meridian_store::{Book, Disk, Label, Store};
+use meridian_model::{Endpoint, GroupId, Topology, limits};
+use meridian_store::{Book, Disk, Store};
 use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -24,15 +24,11 @@ use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::{Node, Options, leave, observe, reload, service};
+use crate::{Node, Options, folder, leave, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
 const UNSAVED_BYTES: u64 = 512 << 20;
-
-fn label(cluster: &ClusterFile, node: NodeId) -> Label {
-    Label { cluster: cluster.id.clone(), node }
-}
 
 /// Gives a founder of a new cluster its replicas. It must never be done twice for a node: one that
 /// has lost its disk starts without, and is taken in again by its peers.
@@ -43,7 +39,9 @@ pub fn create(cluster: &ClusterFile, name: &str) -> anyhow::Result<()> {
         "{name} joined the cluster after it was founded: start it without --create"
     );
     let founding = Engine::<Disk>::founding_writes(&cluster.topology(), id);
-    Ok(Store::create(&cluster.locate(&node.data_dir), &label(cluster, id), founding)?)
+    let folder = cluster.locate(&node.data_dir);
+    Store::create(&folder, &folder::label(cluster, id), founding)?;
+    Ok(cluster.remember_in(&folder)?)
 }
 
 /// Returns only if the node cannot start.
@@ -55,6 +53,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let addresses = [resolve(&entry.api)?, resolve(&entry.peer)?, resolve(&entry.http)?];
     let secrets = cluster.secrets();
     let secrets = secrets.as_ref();
+    secrets.map(|secrets| secrets.check_tag(&entry)).transpose()?;
     let access = Access::new(secrets.map(|secrets| secrets.tokens()).transpose()?);
     let api_tls = secrets.map(|secrets| secrets.api_server_tls(name).map(Arc::new)).transpose()?;
     let peer_tls = secrets.map(|secrets| secrets.peer_tls(name)).transpose()?;
@@ -68,7 +67,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         filter_bytes: options.filter_bytes,
         ..Default::default()
     };
-    let (store, stored) = Store::open(&folder, &label(&cluster, id), store_options)?;
+    let (store, stored) = folder::open(&cluster, id, store_options)?;
     let (clock, _fault_port) =
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
     // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
@@ -98,7 +97,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         peers_thread,
         (peer, ports.peer.clone()),
         Credentials::new(&cluster.id, id, peer_tls),
-        reload::peers(&cluster, id, options.direct_peers),
+        (reload::peers(&cluster, id, options.direct_peers), cluster.roster()),
         period,
         Inbound { lanes: lanes.clone(), store: store.clone() },
     )?;
@@ -109,6 +108,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let node = Arc::new(Node {
         id,
         options,
+        folder: folder.clone(),
         cluster,
         lanes,
         transport,
@@ -133,7 +133,8 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     service::start(&node, api, api_tls.clone())?;
     let _context = side.enter();
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
-    tokio::spawn(reload::ask_peers(node.clone()));
+    tokio::spawn(spread::ask_at_random(node.clone()));
+    tokio::spawn(spread::ask_the_suspect(node.clone()));
     tokio::spawn(mark.keep_fresh());
     tokio::spawn(node.moved.clone().wait_out());
     leave::on_sigterm(node.clone())?;

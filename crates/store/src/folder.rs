@@ -31,14 +31,17 @@ pub(crate) const QUARANTINE: &str = "quarantine";
 pub struct Label {
     pub cluster: String,
     pub node: NodeId,
+    /// All else that the data would mean something different without, in words.
+    pub shape: String,
 }
 
 impl Label {
-    fn fields(&self) -> [(&'static str, String); 3] {
+    fn fields(&self) -> [(&'static str, String); 4] {
         [
             ("format", FORMAT.to_string()),
             ("cluster", self.cluster.escape_default().to_string()),
             ("node", self.node.to_string()),
+            ("shape", self.shape.escape_default().to_string()),
         ]
     }
 
@@ -200,7 +203,7 @@ mod tests {
 
     #[test]
     fn no_mutation_of_a_label_is_accepted() {
-        let text = Label { cluster: "c-1".into(), node: 7 }.text();
+        let text = Label { cluster: "c-1".into(), node: 7, shape: "s".into() }.text();
         assert!(checked_body(text.as_bytes()).is_some());
         for mutant in mutations(text.as_bytes(), 5_000) {
             assert_eq!(checked_body(&mutant), None);

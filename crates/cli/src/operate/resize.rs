@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use meridian_cluster::{Change, ClusterFile, LOOPBACK, Node};
-use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Survey, Surveyor};
+use meridian_fleet::{Canvass, Fleet, Goal, Lifetime, Quorum, Survey, Surveyor};
 use serde_json::json;
 
 use crate::common::{ClusterArg, Output, Usage};
@@ -19,6 +19,10 @@ pub struct Follow {
     /// Return once the file is written. Follow the move with `meridian status --wait settled`.
     #[arg(long)]
     no_wait: bool,
+    /// Go on even if most nodes do not answer. They must not be running: if they are merely cut off,
+    /// someone else may change the cluster file too.
+    #[arg(long)]
+    without_majority: bool,
     /// How long to follow the move. It goes on regardless.
     #[arg(long, default_value_t = 3600)]
     timeout_s: u32,
@@ -133,7 +137,8 @@ impl Follow {
     }
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
-        let (cluster, missed) = canvass.publish(&change)?;
+        let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
+        let (cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);

@@ -72,7 +72,7 @@ fn role_needed(path: &str) -> Role {
         "Check" | "Watch" | "ServerReflectionInfo" => Role::Auditor,
         "Transfer" => Role::Payer,
         "OpenWallets" | "Release" | "Resume" | "CutLinks" | "OfferClusterFile" => Role::Operator,
-        "SickenDisk" => Role::Operator,
+        "SickenDisk" | "VoteOnChange" => Role::Operator,
         method => panic!("say which role may call {method}"),
     }
 }

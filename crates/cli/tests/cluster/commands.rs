@@ -82,7 +82,9 @@ fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     assert!(references.eq([(0, "host0.example"), (1, "host1.example"), (2, "host2.example")]));
     assert!(!cluster.settings.allow_faults);
     let add = format!("add-node --cluster {} --host new.example --no-wait", cluster.path.display());
-    meridian(&add).succeeds();
+    meridian(&add).fails(1, "needs a majority of the nodes");
+    assert!(cluster.secrets().unwrap().peer_tls("node600").is_err());
+    meridian(&format!("{add} --without-majority")).succeeds();
     cluster.check_successor(&ClusterFile::load(&cluster.path).unwrap()).unwrap();
     cluster.secrets().unwrap().peer_tls("node600").unwrap();
 }

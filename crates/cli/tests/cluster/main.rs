@@ -2,6 +2,7 @@
 //! fast, so their waits are long. A test that fails keeps its folder, and says where it is.
 
 mod access;
+mod agreeing;
 mod bad_input;
 mod chrony;
 mod client_commands;
@@ -9,16 +10,19 @@ mod clock;
 mod commands;
 mod damage;
 mod digests;
+mod edited_file;
 mod exchange;
 mod faults;
 mod harness;
 mod healing;
+mod hosts;
 mod ledger;
 mod limits;
 mod links;
 mod long_reads;
 mod measuring;
 mod observe;
+mod old_files;
 mod rebuilding;
 mod references;
 mod resizing;

@@ -17,7 +17,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 
 use super::Secrets;
-use crate::{ClusterFile, Result};
+use crate::{ClusterFile, Error, Node, Result};
 
 /// A name in every node's certificate. Clients may verify it, whatever address they dialled.
 pub const API_SERVER_NAME: &str = "api.meridian";
@@ -46,6 +46,11 @@ impl PeerTls {
 
 fn identity(node: NodeId) -> String {
     format!("node-{node}.meridian")
+}
+
+/// The name that ties a certificate to one entry of the file, and not just to its number.
+fn tag_name(node: &Node) -> Option<String> {
+    node.tag.as_ref().map(|tag| format!("{tag}.tag.meridian"))
 }
 
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
@@ -86,14 +91,43 @@ impl Secrets {
         self.write("ca.pem", &certificate.pem())
     }
 
+    /// Fails if no certificate could be made.
+    pub fn check_authority(&self) -> Result<()> {
+        self.authority().map(drop)
+    }
+
+    fn authority(&self) -> Result<KeyPair> {
+        KeyPair::from_pem(&self.read_private("ca.key")?).map_err(|it| self.unusable("ca.key", it))
+    }
+
+    /// Fails unless the keys under the node's name were made for this very node.
+    pub fn check_tag(&self, node: &Node) -> Result<()> {
+        let file = format!("{}.crt", node.name);
+        let (Some(wanted), certificate) = (tag_name(node), self.certificate(&file)?) else {
+            return Ok(());
+        };
+        let certificate = webpki::EndEntityCert::try_from(&certificate);
+        match certificate.is_ok_and(|it| it.valid_dns_names().any(|name| name == wanted)) {
+            true => Ok(()),
+            false => Err(self.unusable(&file, "it was made for another node of that name")),
+        }
+    }
+
+    /// Two commands may finish one change, and the second must not replace the keys of the first.
+    pub(crate) fn certify_once(&self, cluster: &ClusterFile, id: NodeId) -> Result<()> {
+        let lock = std::fs::File::open(&self.folder).and_then(|it| it.lock().map(|()| it));
+        let _lock = lock.map_err(Error::io("lock", &self.folder))?;
+        self.check_tag(&cluster.nodes[usize::from(id)]).or_else(|_| self.certify(cluster, id))
+    }
+
     /// Makes a key and a certificate for a node of the file. It needs `ca.key`.
     pub fn certify(&self, cluster: &ClusterFile, id: NodeId) -> Result<()> {
         let node = &cluster.nodes[usize::from(id)];
         let failed = |error| self.unusable("ca.key", error);
-        let authority = KeyPair::from_pem(&self.read_private("ca.key")?).map_err(failed)?;
-        let issuer = Issuer::new(authority_params(cluster), authority);
+        let issuer = Issuer::new(authority_params(cluster), self.authority()?);
         // The identity comes first, where `identify` looks. The host is for tools such as curl.
         let names = [identity(id), API_SERVER_NAME.to_owned(), node.api.host.clone()];
+        let names: Vec<_> = names.into_iter().chain(tag_name(node)).collect();
         let mut params = CertificateParams::new(names).map_err(failed)?;
         params.distinguished_name.push(DnType::CommonName, &node.name);
         params.use_authority_key_identifier_extension = true;

@@ -419,6 +419,7 @@ impl<B: Book> Group<B> {
             voters: nodes(&replica.members.voters),
             learners: nodes(&replica.members.learners),
             stand_ins: replica.stand_ins(lane).map(|it| it.replica.node()).collect(),
+            written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
             lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
             waiting_for: replica.waiting_for(lane),
             view: replica.view(),

@@ -114,6 +114,8 @@ pub struct GroupStatus {
     pub learners: Vec<NodeId>,
     /// Those of both that are there in place of a node that is gone.
     pub stand_ins: Vec<NodeId>,
+    /// Where a write-off has ever given up a replica.
+    pub written_off: Vec<NodeId>,
     /// Known to a leader: a voter that is overdue for a stand-in.
     pub lost_voter: Option<NodeId>,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some

@@ -147,6 +147,11 @@ impl Node {
         if !self.lanes.have_started() {
             return Err("it is replaying its log".into());
         }
+        if self.transport.editions.is_awaiting_file() {
+            return Err(
+                "it waits for a peer's newer cluster file; if that lasts, copy it here".into()
+            );
+        }
         let proved = self.lanes.proved_past().time;
         match self.clock.read().interval {
             Ok(own) if own.latest < proved => Err(ClockRefusal::Behind { by: proved - own.latest }),
@@ -319,6 +324,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         }),
         stalled,
         stand_ins: widen(&group.stand_ins),
+        written_off: widen(&group.written_off),
         lost_voter: group.lost_voter.map(Into::into),
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),

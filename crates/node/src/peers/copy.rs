@@ -63,7 +63,7 @@ impl Transport {
         let peers = self.peers();
         let peer = peers.get(usize::from(from)).ok_or(io::ErrorKind::NotFound)?;
         let socket = handshake::connect(peer).await?;
-        let connection = self.credentials.greet(socket, peer, Purpose::Copy(group)).await?;
+        let connection = self.greet(socket, peer, Purpose::Copy(group)).await?;
         Ok(Blocking { transport: self.clone(), peer: from, connection })
     }
 

@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use bytes::Buf;
-use meridian_cluster::PeerTls;
+use meridian_cluster::{Edition, PeerTls};
 use meridian_model::NodeId;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -24,7 +24,7 @@ pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Clone)]
 pub struct Credentials {
     /// A digest of the cluster's id.
-    cluster: u128,
+    cluster: u32,
     pub me: NodeId,
     tls: Option<PeerTls>,
 }
@@ -44,7 +44,7 @@ pub async fn welcome(connection: &mut Connection) -> io::Result<()> {
 impl Credentials {
     pub fn new(cluster_id: &str, me: NodeId, tls: Option<PeerTls>) -> Self {
         let digest = ring::digest::digest(&ring::digest::SHA256, cluster_id.as_bytes());
-        Self { cluster: digest.as_ref().get_u128_le(), me, tls }
+        Self { cluster: digest.as_ref().get_u32_le(), me, tls }
     }
 
     /// The caller's side. It ends once the peer has welcomed us.
@@ -52,6 +52,7 @@ impl Credentials {
         &self,
         socket: TcpStream,
         peer: &Peer,
+        edition: Edition,
         purpose: Purpose,
     ) -> io::Result<Connection> {
         let exchange = async {
@@ -63,7 +64,8 @@ impl Credentials {
                     Box::new(connector.connect(PeerTls::server_name(peer.id), socket).await?)
                 }
             };
-            let hello = Hello { cluster: self.cluster, from: self.me, to: peer.id, purpose };
+            let hello =
+                Hello { cluster: self.cluster, edition, from: self.me, to: peer.id, purpose };
             connection.write_all(&hello.encode()).await?;
             connection.flush().await?;
             match connection.read_u8().await {
@@ -76,11 +78,7 @@ impl Credentials {
     }
 
     /// The listener's side, up to but not including the welcome.
-    pub async fn receive(
-        &self,
-        mut socket: Socket,
-        nodes: usize,
-    ) -> io::Result<(Hello, Connection)> {
+    pub async fn receive(&self, mut socket: Socket) -> io::Result<(Hello, Connection)> {
         socket.first_byte().await?;
         let (mut connection, certified): (Connection, _) = match &self.tls {
             None => (Box::new(socket), None),
@@ -102,9 +100,6 @@ impl Credentials {
         if hello.to != self.me || hello.from == self.me {
             return Err(refusal(format!("node {} is calling node {}", hello.from, hello.to)));
         }
-        if usize::from(hello.from) >= nodes {
-            return Err(refusal(format!("node {} is not in our cluster file", hello.from)));
-        }
         if certified.is_some_and(|certified| certified != hello.from) {
             return Err(refusal(format!("the certificate is not that of node {}", hello.from)));
         }
@@ -112,6 +107,6 @@ impl Credentials {
     }
 }
 
-fn refusal(why: String) -> io::Error {
+pub fn refusal(why: String) -> io::Error {
     io::Error::new(io::ErrorKind::PermissionDenied, why)
 }

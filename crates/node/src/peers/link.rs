@@ -11,7 +11,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use meridian_model::NodeId;
+use meridian_engine::relay::Way;
+use meridian_model::{Endpoint, NodeId};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{Notify, mpsc};
@@ -19,7 +20,9 @@ use tokio::time::Instant;
 
 use super::Transport;
 use super::handshake;
-use super::wire::{Decoder, Frame, Purpose, RECEIPT, ROUTER};
+use super::wire::{
+    Decoder, EDITIONS, Frame, Purpose, RECEIPT, ROUTER, decode_edition, encode_edition,
+};
 use crate::port::Connection;
 
 /// Beyond this a peer is so far behind that Raft's own retry serves it better than our queue.
@@ -152,11 +155,13 @@ impl Link {
             tokio::time::sleep(backoff).await;
         }
         self.wait_for_queued().await;
+        // The peer may have been given another file since, and will check ours.
+        transport.editions.forget(self.peer);
         let peers = transport.peers();
         let peer = &peers[usize::from(self.peer)];
         let socket = handshake::connect(peer).await?;
         *self.called_at.lock() = Some(Instant::now());
-        let greeted = transport.credentials.greet(socket, peer, Purpose::Frames).await;
+        let greeted = transport.greet(socket, peer, Purpose::Frames).await;
         if greeted.is_err() && transport.credentials.me > self.peer {
             // Perhaps the calls crossed. Keep our frames for the one that is about to come in.
             tokio::time::sleep(BACKOFF_MAX).await;
@@ -201,9 +206,13 @@ impl Link {
             transport.counters.bytes_received.fetch_add(bytes as u64, Relaxed);
             let is_cut = transport.slot(self.peer).cut_from.load(Relaxed);
             let mut has_frames = bytes > RECEIPT.len();
+            transport.editions.check(self.peer)?;
             while let Some(frame) = decoder.next_frame().map_err(io::Error::other)? {
                 has_frames = true;
-                if !is_cut {
+                if frame.to.lane == EDITIONS {
+                    let edition = decode_edition(&mut &frame.payload[..]);
+                    transport.editions.hear(self.peer, edition.map_err(io::Error::other)?)?;
+                } else if !is_cut {
                     transport.arrived(self.peer, frame);
                 } else if frame.to.lane != ROUTER {
                     transport.count_drop(false);
@@ -223,6 +232,7 @@ impl Link {
     ) -> io::Result<()> {
         let mut bytes = Vec::new();
         let mut written_at = Instant::now();
+        let mut announced = None;
         loop {
             self.wait_for_queued().await;
             let gap = transport.gap(self.peer);
@@ -234,6 +244,17 @@ impl Link {
             self.is_prompted.store(false, Relaxed);
             std::mem::swap(&mut bytes, &mut self.queued.lock());
             let is_cut = transport.slot(self.peer).cut_to.load(Relaxed);
+            // After the frames are taken, so that none made under a newer file goes unannounced.
+            transport.editions.check(self.peer)?;
+            let edition = transport.editions.ours();
+            if !bytes.is_empty() && announced.replace(edition) != Some(edition) {
+                let [from, to] = [transport.credentials.me, self.peer]
+                    .map(|node| Endpoint { node, lane: EDITIONS });
+                let mut first = Vec::new();
+                let payload = encode_edition(edition);
+                Frame { from, to, way: Way::new(false), payload }.encode(&mut first);
+                bytes.splice(0..0, first);
+            }
             if transport.router.lock().take_receipt(self.peer) && !is_cut {
                 bytes.extend_from_slice(&RECEIPT);
             }

@@ -8,6 +8,7 @@
 
 mod copy;
 mod delay;
+mod editions;
 mod handshake;
 mod link;
 #[cfg(test)]
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use meridian_cluster::Address;
+use meridian_cluster::{Address, Roster};
 use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::{Errand, LINK_TICK, Relays, Router, Signal, Way};
 use meridian_model::{Endpoint, GroupId, NodeId};
@@ -31,9 +32,10 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::pace::{SharedPeriod, spawn_runtime};
-use crate::port::{self, Accepted, Place, Port, Socket};
+use crate::port::{self, Accepted, Connection, Place, Port, Socket};
 pub use copy::Duplex;
 use delay::DelayLine;
+use editions::Editions;
 pub use handshake::Credentials;
 use handshake::HANDSHAKE_TIMEOUT;
 pub use link::GAP_MIN;
@@ -90,6 +92,7 @@ struct Slot {
 
 pub struct Transport {
     credentials: Credentials,
+    pub editions: Editions,
     /// Indexed by [`NodeId`]. It only ever grows.
     peers: ArcSwap<Vec<Peer>>,
     /// One for every possible [`NodeId`].
@@ -109,7 +112,7 @@ impl Transport {
         runtime: Handle,
         (listener, port): (std::net::TcpListener, Arc<Port>),
         credentials: Credentials,
-        peers: Vec<Peer>,
+        (peers, roster): (Vec<Peer>, Roster),
         period: SharedPeriod,
         receiver: impl Receiver,
     ) -> io::Result<Arc<Self>> {
@@ -119,6 +122,7 @@ impl Transport {
         let listener = port::adopt(listener)?;
         let transport = Arc::new(Self {
             credentials,
+            editions: Editions::new(roster),
             peers: ArcSwap::default(),
             router: Mutex::default(),
             slots: (0..=NodeId::MAX).map(|_| Slot::default()).collect(),
@@ -224,7 +228,7 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.queue(next, [frame]) == 1
+        self.editions.may_relay(last, next) && self.queue(next, [frame]) == 1
     }
 
     /// Returns how many were not dropped.
@@ -263,7 +267,7 @@ impl Transport {
             if way.is_urgent && from.node == neighbour {
                 self.router.lock().heard_directly(neighbour);
             }
-            self.receiver.frame(from, to.lane, frame.payload)
+            !self.editions.is_awaiting_file() && self.receiver.frame(from, to.lane, frame.payload)
         };
         self.count_drop(taken || to.lane == ROUTER);
     }
@@ -328,6 +332,19 @@ impl Transport {
         }
     }
 
+    async fn greet(
+        &self,
+        socket: tokio::net::TcpStream,
+        peer: &Peer,
+        purpose: Purpose,
+    ) -> io::Result<Connection> {
+        let greeted = self.credentials.greet(socket, peer, self.editions.ours(), purpose).await;
+        if greeted.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied) {
+            self.editions.refused_by(peer.id);
+        }
+        greeted
+    }
+
     async fn meet(self: Arc<Self>, socket: Socket, accepted: Accepted) {
         let answered = tokio::select! {
             answered = self.answer(socket, &accepted.place) => answered,
@@ -344,8 +361,15 @@ impl Transport {
     }
 
     async fn answer(self: &Arc<Self>, socket: Socket, place: &Place) -> io::Result<()> {
-        let greeting = self.credentials.receive(socket, self.peers().len());
+        let greeting = self.credentials.receive(socket);
         let (hello, connection) = tokio::time::timeout(HANDSHAKE_TIMEOUT, greeting).await??;
+        self.editions.greeted(hello.from, hello.edition)?;
+        if usize::from(hello.from) >= self.peers().len() {
+            return Err(handshake::refusal(format!(
+                "node {} is not in our cluster file",
+                hello.from
+            )));
+        }
         place.trust();
         place.move_to(|| Arc::new(self.runtime.clone()));
         let _context = self.runtime.enter();

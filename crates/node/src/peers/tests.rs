@@ -10,6 +10,8 @@ use tempfile::TempDir;
 
 use super::*;
 
+mod editions;
+
 const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Cluster {
@@ -66,7 +68,7 @@ impl End {
             runtime.unwrap(),
             (listener, Port::new("peer", 64, Arc::default())),
             credentials,
-            peers,
+            (peers, Roster::default()),
             SharedPeriod::default(),
             Collect(sender),
         );

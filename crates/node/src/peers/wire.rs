@@ -2,11 +2,13 @@
 //!
 //! A frame is its length (4 bytes), the node and lane of its sender and of its receiver (2 bytes
 //! each), its [`Way`] (1 byte) and the engine's payload, all little-endian. An empty one is a
-//! receipt, and one for [`ROUTER`] is a signal. Neither goes to a lane.
+//! receipt, one for [`ROUTER`] is a signal, and one for [`EDITIONS`] says which cluster file its sender
+//! now follows. None of those goes to a lane.
 
 use std::ops::Deref;
 
 use bytes::{Buf, Bytes, BytesMut};
+use meridian_cluster::Edition;
 use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::Way;
 use meridian_model::{Endpoint, GroupId, NodeId};
@@ -23,6 +25,7 @@ pub const WELCOME: u8 = 1;
 pub const RECEIPT: [u8; HEADER_BYTES] = [0; HEADER_BYTES];
 /// In place of a lane.
 pub const ROUTER: u16 = u16::MAX;
+pub const EDITIONS: u16 = u16::MAX - 1;
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Malformed {
@@ -42,7 +45,8 @@ pub enum Purpose {
 /// What the calling side says first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
-    pub cluster: u128,
+    pub cluster: u32,
+    pub edition: Edition,
     pub from: NodeId,
     pub to: NodeId,
     pub purpose: Purpose,
@@ -55,20 +59,34 @@ impl Hello {
             Purpose::Copy(group) => (1, group),
         };
         let (from, to) = (self.from.to_le_bytes(), self.to.to_le_bytes());
-        [&MAGIC[..], &self.cluster.to_le_bytes(), &from, &to, &[kind], &group.to_le_bytes()]
-            .concat()
+        let (cluster, edition) = (self.cluster.to_le_bytes(), encode_edition(self.edition));
+        [&MAGIC[..], &cluster, &edition, &from, &to, &[kind], &group.to_le_bytes()].concat()
     }
 
     pub fn decode(bytes: &[u8; HELLO_BYTES]) -> Result<Self, Malformed> {
         let mut rest = bytes.strip_prefix(&MAGIC).ok_or(Malformed::Protocol)?;
-        let (cluster, from, to) = (rest.get_u128_le(), rest.get_u16_le(), rest.get_u16_le());
+        let (cluster, edition) = (rest.get_u32_le(), decode_edition(&mut rest)?);
+        let (from, to) = (rest.get_u16_le(), rest.get_u16_le());
         let purpose = match (rest.get_u8(), rest.get_u32_le()) {
             (0, 0) => Purpose::Frames,
             (1, group) => Purpose::Copy(group),
             _ => return Err(Malformed::Protocol),
         };
-        Ok(Self { cluster, from, to, purpose })
+        Ok(Self { cluster, edition, from, to, purpose })
     }
+}
+
+pub fn encode_edition(edition: Edition) -> Vec<u8> {
+    [&edition.epoch.to_le_bytes()[..], &edition.nodes.to_le_bytes(), &edition.digest].concat()
+}
+
+pub fn decode_edition(bytes: &mut &[u8]) -> Result<Edition, Malformed> {
+    let mut read = || {
+        let (epoch, nodes) = (bytes.try_get_u32_le()?, bytes.try_get_u16_le()?);
+        let mut edition = Edition { epoch, nodes, ..Edition::default() };
+        bytes.try_copy_to_slice(&mut edition.digest).map(|()| edition)
+    };
+    read().map_err(|_| Malformed::Protocol)
 }
 
 const URGENT: u8 = 0x80;
@@ -205,8 +223,10 @@ mod tests {
         let rng = &mut SmallRng::seed_from_u64(0);
         for _ in 0..50_000 {
             let purpose = if rng.random() { Purpose::Frames } else { Purpose::Copy(rng.random()) };
-            let hello =
-                Hello { cluster: rng.random(), from: rng.random(), to: rng.random(), purpose };
+            let edition =
+                Edition { epoch: rng.random(), nodes: rng.random(), digest: rng.random() };
+            let (cluster, from, to) = (rng.random(), rng.random(), rng.random());
+            let hello = Hello { cluster, edition, from, to, purpose };
             let mut bytes: [u8; HELLO_BYTES] = hello.encode().try_into().unwrap();
             assert_eq!(Hello::decode(&bytes), Ok(hello));
             bytes[rng.random_range(0..HELLO_BYTES)] = rng.random();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use meridian_api::pb;
-use meridian_cluster::{Error, Role};
+use meridian_cluster::{Change, Error, Role, Vote};
 use meridian_engine::{Input, WRITE_OFF, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
@@ -42,6 +42,12 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
+        if let Some(epoch) = self.0.transport.editions.lacking() {
+            return Err(Status::permission_denied(format!(
+                "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
+                 give this node that file first"
+            )));
+        }
         let pb::ReleaseRequest { replicas, write_off, epoch } = call.into_inner();
         let lost = write_off.iter().map(|&node| NodeId::try_from(node));
         let lost = lost.collect::<Result<Vec<_>, _>>();
@@ -117,6 +123,31 @@ impl pb::admin_server::Admin for Admin {
             Err(error) => return Err(Status::failed_precondition(error.to_string())),
         };
         Ok(Response::new(pb::OfferClusterFileReply { conflict }))
+    }
+
+    async fn vote_on_change(
+        &self,
+        call: Request<pb::VoteOnChangeRequest>,
+    ) -> Result<Response<pb::VoteOnChangeReply>, Status> {
+        require(&call, Role::Operator)?;
+        let pb::VoteOnChangeRequest { node, base, ballot, change } = call.into_inner();
+        if node != u32::from(self.0.id) {
+            return Err(Status::failed_precondition("another node has its address"));
+        }
+        let change = change.as_deref().map(Change::parse).transpose();
+        let change = change.map_err(Status::invalid_argument)?;
+        let mut reply = pb::VoteOnChangeReply::default();
+        match self.0.vote(base, ballot, change).await {
+            Ok(Some(Vote { promised, accepted, change })) => {
+                let change = change.as_ref().map(Change::to_text).transpose();
+                reply.change = change.map_err(Status::internal)?;
+                (reply.promised, reply.accepted) = (promised, accepted);
+            }
+            Ok(None) => reply.is_past = true,
+            Err(parted @ Error::Parted { .. }) => reply.conflict = Some(parted.to_string()),
+            Err(error) => return Err(Status::failed_precondition(error.to_string())),
+        }
+        Ok(Response::new(reply))
     }
 
     async fn sicken_disk(

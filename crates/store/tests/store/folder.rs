@@ -21,6 +21,7 @@ fn a_folder_is_refused_to_another_cluster_or_node() {
     for (other, words) in [
         (Label { cluster: "other".into(), ..own.clone() }, "another cluster"),
         (Label { node: 2, ..own.clone() }, "another node"),
+        (Label { shape: "square".into(), ..own.clone() }, "another shape"),
     ] {
         let error = Store::open(folder.path(), &other, Options::default()).err().unwrap();
         assert!(error.to_string().contains(words), "{error}");

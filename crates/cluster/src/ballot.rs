@@ -1,0 +1,102 @@
+//! Agreeing on the next epoch: single-decree Paxos, among the nodes of the epoch before it.
+//!
+//! A command proposes, and each node keeps its vote in its data folder. See `models/epoch.pml`.
+
+use std::fs::File;
+use std::path::Path;
+use std::time::Duration;
+
+use meridian_model::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::file::{read_sealed, write_sealed};
+use crate::{Change, ClusterFile, Error, Result};
+
+const VOTES: &str = "votes";
+/// Whoever has the lock may be paused, so nobody waits for it for long.
+const LOCK_TRIES: u32 = 100;
+const LOCK_PAUSE: Duration = Duration::from_millis(20);
+
+/// A node's vote on what is to follow one epoch.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Vote {
+    /// It takes nothing under a lower ballot.
+    pub promised: u64,
+    /// The ballot under which it took `change`.
+    pub accepted: u64,
+    pub change: Option<Change>,
+}
+
+/// The nodes that decide what follows an epoch, each with its number of votes.
+#[derive(Clone, Debug)]
+pub struct Electorate(Vec<(NodeId, usize)>);
+
+impl Electorate {
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().map(|it| it.0)
+    }
+
+    pub fn has_majority(&self, is_in: impl Fn(NodeId) -> bool) -> bool {
+        let votes = |wanted| self.0.iter().filter(|it| is_in(it.0) == wanted).map(|it| it.1).sum();
+        usize::gt(&votes(true), &votes(false))
+    }
+
+    /// Only for nodes that will never vote, or two majorities need not meet.
+    pub fn strike_out(&mut self, is_gone: impl Fn(NodeId) -> bool) {
+        self.0.retain(|it| !is_gone(it.0));
+    }
+}
+
+impl ClusterFile {
+    /// The active nodes. Those that this very epoch added may never start, as when a host's name was
+    /// mistyped. So together they have fewer votes than the others, who can drain them again.
+    pub fn electorate(&self) -> Electorate {
+        let new = self.active_nodes().filter(|it| it.1.joined == self.epoch).count();
+        let old = self.active_nodes().count() - new;
+        let senior = (new / old.max(1) + 1).max(2);
+        let votes = |joined| if joined == self.epoch { 1 } else { senior };
+        Electorate(self.active_nodes().map(|(id, node)| (id, votes(node.joined))).collect())
+    }
+
+    /// Promises `ballot`, or with a `change` accepts that, unless a higher ballot has been promised.
+    /// Returns the vote once it is durable in the node's data folder.
+    ///
+    /// Votes are never deleted, so a command with an old copy of the file learns what was decided.
+    pub fn vote(&self, folder: &Path, ballot: u64, change: Option<&Change>) -> Result<Vote> {
+        // One that was taken could never be withdrawn, and would block every later change.
+        change.map(|change| self.with(change)).transpose()?;
+        folder.metadata().map_err(Error::io("find", folder))?;
+        let votes = folder.join(VOTES);
+        crate::create_folder(&votes, 0o777).map_err(Error::io("create", &votes))?;
+        let _lock = lock(&votes).map_err(Error::io("lock", &votes))?;
+        let path = votes.join(format!("after-{}-{}", self.epoch, self.history_digest()));
+        let faulty = |problem: String| Error::Io {
+            action: "use",
+            path: path.clone(),
+            cause: std::io::Error::other(problem),
+        };
+        let saved = read_sealed(&path)?.map(|text| toml::from_str(&text));
+        let mut vote: Vote =
+            saved.transpose().map_err(|it| faulty(it.to_string()))?.unwrap_or_default();
+        if ballot >= vote.promised {
+            vote.promised = ballot;
+            if let Some(change) = change {
+                (vote.accepted, vote.change) = (ballot, Some(change.clone()));
+            }
+            write_sealed(&path, &toml::to_string(&vote).map_err(|it| faulty(it.to_string()))?)?;
+        }
+        Ok(vote)
+    }
+}
+
+fn lock(folder: &Path) -> std::io::Result<File> {
+    let file = File::open(folder)?;
+    for _ in 0..LOCK_TRIES {
+        if file.try_lock().is_ok() {
+            return Ok(file);
+        }
+        std::thread::sleep(LOCK_PAUSE);
+    }
+    Err(std::io::ErrorKind::TimedOut.into())
+}

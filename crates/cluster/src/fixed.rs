@@ -1,0 +1,117 @@
+//! What can never change: the cluster's shape, and what each node was when it joined.
+//!
+//! Where a wallet is, and who may vote on it, is computed from these. So a data folder remembers
+//! them, and two nodes talk only if they agree on them.
+
+use std::path::Path;
+
+use meridian_model::NodeId;
+
+use crate::file::{read_sealed, write_sealed};
+use crate::{ClusterFile, Error, Node, Result};
+
+/// In a data folder: the cluster file as it was when it last gained a node.
+const REMEMBERED: &str = "cluster-seen";
+
+/// A digest for each length of the list of nodes, so that a copy can check any shorter one.
+#[derive(Clone, Debug, Default)]
+pub struct Roster {
+    epoch: u32,
+    digests: Vec<Digest>,
+}
+
+type Digest = [u8; 6];
+
+/// How far a copy of the file has got, in a few bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Edition {
+    pub epoch: u32,
+    pub nodes: u16,
+    pub digest: Digest,
+}
+
+impl Roster {
+    pub fn edition(&self) -> Edition {
+        let digest = self.digests.last().copied().unwrap_or_default();
+        Edition { epoch: self.epoch, nodes: self.digests.len() as u16, digest }
+    }
+
+    /// Whether the other copy has another shape, or means another node by some number. Of two
+    /// copies, only the one with more nodes can tell.
+    pub fn contradicts(&self, other: Edition) -> bool {
+        let ours = usize::from(other.nodes).checked_sub(1).and_then(|last| self.digests.get(last));
+        ours.is_some_and(|&ours| ours != other.digest)
+    }
+}
+
+impl Node {
+    /// All that tells it from another node with its number. Addresses may be edited, so they cannot.
+    pub(crate) fn identity(&self) -> String {
+        let Self { region, machine, lanes, weight, joined, tag, .. } = self;
+        let tag = tag.as_ref().map_or(String::new(), |tag| format!(", tag = {tag}"));
+        format!(
+            "region = {region}, machine = {machine}, lanes = {lanes}, weight = {weight}, \
+             joined = {joined}{tag}"
+        )
+    }
+}
+
+impl ClusterFile {
+    pub(crate) fn shape(&self) -> String {
+        let Self { regions, shards, groups, replicas, .. } = self;
+        let founders = self.nodes.iter().filter(|node| node.joined == 0).count();
+        format!(
+            "regions = {regions}, shards = {shards}, groups = {groups}, replicas = {replicas}, \
+             {founders} founders"
+        )
+    }
+
+    /// For the label of the node's data folder.
+    pub fn shape_for(&self, node: NodeId) -> String {
+        format!("{}; {}", self.shape(), self.nodes[usize::from(node)].identity())
+    }
+
+    pub fn roster(&self) -> Roster {
+        let mut hash = ring::digest::Context::new(&ring::digest::SHA256);
+        hash.update(format!("{} {}\n", self.id, self.shape()).as_bytes());
+        let digests = self.nodes.iter().map(|node| {
+            hash.update(format!("{}\n", node.identity()).as_bytes());
+            *hash.clone().finish().as_ref().first_chunk().expect("a hash is longer")
+        });
+        Roster { epoch: self.epoch, digests: digests.collect() }
+    }
+
+    /// Fails if this copy has changed anything fixed since `earlier`, which `whose` has. A node with
+    /// another tag is another node and no edit: that is how parted files are mended.
+    pub fn check_unedited(&self, earlier: &Self, whose: &str) -> Result<()> {
+        let alike = self.nodes.iter().zip(&earlier.nodes).filter(|(now, was)| now.tag == was.tag);
+        let nodes = alike.map(|(now, was)| (&*now.name, now.identity(), was.identity()));
+        let mut facts = [("the cluster", self.shape(), earlier.shape())].into_iter().chain(nodes);
+        match facts.find(|(_, now, was)| now != was) {
+            Some((what, now, was)) => Err(self.edited(what, &now, whose, &was)),
+            None => Ok(()),
+        }
+    }
+
+    pub fn edited(&self, what: &str, now: &str, whose: &str, was: &str) -> Error {
+        let problem = format!(
+            "it gives {what} `{now}`, but {whose} has `{was}`. These can never change, since \
+             they decide where the data is. Nothing was changed: put the earlier values back"
+        );
+        Error::Faulty { path: self.path.clone(), problem }
+    }
+
+    /// The copy that a data folder of this cluster remembers, unless it is missing or damaged.
+    pub fn remembered_in(&self, folder: &Path) -> Option<Self> {
+        let path = folder.join(REMEMBERED);
+        Self::parse(&read_sealed(&path).ok()??, &path).ok().filter(|it| it.id == self.id)
+    }
+
+    pub fn remember_in(&self, folder: &Path) -> Result<()> {
+        let known = self.remembered_in(folder).map(|it| it.roster().digests);
+        if known == Some(self.roster().digests) {
+            return Ok(());
+        }
+        write_sealed(&folder.join(REMEMBERED), &self.to_text()?)
+    }
+}

@@ -1,0 +1,210 @@
+//! Has the nodes agree on the next epoch, as the proposer of [`ClusterFile::vote`].
+//!
+//! Two majorities of one epoch share a node, so only one change can ever follow it. A change that an
+//! interrupted command may have got a majority for is found here, and is the one that is chosen.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use meridian_api::pb::VoteOnChangeRequest;
+use meridian_client::{Cause, Courier};
+use meridian_cluster::{Change, ClusterFile, Electorate, Vote};
+use meridian_model::NodeId;
+
+use crate::publish::parted;
+use crate::{Canvass, Surveyor, block_on, running};
+
+/// For nodes that are just starting.
+const MAJORITY_WAIT: Duration = Duration::from_secs(5);
+const RETRY_PAUSE_MS: std::ops::Range<u64> = 20..300;
+/// How often a command lets itself be outbid by others.
+const BIDS_MAX: u32 = 30;
+/// A ballot is a count, and below it so many random bits, so that no two commands use the same.
+const RANDOM_BITS: u32 = 40;
+
+/// Who must take a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    Majority,
+    /// The operator's word that the nodes which do not answer are not running.
+    ThoseThatAnswer,
+}
+
+pub(crate) struct Proposer<'a> {
+    pub base: &'a ClusterFile,
+    pub courier: &'a Courier,
+    pub quorum: Quorum,
+}
+
+/// Who votes in one attempt.
+struct Assembly {
+    electorate: Electorate,
+    /// Those whose votes we cast ourselves, in their data folders.
+    by_folder: BTreeSet<NodeId>,
+}
+
+/// Why a phase did not get its majority.
+enum Setback {
+    /// A node already has a later epoch.
+    Past,
+    Outbid(u64),
+    /// By node: why it did not vote.
+    TooFew(BTreeMap<NodeId, String>),
+}
+
+impl Proposer<'_> {
+    /// The change that follows the base, which need not be `ours`. `None` if nodes already follow one.
+    pub fn choose(&self, ours: &Change, canvass: &Canvass) -> Result<Option<Change>> {
+        let mut assembly = self.assemble(canvass)?;
+        let (deadline, mut bids) = (Instant::now() + MAJORITY_WAIT, 0);
+        let (mut highest, mut is_proposed) = (0, false);
+        while assembly.electorate.nodes().next().is_some() {
+            let count = (highest >> RANDOM_BITS) + 1;
+            let ballot = count << RANDOM_BITS | rand::random_range(0..1 << RANDOM_BITS);
+            highest = ballot;
+            let setback = match self.ask(&assembly, ballot, None)? {
+                Ok(promises) => {
+                    let latest = promises.into_iter().max_by_key(|vote| vote.accepted);
+                    let change = latest.and_then(|vote| vote.change).unwrap_or(ours.clone());
+                    is_proposed |= change.repeats(ours);
+                    match self.ask(&assembly, ballot, Some(&change))? {
+                        Ok(_) => return Ok(Some(change)),
+                        Err(setback) => setback,
+                    }
+                }
+                Err(setback) => setback,
+            };
+            let outcome = match is_proposed {
+                false => "Nothing was changed.",
+                true => "The change may yet be completed by the next command, so repeat this one.",
+            };
+            std::thread::sleep(Duration::from_millis(rand::random_range(RETRY_PAUSE_MS)));
+            match setback {
+                Setback::Past => return Ok(None),
+                Setback::Outbid(_) if bids == BIDS_MAX => {
+                    bail!(
+                        "others keep proposing changes of the cluster file: try again.\n{outcome}"
+                    )
+                }
+                Setback::Outbid(theirs) => (highest, bids) = (theirs, bids + 1),
+                Setback::TooFew(why) if Instant::now() > deadline => bail!(
+                    "a change of the cluster file needs a majority of the nodes, and {}.\n{outcome} \
+                     Start those nodes, or mend the network. If they are gone for good, see the runbook.",
+                    self.describe(&why)
+                ),
+                Setback::TooFew(_) => assembly = self.assemble(&Canvass::of(self.base)?)?,
+            }
+        }
+        Ok(Some(ours.clone()))
+    }
+
+    fn assemble(&self, canvass: &Canvass) -> Result<Assembly> {
+        let (mut electorate, mut by_folder) = (self.base.electorate(), BTreeSet::new());
+        if !electorate.has_majority(|node| canvass.has_answered(node)) {
+            by_folder = self.within_reach(canvass);
+        }
+        let is_present = |node| canvass.has_answered(node) || by_folder.contains(&node);
+        if !electorate.has_majority(is_present) {
+            match self.quorum {
+                Quorum::ThoseThatAnswer => electorate.strike_out(|node| !is_present(node)),
+                Quorum::Majority if electorate.nodes().any(is_present) => {
+                    let gone = self.written_off()?;
+                    electorate.strike_out(|node| !is_present(node) && gone.contains(&node));
+                }
+                Quorum::Majority => {}
+            }
+        }
+        Ok(Assembly { electorate, by_folder })
+    }
+
+    /// The silent nodes of a cluster on this host whose data folders are beside our file, and which
+    /// are stopped or read that very file. A vote is no more than a record in such a folder.
+    fn within_reach(&self, canvass: &Canvass) -> BTreeSet<NodeId> {
+        let readers = running(&self.base.path);
+        let here = self.base.active_nodes().filter(|&(id, node)| {
+            self.base.is_local()
+                && !canvass.has_answered(id)
+                && (canvass.is_stopped(id) || readers.contains_key(&node.name))
+                && self.base.remembered_in(&self.base.locate(&node.data_dir)).is_some()
+        });
+        here.map(|it| it.0).collect()
+    }
+
+    /// The nodes that an operator has declared lost, and that some group still does without.
+    fn written_off(&self) -> Result<BTreeSet<NodeId>> {
+        let surveyor = Surveyor::new(self.base)?;
+        let survey = surveyor.survey();
+        let leaders = (0..self.base.groups).filter_map(|group| Some(survey.leader(group)?.1));
+        let short = leaders.filter(|it| it.voters.len() < self.base.replicas as usize);
+        let gone =
+            short.flat_map(|it| it.written_off.iter().filter(|node| !it.voters.contains(node)));
+        Ok(gone.map(|&node| node as NodeId).collect())
+    }
+
+    /// One phase. It returns the votes of a majority as soon as it has them.
+    fn ask(
+        &self,
+        Assembly { electorate, by_folder }: &Assembly,
+        ballot: u64,
+        change: Option<&Change>,
+    ) -> Result<Result<Vec<Vote>, Setback>> {
+        let text = change.map(Change::to_text).transpose().map_err(|why| anyhow!(why))?;
+        let request =
+            VoteOnChangeRequest { node: 0, base: self.base.to_text()?, ballot, change: text };
+        let ask = async |node: NodeId| {
+            if by_folder.contains(&node) {
+                let folder = self.base.locate(&self.base.nodes[usize::from(node)].data_dir);
+                let vote = self.base.vote(&folder, ballot, change);
+                return Ok((node, vote.map(Some).map_err(|error| error.to_string())));
+            }
+            let request = VoteOnChangeRequest { node: node.into(), ..request.clone() };
+            self.ask_node(request).await.map(|answer| (node, answer))
+        };
+        block_on(async {
+            let mut answers: FuturesUnordered<_> = electorate.nodes().map(ask).collect();
+            let (mut votes, mut failures) = (BTreeMap::new(), BTreeMap::new());
+            while let Some(answer) = answers.next().await {
+                match answer? {
+                    (_, Ok(None)) => return Ok(Err(Setback::Past)),
+                    (node, Ok(Some(vote))) if vote.promised == ballot => {
+                        _ = votes.insert(node, vote)
+                    }
+                    (_, Ok(Some(vote))) => return Ok(Err(Setback::Outbid(vote.promised))),
+                    (node, Err(why)) => _ = failures.insert(node, why),
+                }
+                if electorate.has_majority(|node| votes.contains_key(&node)) {
+                    return Ok(Ok(votes.into_values().collect()));
+                }
+            }
+            Ok(Err(Setback::TooFew(failures)))
+        })
+    }
+
+    /// Its vote, `None` if it has a later epoch, or why it gave neither. The outer error ends the command.
+    async fn ask_node(&self, request: VoteOnChangeRequest) -> Result<Result<Option<Vote>, String>> {
+        let name = &self.base.nodes[request.node as usize].name;
+        let reply = match self.courier.vote(request).await {
+            Ok(reply) => reply,
+            Err(denial @ Cause::Denied(_)) => return Err(denial).context("access denied"),
+            Err(cause) => return Ok(Err(cause.to_string())),
+        };
+        if let Some(why) = reply.conflict {
+            return Err(parted(name, &why));
+        }
+        let change = reply.change.as_deref().map(Change::parse).transpose();
+        let vote = |change| Vote { promised: reply.promised, accepted: reply.accepted, change };
+        Ok(change.map(|change| (!reply.is_past).then(|| vote(change))))
+    }
+
+    fn describe(&self, failures: &BTreeMap<NodeId, String>) -> String {
+        const NAMES_MAX: usize = 8;
+        let names = failures.keys().map(|&node| &*self.base.nodes[usize::from(node)].name);
+        let names = names.take(NAMES_MAX).collect::<Vec<_>>().join(", ");
+        let more = if failures.len() > NAMES_MAX { " and others" } else { "" };
+        let example = failures.values().next().map_or("", String::as_str);
+        format!("{names}{more} did not vote ({example})")
+    }
+}

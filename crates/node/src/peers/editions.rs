@@ -1,0 +1,162 @@
+//! Which cluster file each peer follows.
+//!
+//! Engines know each other by number. So no frame may pass between two nodes whose files have
+//! different shapes, or give one number to different nodes. Only the end with more nodes can tell,
+//! so the other takes no call from it until it has caught up. A file may grow while a connection
+//! lasts, so each end announces that before it sends anything more.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
+
+use meridian_cluster::{Edition, Roster};
+use meridian_model::NodeId;
+use parking_lot::Mutex;
+
+use super::handshake::refusal;
+
+/// A node that is greeted with a later epoch so soon after its start may be one of several that were
+/// restored with an old file. Later it is one that has merely not been told yet, and goes on serving.
+const STARTING: Duration = Duration::from_secs(10);
+
+pub struct Editions {
+    known: Mutex<Known>,
+    /// The epoch that the engines have been given.
+    followed: AtomicU32,
+    /// The highest that any peer has shown, and that one has greeted us with while we were starting.
+    newest: AtomicU32,
+    awaited: AtomicU32,
+}
+
+struct Known {
+    started_at: Instant,
+    ours: Roster,
+    theirs: BTreeMap<NodeId, Edition>,
+    /// The peers to compare files with.
+    suspects: BTreeSet<NodeId>,
+}
+
+impl Known {
+    fn check(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+        match self.ours.contradicts(theirs) {
+            false => Ok(()),
+            true => Err(refusal(format!(
+                "the cluster file of node {peer} has another shape than ours, or other nodes under \
+                 the same numbers; see the runbook"
+            ))),
+        }
+    }
+}
+
+impl Editions {
+    pub fn new(ours: Roster) -> Self {
+        Self {
+            followed: ours.edition().epoch.into(),
+            known: Mutex::new(Known {
+                started_at: Instant::now(),
+                ours,
+                theirs: BTreeMap::new(),
+                suspects: BTreeSet::new(),
+            }),
+            newest: 0.into(),
+            awaited: 0.into(),
+        }
+    }
+
+    #[cfg(test)]
+    pub fn restart(&self) {
+        self.known.lock().started_at = Instant::now();
+    }
+
+    pub fn ours(&self) -> Edition {
+        self.known.lock().ours.edition()
+    }
+
+    /// Before the engines are given a new file.
+    pub fn follow(&self, ours: Roster) {
+        self.known.lock().ours = ours;
+    }
+
+    /// After.
+    pub fn followed(&self, epoch: u32) {
+        self.followed.store(epoch, SeqCst);
+    }
+
+    /// A file of that epoch has parted from ours, so it is no use waiting for it.
+    pub fn give_up_on(&self, epoch: u32) {
+        for heard in [&self.newest, &self.awaited] {
+            let _ = heard.fetch_update(SeqCst, SeqCst, |heard| (heard <= epoch).then_some(0));
+        }
+    }
+
+    /// An epoch that some peer has, and we do not.
+    pub fn lacking(&self) -> Option<u32> {
+        Some(self.newest.load(SeqCst)).filter(|&newest| newest > self.followed.load(SeqCst))
+    }
+
+    /// Meanwhile the engines get no frames, however long the file takes to come.
+    pub fn is_awaiting_file(&self) -> bool {
+        self.awaited.load(SeqCst) > self.followed.load(SeqCst)
+    }
+
+    /// Whether to take a call from a node that has proved who it is.
+    pub fn greeted(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+        let mut known = self.known.lock();
+        let ours = known.ours.edition();
+        if theirs != ours {
+            known.suspects.insert(peer);
+        }
+        // Nothing is noted of a caller that is refused: the true owner of its number may be connected.
+        known.check(peer, theirs)?;
+        self.newest.fetch_max(theirs.epoch, SeqCst);
+        if known.started_at.elapsed() < STARTING {
+            self.awaited.fetch_max(theirs.epoch, SeqCst);
+        }
+        if theirs.nodes > ours.nodes {
+            return Err(refusal(format!(
+                "node {peer} has epoch {} of the cluster file, with nodes that are not in ours",
+                theirs.epoch
+            )));
+        }
+        known.theirs.insert(peer, theirs);
+        Ok(())
+    }
+
+    /// It may lack our file. Nobody lacks the first.
+    pub fn refused_by(&self, peer: NodeId) {
+        if self.followed.load(SeqCst) > 0 {
+            self.known.lock().suspects.insert(peer);
+        }
+    }
+
+    pub fn hear(&self, peer: NodeId, theirs: Edition) -> io::Result<()> {
+        let mut known = self.known.lock();
+        known.theirs.insert(peer, theirs);
+        known.check(peer, theirs)?;
+        self.newest.fetch_max(theirs.epoch, SeqCst);
+        Ok(())
+    }
+
+    pub fn forget(&self, peer: NodeId) {
+        self.known.lock().theirs.remove(&peer);
+    }
+
+    pub fn check(&self, peer: NodeId) -> io::Result<()> {
+        let known = self.known.lock();
+        known.theirs.get(&peer).map_or(Ok(()), |&theirs| known.check(peer, theirs))
+    }
+
+    /// Two neighbours that each agree with us may yet contradict each other, if both know more nodes.
+    pub fn may_relay(&self, from: NodeId, to: NodeId) -> bool {
+        let known = self.known.lock();
+        let nodes = known.ours.edition().nodes;
+        let ahead = |peer| known.theirs.get(&peer).filter(|it| it.nodes > nodes);
+        ahead(from).zip(ahead(to)).is_none_or(|(from, to)| from.digest == to.digest)
+    }
+
+    pub fn take_suspects(&self) -> BTreeSet<NodeId> {
+        std::mem::take(&mut self.known.lock().suspects)
+    }
+}

@@ -1,0 +1,86 @@
+//! Transports whose cluster files differ.
+
+use meridian_cluster::Change;
+
+use super::*;
+
+impl Cluster {
+    /// Another node under the same number at each call.
+    fn grown(&self) -> Roster {
+        let change = Change { add: vec![self.file.next_node(0, LOOPBACK)], ..Change::default() };
+        self.file.with(&change.tagged()).unwrap().roster()
+    }
+}
+
+impl End {
+    fn follow(&self, roster: Roster) {
+        let epoch = roster.edition().epoch;
+        self.transport.editions.follow(roster);
+        self.transport.editions.followed(epoch);
+    }
+
+    fn call_in_vain(&self, to: &End) {
+        until("a refusal", || {
+            self.send(to.transport.credentials.me, "refused");
+            to.transport.counters.callers_refused.load(Relaxed) > 0
+        });
+        assert!(to.received.try_iter().all(|frame| frame.2 != "refused"));
+    }
+}
+
+#[test]
+fn a_connection_outlasts_a_new_node_unless_its_ends_mean_different_ones() {
+    let cluster = Cluster::new();
+    let [a, b] = pair(&cluster, Duration::ZERO);
+    [&a, &b].into_iter().for_each(|end| end.follow(cluster.file.roster()));
+    a.reach(&b, "alike");
+    a.follow(cluster.grown());
+    a.reach(&b, "ahead");
+    b.reach(&a, "behind");
+    assert_eq!(b.transport.editions.lacking(), Some(1));
+
+    b.follow(cluster.grown());
+    a.call_in_vain(&b);
+    b.call_in_vain(&a);
+}
+
+#[test]
+fn a_node_that_starts_behind_hears_nobody_until_it_has_the_file() {
+    let cluster = Cluster::new();
+    let [a, b, c] = in_a_line(&cluster);
+    let newer = cluster.grown();
+    [&b, &c].into_iter().for_each(|end| end.follow(cluster.file.roster()));
+    a.follow(newer.clone());
+    // However slow this machine is.
+    until("it is greeted while it starts", || {
+        b.transport.editions.restart();
+        a.send(1, "refused");
+        b.transport.editions.is_awaiting_file()
+    });
+    until("the caller thinks of its file", || a.transport.editions.take_suspects().contains(&1));
+    c.send(1, "as old");
+    until("the drop", || b.transport.counters.frames_dropped.load(Relaxed) > 0);
+    assert!(b.received.try_recv().is_err());
+
+    b.follow(newer);
+    c.reach(&b, "heard");
+}
+
+#[test]
+fn a_relay_that_is_behind_does_not_join_two_that_contradict_each_other() {
+    let cluster = Cluster::new();
+    let [a, b, c] = in_a_line(&cluster);
+    b.follow(cluster.file.roster());
+    for end in [&a, &c] {
+        end.follow(cluster.file.roster());
+        end.reach(&b, "connected");
+        end.follow(cluster.grown());
+        end.reach(&b, "announced");
+    }
+    a.send_any_way(2, "relayed");
+    until("the drop", || {
+        a.send_any_way(2, "relayed");
+        b.transport.counters.frames_dropped.load(Relaxed) > 0
+    });
+    assert!(c.received.try_recv().is_err());
+}

@@ -1,0 +1,109 @@
+//! Passes the cluster file from node to node. Epochs go both ways, since a node that is far enough
+//! behind knows of no living peer to ask.
+//!
+//! Hosts that are restored with an old file could form a group of their own. They listen for a while
+//! before they do, so they must be told at once, whether or not the newer file has retired them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use meridian_client::{Courier, Role};
+use meridian_cluster::ClusterFile;
+use meridian_model::NodeId;
+use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
+use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::time::sleep;
+
+use crate::Node;
+
+/// Between two peers being picked at random, if the first answered and if it did not.
+const ASKING: Duration = Duration::from_secs(5);
+const ASKING_AGAIN: Duration = Duration::from_secs(1);
+const ANSWER_WAIT: Duration = Duration::from_secs(3);
+
+/// Between two looks for suspects. Retired nodes are suspects at every other.
+const LOOKING: Duration = Duration::from_millis(250);
+/// Shorter than TCP's second retry, so that a host which comes back is soon tried afresh.
+const SUSPECT_WAIT: Duration = Duration::from_millis(1_500);
+const SUSPECTS_AT_ONCE: usize = 16;
+/// How many active nodes keep trying each retired one.
+const WATCHERS: usize = 3;
+
+/// For a node that was down or cut off when an epoch was made. A peer is picked at random, so the cost
+/// for each node does not grow with the cluster.
+pub async fn ask_at_random(node: Arc<Node>) {
+    loop {
+        let ours = node.cluster.load_full();
+        let others = ours.active_nodes().filter(|&(id, _)| id != node.id);
+        let Some((peer, _)) = others.choose(&mut rand::rng()) else { return };
+        let has_answered = match courier(&ours, ANSWER_WAIT).await {
+            Some(courier) => reconcile(node.clone(), courier, ours, peer).await,
+            None => false,
+        };
+        sleep(if has_answered { ASKING } else { ASKING_AGAIN }).await;
+    }
+}
+
+/// Compares files with the peers whose greetings hint at another, and with retired nodes, which
+/// nobody else has a reason to call.
+pub async fn ask_the_suspect(node: Arc<Node>) {
+    let mut under_way: BTreeMap<NodeId, JoinHandle<bool>> = BTreeMap::new();
+    let mut kept: Option<(Arc<ClusterFile>, Arc<Courier>)> = None;
+    for with_retired in [true, false].into_iter().cycle() {
+        sleep(LOOKING).await;
+        let ours = node.cluster.load_full();
+        let mut retired = if with_retired { watched_by(&ours, node.id) } else { Vec::new() };
+        retired.shuffle(&mut rand::rng());
+        under_way.retain(|_, task| !task.is_finished());
+        for peer in node.transport.editions.take_suspects().into_iter().chain(retired) {
+            let is_known = usize::from(peer) < ours.nodes.len();
+            if !is_known || under_way.contains_key(&peer) || under_way.len() >= SUSPECTS_AT_ONCE {
+                continue;
+            }
+            if kept.as_ref().is_none_or(|it| !Arc::ptr_eq(&it.0, &ours)) {
+                kept = courier(&ours, SUSPECT_WAIT).await.map(|it| (ours.clone(), it));
+            }
+            let Some((ours, courier)) = kept.clone() else { break };
+            under_way.insert(peer, tokio::spawn(reconcile(node.clone(), courier, ours, peer)));
+        }
+    }
+}
+
+/// The retired nodes are dealt to the active ones in turn.
+fn watched_by(cluster: &ClusterFile, me: NodeId) -> Vec<NodeId> {
+    let count = cluster.active_nodes().count();
+    let Some(place) = cluster.active_nodes().position(|it| it.0 == me) else { return Vec::new() };
+    let retired = (0..).zip(&cluster.nodes).filter(|it| it.1.retired.is_some()).map(|it| it.0);
+    let is_ours = |turn: usize| (0..WATCHERS).any(|it| (turn * WATCHERS + it) % count == place);
+    retired.enumerate().filter(|it| is_ours(it.0)).map(|it| it.1).collect()
+}
+
+async fn courier(file: &Arc<ClusterFile>, patience: Duration) -> Option<Arc<Courier>> {
+    // It reads the keys from their files, and this thread must answer while the disk hangs.
+    let file = file.clone();
+    let make = move || Courier::new(&file, Role::Operator, patience);
+    spawn_blocking(make).await.expect("a panic ends the process").ok().map(Arc::new)
+}
+
+/// Returns whether the peer answered.
+async fn reconcile(
+    node: Arc<Node>,
+    courier: Arc<Courier>,
+    ours: Arc<ClusterFile>,
+    peer: NodeId,
+) -> bool {
+    let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
+    if let Some(text) = answer
+        && let Err(error) = node.adopt(text).await
+    {
+        let refused = node.files_refused.fetch_add(1, Relaxed) + 1;
+        if refused <= 16 || refused.is_multiple_of(64) {
+            let peer = &ours.nodes[usize::from(peer)].name;
+            tracing::error!(peer, %error, refused, "cannot take a peer's cluster file");
+        }
+    }
+    true
+}
