@@ -5,6 +5,8 @@ mod copies;
 mod damage;
 mod failures;
 mod folder;
+mod imitation;
+mod keeping;
 mod log;
 mod model;
 mod node;
