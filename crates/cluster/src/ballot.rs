@@ -68,7 +68,7 @@ impl ClusterFile {
         change.map(|change| self.with(change)).transpose()?;
         folder.metadata().map_err(Error::io("find", folder))?;
         let votes = folder.join(VOTES);
-        crate::create_folder(&votes, 0o777).map_err(Error::io("create", &votes))?;
+        crate::create_folder(&votes, 0o700).map_err(Error::io("create", &votes))?;
         let _lock = lock(&votes).map_err(Error::io("lock", &votes))?;
         let path = votes.join(format!("after-{}-{}", self.epoch, self.history_digest()));
         let faulty = |problem: String| Error::Io {

@@ -316,7 +316,7 @@ fn seal(text: &str) -> String {
 
 /// With a checksum, for the files that are kept in a data folder.
 pub(crate) fn write_sealed(path: &Path, text: &str) -> Result<()> {
-    write_atomically(path, &format!("{}\n{text}", seal(text)), 0o644)
+    write_atomically(path, &format!("{}\n{text}", seal(text)), 0o600)
 }
 
 /// `None` if there is no such file.
