@@ -23,8 +23,9 @@ const READ_AHEAD: Slot = 64;
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Digests {
     wallets: u32,
-    /// For each segment, the wrapping sum of its wallets' [`wallet_digest`].
-    segments: Vec<u64>,
+    /// For each segment, the wrapping sum of its wallets' [`wallet_digest`]. It is twice as wide as a
+    /// balance, or flips of high bits in two balances would cancel.
+    segments: Vec<u128>,
     /// See [`posting_digest`].
     pub history: u64,
 }
@@ -37,16 +38,16 @@ fn weight(slot: Slot, wallet: WalletId) -> u64 {
 
 /// It is linear in the balance, so a posting can update it without looking at the balance.
 #[inline(always)]
-fn wallet_digest(slot: Slot, account: Account) -> u64 {
+fn wallet_digest(slot: Slot, account: Account) -> u128 {
     let Account { wallet, terms, opened_at, balance } = account;
     let [a, b, c] = terms.currency.0;
     let currency = u32::from_le_bytes([a, b, c, 0]).into();
     let fields = [terms.opening_balance, terms.overdraft_limit, opened_at.as_nanos(), currency];
-    let add = |sum: u64, (field, n): (i64, u64)| {
-        sum.wrapping_add((field as u64).wrapping_mul(scatter(n) | 1))
+    let add = |sum: u128, (field, n): (i64, u64)| {
+        sum.wrapping_add((field as u128).wrapping_mul((scatter(n) | 1).into()))
     };
-    let row = fields.into_iter().zip(1..).fold(balance as u64, add);
-    row.wrapping_mul(weight(slot, wallet))
+    let row = fields.into_iter().zip(1..).fold(balance as u128, add);
+    row.wrapping_mul(weight(slot, wallet).into())
 }
 
 impl Digests {
@@ -61,10 +62,18 @@ impl Digests {
         }
     }
 
+    /// `balance` only tells whether the posting wraps round, which is a breach and no damage.
     #[inline(always)]
-    pub(super) fn post(&mut self, wallet: WalletId, position: Position, posting: Posting) {
+    pub(super) fn post(
+        &mut self,
+        wallet: WalletId,
+        balance: i64,
+        position: Position,
+        posting: Posting,
+    ) {
         let Posting { slot, change } = posting;
-        self.add(slot, weight(slot, wallet).wrapping_mul(change as u64));
+        let moved = i128::from(balance.wrapping_add(change)) - i128::from(balance);
+        self.add(slot, (moved as u128).wrapping_mul(weight(slot, wallet).into()));
         self.history = self.history.wrapping_add(posting_digest(slot, position, change));
     }
 
@@ -74,7 +83,7 @@ impl Digests {
     }
 
     #[inline(always)]
-    fn add(&mut self, slot: Slot, digest: u64) {
+    fn add(&mut self, slot: Slot, digest: u128) {
         let sum = &mut self.segments[segment_of(slot)];
         *sum = sum.wrapping_add(digest);
     }
@@ -101,7 +110,7 @@ impl Digests {
             book.prefetch(slot.wrapping_add(READ_AHEAD));
             wallet_digest(slot, book.account(slot))
         });
-        if stored.fold(0, u64::wrapping_add) != self.segments.get(segment).copied().unwrap_or(0) {
+        if stored.fold(0, u128::wrapping_add) != self.segments.get(segment).copied().unwrap_or(0) {
             return Err("a wallet in its book is not what its log makes it");
         }
         Ok(())
@@ -136,7 +145,7 @@ impl<B: Book> Ledger<B> {
     /// posted ahead of the log, and the visitors and rides, which follow such postings.
     pub fn digest(&self) -> u64 {
         let State { closed, lease_end, next_serial, prepared, digests, .. } = &self.state;
-        let mut balances = digests.segments.iter().copied().fold(0, u64::wrapping_add);
+        let mut balances = digests.segments.iter().copied().fold(0, u128::wrapping_add) as u64;
         let (mut history, mut open) = (digests.history, prepared.next_number());
         for (number, Prepared { attempt, stamp, body, committed }) in prepared.iter() {
             let (stamp, serial) = (stamp.as_nanos() as u64, attempt.serial);
@@ -158,5 +167,18 @@ impl<B: Book> Ledger<B> {
         let (closed, lease_end) = (closed.as_nanos() as u64, lease_end.as_nanos() as u64);
         let (term, sequence) = (next_serial.term, next_serial.sequence);
         hash_words([balances, history, open, closed, lease_end, term, sequence])
+    }
+}
+
+#[test]
+fn the_same_bit_flipped_in_two_balances_changes_their_sum() {
+    let currency = meridian_model::Currency(*b"EUR");
+    let terms = Terms { currency, opening_balance: 0, overdraft_limit: 0 };
+    let sum = |balance| {
+        let account = |wallet| Account { wallet, terms, opened_at: Timestamp::ZERO, balance };
+        wallet_digest(0, account(7)).wrapping_add(wallet_digest(1, account(8)))
+    };
+    for bit in 0..64 {
+        assert_ne!(sum(5), sum(5 ^ 1 << bit), "bit {bit}");
     }
 }

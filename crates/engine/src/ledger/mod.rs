@@ -263,7 +263,7 @@ impl<B: Book> Ledger<B> {
             if let Some(rule) = rule.or(checks::broken_by_posting(balance, change, account)) {
                 broken.get_or_insert((rule, wallet, slot));
             }
-            digests.post(wallet, position, posting);
+            digests.post(wallet, balance, position, posting);
             book.post(slot, position, change);
         });
         if let Some(legs) = legs {
