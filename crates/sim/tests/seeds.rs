@@ -38,6 +38,7 @@ const RARE_PATHS: [&str; 36] = [
     "store: crashes inside a step",
     "store: starts cut short",
     "store: stopped by a full disk",
+    "store: stopped by a failed write",
     "store: rot found",
     "store: starts on a damaged log",
     "store: copies resumed",
