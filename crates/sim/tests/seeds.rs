@@ -4,7 +4,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// A seed tells another story whenever the engine or the nemesis changes, so no list of seeds can
 /// guard a fix. What can be held on to is that seeds keep coming to the places where faults were.
-const RARE_PATHS: [&str; 36] = [
+const RARE_PATHS: &[&str] = &[
     "aimed: at a candidate",
     "aimed: at a vote",
     "aimed: at a change of members",
@@ -51,7 +51,7 @@ fn seeds_come_to_the_rare_paths_and_keep_every_promise() {
     campaign.seeds = 0..(campaign.threads as u64 * 250).min(4_000);
     let summary = campaign.run();
     assert_eq!(summary.violations, 0, "{summary}");
-    for path in RARE_PATHS {
+    for &path in RARE_PATHS {
         assert!(summary.paths.get(path).is_some_and(|it| it.seeds > 0), "no seed came to {path}");
     }
 }
