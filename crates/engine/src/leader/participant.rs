@@ -13,12 +13,16 @@ use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
-use crate::wire::{AttemptId, LedgerMessage, Prepare, Vote};
+use crate::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
 /// How many more times than another a harmless guest is let off wait-die. That outlasts a drain.
 const HARMLESS_PATIENCE: u8 = 6;
+const POSTED_LATE: &str =
+    "posted a committed transfer late, as it was prepared twice: run `meridian audit --transfers`";
+const LEFT_OUT: &str =
+    "left out a committed transfer that spends a lost one: run `meridian audit --transfers`";
 
 pub struct Guest {
     /// Who waits for our vote.
@@ -73,6 +77,7 @@ fn bid<'a>(prepare: &Prepare, postings: &'a [Posting]) -> Bid<'a> {
         age,
         stamp: prepare.stamp,
         may_ride: prepare.may_ride,
+        is_backed: prepare.is_backed || prepare.is_funded || prepare.is_trial,
         is_watched: !prepare.is_careful,
     }
 }
@@ -110,8 +115,9 @@ impl<B: Book> Leader<'_, B> {
             return self.vote(from, attempt, Vote::Busy);
         }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
-            // It may be a copy of one that we claimed and lost, whose credits have been drawn on since.
-            Ok(ref postings) if prepare.is_careful && self.may_predate_tenure(prepare.stamp) => {
+            // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
+            // been drawn on since. One that names this term was sent after the earlier ones had ended.
+            Ok(ref postings) if prepare.is_careful && prepare.term != self.tenure.term => {
                 self.rule_on_guest(from, &Prepare { may_ride: false, ..prepare.clone() }, postings)
             }
             Ok(ref postings) => self.rule_on_guest(from, prepare, postings),
@@ -120,11 +126,6 @@ impl<B: Book> Leader<'_, B> {
                 self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(why))
             }
         }
-    }
-
-    fn may_predate_tenure(&self, stamp: Timestamp) -> bool {
-        let age = self.lane.now - self.tenure.began_at;
-        self.lane.clock.map_or(true, |own| stamp - timing::STAMP_AHEAD_MAX <= own.latest - age)
     }
 
     /// A refusal is a read at `stamp`. Committing that stamp proves that we still led, and keeps
@@ -155,6 +156,10 @@ impl<B: Book> Leader<'_, B> {
         let stamp = self.tenure.stamp_above_floor(stamp);
         let coordinator = Some(from);
         match self.rule(bid) {
+            Ruling::Claim | Ruling::Ride if prepare.is_trial => {
+                self.vote(from, attempt, Vote::Claimed { since, depth, term: self.tenure.term });
+            }
+            Ruling::Unbacked => self.vote(from, attempt, Vote::Unbacked),
             ruling @ (Ruling::Claim | Ruling::Ride) => {
                 self.tenure.batch.prepare(attempt, watermark, stamp, postings, identity);
                 let prepare = self.tenure.await_prepare(stamp, Then::Prepared(attempt));
@@ -163,7 +168,8 @@ impl<B: Book> Leader<'_, B> {
                 let stage = Stage::Proposed { prepare, result: None };
                 self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
                 if is_careful {
-                    self.vote(from, attempt, Vote::Claimed { since, depth: claimant.depth });
+                    let (depth, term) = (claimant.depth, self.tenure.term);
+                    self.vote(from, attempt, Vote::Claimed { since, depth, term });
                 }
             }
             Ruling::Wait if is_careful || self.tenure.escrow.may_park(bid) => {
@@ -234,7 +240,10 @@ impl<B: Book> Leader<'_, B> {
     }
 
     /// Does nothing to a guest that is not parked.
-    fn unpark_guest(&mut self, attempt: AttemptId) -> Option<(Endpoint, Prepare, Few<Posting>)> {
+    pub(super) fn unpark_guest(
+        &mut self,
+        attempt: AttemptId,
+    ) -> Option<(Endpoint, Prepare, Few<Posting>)> {
         self.tenure.guests.get(&attempt).filter(|it| matches!(it.stage, Stage::Parked(_)))?;
         let Some(Guest { coordinator: Some(from), stage: Stage::Parked(parked), .. }) =
             self.tenure.guests.remove(&attempt)
@@ -286,8 +295,10 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId) {
-        if !self.is_unseen(from, attempt) {
+    pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
+        if self.ledger.state.visitors.recall(attempt) == Memory::Past {
+            return self.recall(from, attempt, trace);
+        } else if !self.is_unseen(from, attempt) {
             return;
         }
         self.unpark_guest(attempt);
@@ -318,6 +329,7 @@ impl<B: Book> Leader<'_, B> {
             &mut Stage::Prepared { prepare, .. } => {
                 let place = guest.place;
                 self.tenure.guests.remove(&attempt);
+                let committed = committed.and_then(|at| self.posting_time(prepare, at));
                 match committed {
                     Some(timestamp) => self.post(prepare, timestamp),
                     None => {
@@ -340,6 +352,22 @@ impl<B: Book> Leader<'_, B> {
             Stage::Parked(_) => drop(self.unpark_guest(attempt)),
             Stage::Fencing => {}
         }
+    }
+
+    /// When to post a guest that its owner has committed `at`. That is `at`, unless a write-off has
+    /// made a group forget what it had said. If we prepared it a second time, it lands at the new stamp.
+    /// If a credit that it spends was lost, its legs here are left out, since they would overdraw.
+    #[inline]
+    fn posting_time(&mut self, prepare: PrepareNumber, at: Timestamp) -> Option<Timestamp> {
+        let earliest = self.ledger.earliest_commit(prepare);
+        let (counter, what) = match earliest {
+            Some(earliest) if earliest <= at => return Some(at),
+            Some(_) => (&mut self.lane.counters.legs_posted_late, POSTED_LATE),
+            None => (&mut self.lane.counters.legs_left_out, LEFT_OUT),
+        };
+        *counter += 1;
+        self.lane.note(self.ledger.group, self.tenure.term, what);
+        earliest
     }
 
     /// A hot group has tens of thousands, and nearly all are too young to ask after. Those that came
