@@ -9,14 +9,14 @@ A payer is a stranger until its first call, so each step of its handshake waited
 So strangers also take turns (`crates/node/src/port/turns.rs`). They wait in lines by address, and only one of each line is in the thread's queue.
 Those whose handshake is unanswered, the plain ones and the [costly](stranger-memory.md) ones have separate lines. Among the first the newest goes first.
 
-We also tried 8,000 to 12,000 connections that all send a TLS greeting at once, on a busy machine. A new payer used to wait 17 to 18 s, and now waits under 0.1 s, from the crowd's address or another.
+We also tried 7,000 to 12,000 connections that all send a TLS greeting at once, on a busy machine. A new payer used to wait 17 to 18 s, and now waits under 0.1 s, from the crowd's address or another.
 
 Two first attempts failed under a flood that did not end. A connection got its handshake without a turn when it was new, and again when it was told to close. Both now wait or go without.
-Then the node accepted the flood as fast as it came, and a payer at the same address never got a turn. So if the crowded address also has callers with tokens, the node accepts no faster than it answers.
+Then the node accepted the flood as fast as it came, and a payer at the same address never got a turn. So if the crowded address is one of the last 256 to have shown a token, the node accepts no faster than it answers.
 
 **What it costs.** Each step of a handshake takes one more round of the thread's scheduler.
 
-**What is left.** A flood of greetings that does not end still delays new connections by seconds, as it did before, if it comes from an address that payers use. If none of them is connected it can keep them out.
+**What is left.** A flood of greetings that does not end still delays new connections, by 0.4 s or by seconds on a busy machine, as it did before, if it comes from an address that payers use. If no token has been shown from there since the node started, it can keep them out.
 There are 32 lines of each kind, chosen by a keyed hash, so a flood from many addresses shares a line with everyone. A handshake takes over a millisecond, most of it for the curve P-384.
 
 **The tests** are `a_strangers_headers_count_as_they_are_decoded`, in `crates/cli/tests/cluster/strangers.rs`, and the one beside the lines.

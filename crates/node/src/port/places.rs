@@ -5,7 +5,7 @@
 //! honest caller, and one from the same address must fill the whole port during its handshake.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 
 use meridian_cluster::Role;
@@ -14,6 +14,8 @@ use meridian_model::limits::RESERVED_SHARE;
 /// A small port keeps room for so many strangers, or a few honest callers who came at the same
 /// moment would displace each other before any had shown its token.
 const HANDSHAKES: usize = 4;
+/// A command connects only for a moment, so its address is remembered beyond that.
+const ADDRESSES_REMEMBERED: usize = 256;
 
 /// Where a connection is from, and its number in the order of arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,12 +43,14 @@ pub struct Places<T> {
     stranger_count: usize,
     /// Indexed by role.
     known: [BTreeMap<Key, T>; Role::ALL.len()],
+    /// The last addresses from which a token was shown, newest first.
+    shown_from: VecDeque<IpAddr>,
 }
 
 impl<T> Places<T> {
     pub fn new(most: usize) -> Self {
-        let (strangers, ranking, known) = Default::default();
-        Self { most, strangers, ranking, stranger_count: 0, known }
+        let (strangers, ranking, known, shown_from) = Default::default();
+        Self { most, strangers, ranking, stranger_count: 0, known, shown_from }
     }
 
     pub fn strangers(&self) -> usize {
@@ -57,10 +61,9 @@ impl<T> Places<T> {
         self.known[role as usize].values()
     }
 
-    /// Whether a connection from that address has shown a token.
+    /// Whether a token has lately been shown from that address.
     pub fn knows(&self, address: IpAddr) -> bool {
-        let from_there = Key(address, 0)..=Key(address, u64::MAX);
-        self.known.iter().any(|known| known.range(from_there.clone()).next().is_some())
+        self.shown_from.contains(&address)
     }
 
     fn known_count(&self) -> usize {
@@ -83,6 +86,9 @@ impl<T> Places<T> {
     /// token that has less than its own share may displace a stronger one.
     pub fn identify(&mut self, key: Key, role: Role, used_at: impl Fn(&T) -> u64) -> Option<T> {
         let newcomer = self.remove_stranger(key)?;
+        self.shown_from.retain(|&address| address != key.0);
+        self.shown_from.truncate(ADDRESSES_REMEMBERED - 1);
+        self.shown_from.push_front(key.0);
         let (reserved, mut displaced) = (self.most / RESERVED_SHARE, None);
         let for_strangers = reserved.max(HANDSHAKES);
         if self.known_count() >= self.most - for_strangers {
@@ -160,6 +166,15 @@ mod tests {
         assert_eq!(connect(Role::Payer, 500), [4, 56, 0]);
         assert_eq!(connect(Role::Auditor, 500), [4, 56, 0]);
         assert_eq!(connect(Role::Operator, 500), [4, 4, 52]);
+    }
+
+    #[test]
+    fn an_address_stays_known_after_its_caller_has_left() {
+        let mut places = Places::new(32);
+        [key(1, 0), key(2, 1)].into_iter().for_each(|key| _ = places.arrive(key, 0));
+        places.identify(key(1, 0), Role::Payer, |_| 0);
+        places.leave(key(1, 0));
+        assert!(places.knows(key(1, 0).address()) && !places.knows(key(2, 1).address()));
     }
 
     #[test]
