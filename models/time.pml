@@ -12,10 +12,15 @@
  *
  * Left out: the masters, which only add a third opinion; who is chosen, here 0 or 2 at will; and
  * a jump too small to be seen. The simulator covers those.
+ *
+ * With OPINIONS it is a second, coarser world, in which answers grow old and machines go wrong in
+ * turn. That one says when an opinion counts as a second machine's.
  */
 
 #define N 3
 #define NOBODY N
+
+#ifndef OPINIONS
 #define TOP 3
 #define FAR 9      /* Where a counter that has jumped puts its interval. */
 #define COLD 15    /* The line of a candidate that has no usable time. */
@@ -198,3 +203,150 @@ active proctype world() {
     }
     od
 }
+
+#else
+/*
+ * An opinion counts as a second machine's only if it is current, narrow, and that machine's own.
+ *
+ * A time is RIGHT, or OFF by a jump, which is always the same so that wrong machines agree. A WIDE
+ * one holds both. Reference 0 keeps the last answer of each of the others, and of the masters, for
+ * any length of time. The other two are put right in one step. One machine is wrong at a time.
+ *
+ * What must hold: no time is OFF but the wrong machine's, and no ceiling is raised to such a time.
+ */
+#define NONE 0
+#define RIGHT 1
+#define OFF 2
+#define WIDE 3
+#define MASTERS 0  /* Their place among the answers. */
+
+byte time[N] = RIGHT;
+byte wrong = NOBODY;
+byte said[N];
+/* In a doubt: the time that was said, who said it, and who has said it again since. */
+byte doubt;
+bool witness[N], again[N];
+/* Whether it has been put right since its last answer, which its next one tells. */
+bool corrected[N];
+/* Whether some clock may still serve the line. The ceilings tell. */
+bool served = true;
+/* Reference 1 has made a cold start, and nobody has its line yet. */
+bool offered;
+byte i;
+
+#define narrow(t) ((t) == RIGHT || (t) == OFF)
+#define count(a) (a[0] + a[1] + a[2])
+#define votes(t) ((said[0] == (t)) + (said[1] == (t)) + (said[2] == (t)))
+
+inline end_doubt() {
+    doubt = NONE;
+    for (i : 0 .. N - 1) { witness[i] = false; again[i] = false };
+    i = 0
+}
+
+inline ask_masters_anew() {
+#ifndef MASTERS_WORD_IS_KEPT
+    said[MASTERS] = NONE
+#else
+    again[MASTERS] = witness[MASTERS]
+#endif
+}
+
+inline take(t) {
+    time[0] = t;
+    if :: wrong == 0 && t == RIGHT -> wrong = NOBODY :: else fi;
+#ifndef ANSWERS_OUTLIVE_OUR_FAULT
+    said[1] = NONE; said[2] = NONE;
+#endif
+    end_doubt()
+}
+
+/* A slow path, or a jump of our counter while the question is out, makes any answer wide. */
+inline hear(p) {
+    if :: said[p] = time[p] :: time[p] != NONE -> said[p] = WIDE fi;
+#ifndef CORRECTION_GOES_UNTOLD
+    witness[p] = witness[p] && !corrected[p];
+#endif
+    corrected[p] = false;
+    again[p] = witness[p] && said[p] == doubt;
+#ifdef WIDE_RAISES_CEILING
+    assert(!(time[0] == OFF && said[p] == WIDE));
+#endif
+    assert(!(time[0] == OFF && said[p] == OFF))
+}
+
+inline jump(r) {
+    wrong = r; time[r] = OFF;
+    /* What it has heard is aged by the same counter. */
+    for (i : 0 .. N - 1) {
+        if
+        :: r == 0 && said[i] == RIGHT -> said[i] = OFF
+        :: r == 0 && said[i] == OFF -> said[i] = NONE
+        :: else
+        fi
+    };
+    i = 0;
+    if :: r == 0 -> end_doubt() :: else fi
+}
+
+inline other(p) {
+    if
+    :: hear(p)
+    :: said[p] = NONE; again[p] = false
+    :: wrong == NOBODY && time[p] == RIGHT -> jump(p)
+    :: wrong == p && !offered -> wrong = NOBODY; time[p] = RIGHT; corrected[p] = true
+    fi
+}
+
+inline open_doubt(t) {
+    votes(t) >= 2 && doubt == NONE && time[0] != t;
+    doubt = t;
+    for (i : 0 .. N - 1) { witness[i] = said[i] == t };
+    i = 0;
+#ifdef OLD_ANSWER_VOTES
+    take(t)
+#else
+    ask_masters_anew()
+#endif
+}
+
+active proctype world() {
+    do
+    :: atomic {
+        if
+        :: other(1) :: other(2)
+        :: !offered -> said[MASTERS] = RIGHT; again[MASTERS] = witness[MASTERS] && doubt == RIGHT
+        :: wrong == NOBODY && time[0] == RIGHT -> jump(0)
+        /* It has been down for long, or lost its time. */
+        :: wrong != 0 && !offered -> said[MASTERS] = NONE; end_doubt(); if :: time[0] = WIDE :: time[0] = NONE fi
+        :: open_doubt(RIGHT) :: open_doubt(OFF)
+        :: doubt != NONE && count(again) >= 2 -> take(doubt)
+        :: end_doubt()
+        /* All stop for longer than any holdover, but for the line of the active one. */
+        :: wrong == NOBODY && !offered ->
+            served = false; time[0] = WIDE; time[2] = WIDE;
+            said[0] = NONE; said[1] = NONE; said[2] = NONE; end_doubt()
+        /* A wide standby follows reference 1. If nobody is served, its line is the right one. */
+#ifdef WIDE_SAMPLE_MEANS_UNSERVED
+        :: time[0] == WIDE && narrow(time[1]) && served && said[2] == WIDE -> take(time[1])
+#endif
+        :: time[0] == WIDE && narrow(time[1]) && !served ->
+            served = true; wrong = NOBODY; time[1] = RIGHT; time[2] = RIGHT;
+            said[0] = NONE; said[1] = NONE; said[2] = NONE; take(RIGHT)
+        :: time[2] == WIDE && time[0] == RIGHT -> served = true; time[2] = RIGHT
+        /* A cold start. The time that it began at rests on no counter, so a backer can check the line. */
+        :: wrong == NOBODY ->
+            offered = true; time[0] = NONE; time[1] = RIGHT; time[2] = NONE;
+            said[0] = NONE; said[1] = NONE; said[2] = NONE; end_doubt()
+#ifdef COPY_IS_UNCHECKED
+        :: offered ->
+#else
+        :: offered && time[1] == RIGHT ->
+#endif
+            offered = false; served = true; time[2] = time[1]; take(time[1])
+        fi;
+        assert((time[0] != OFF || wrong == 0) && (time[1] != OFF || wrong == 1) && (time[2] != OFF || wrong == 2))
+    }
+    od
+}
+#endif
