@@ -28,6 +28,8 @@ pub struct Moment {
 #[derive(Debug, Default)]
 pub struct Master {
     key: Option<Key>,
+    /// What a reference names in place of its source.
+    reference_id: Option<[u8; 4]>,
     faults: Faults,
     answered: u64,
     dropped: Dropped,
@@ -47,6 +49,12 @@ struct Faults {
 impl Master {
     pub fn new(key: Option<Key>) -> Self {
         Self { key, ..Self::default() }
+    }
+
+    /// A reference takes a new name with each new time, so that two like answers with one name show
+    /// that it was not put right in between.
+    pub(crate) fn rename(&mut self, reference_id: [u8; 4]) {
+        self.reference_id = Some(reference_id);
     }
 
     /// Takes on a master's fault, or heals. Faults of the oscillator are the driver's to apply.
@@ -127,11 +135,12 @@ impl Master {
             let time = interval.earliest + interval.error_bound() + shift;
             WireTime::can_hold(time).then(|| WireTime::from(time))
         };
+        let source = if holdover { ntp::REFERENCE_HOLDOVER } else { *b"GPS\0" };
         Some(Packet {
             leap: 0,
             stratum: if holdover { 2 } else { 1 },
             root_dispersion: WireSpan::covering(bound)?,
-            reference_id: if holdover { ntp::REFERENCE_HOLDOVER } else { *b"GPS\0" },
+            reference_id: self.reference_id.unwrap_or(source),
             reference: (estimate.interval.earliest + shift).into(),
             receive: middle(arrival)?,
             transmit: middle(departure)?,

@@ -62,7 +62,7 @@ impl Safeguard {
         ("checksums", Self::Store(StoreSafeguard::Checksums)),
     ];
     /// Those that only the references' world can miss.
-    pub const OF_REFERENCES: [(&str, Self); 8] = [
+    pub const OF_REFERENCES: [(&str, Self); 9] = [
         ("reference-vote", Self::ReferenceVote),
         ("drift-margin", Self::DriftMargin),
         ("pledge", Self::Reference(reference::Safeguard::Pledge)),
@@ -71,6 +71,7 @@ impl Safeguard {
         ("reference-joining", Self::Reference(reference::Safeguard::Joining)),
         ("cold-wait", Self::Reference(reference::Safeguard::ColdWait)),
         ("ceiling", Self::Reference(reference::Safeguard::Ceiling)),
+        ("second-asking", Self::Reference(reference::Safeguard::SecondAsking)),
     ];
 }
 

@@ -27,6 +27,7 @@
 
 mod diagnostics;
 mod source;
+mod together;
 
 use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
 use rand::rngs::SmallRng;
@@ -342,7 +343,9 @@ impl Client {
         let expected = self.estimate.map(|estimate| estimate.project(now));
         let since = now - self.options.window();
         let answering = self.sources.iter().filter(|it| it.has_told_time_since(since)).count();
-        match (self.rule)(&heard[..count], self.options.liars) {
+        let is_master = self.options.role == Role::Master;
+        let at_one_moment = is_master.then(|| self.agreement_at_one_moment(now)).flatten();
+        match at_one_moment.unwrap_or_else(|| (self.rule)(&heard[..count], self.options.liars)) {
             // Enough have answered, so what they said was dropped because it may be from before a step.
             Agreement::TooFew if answering > self.options.liars => self.estimate = None,
             // The last agreement was sound, and stays so as it ages.
@@ -353,7 +356,7 @@ impl Client {
                 let keeps_last = match self.options.role {
                     Role::Observer => false,
                     Role::Node => self.is_only_slower(agreed),
-                    Role::Master => is_worse,
+                    Role::Master => is_worse || at_one_moment.is_none(),
                 };
                 if !keeps_last {
                     self.adopt(agreed);

@@ -6,6 +6,7 @@
 //! and the window keeps the best of each end apart.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
@@ -35,6 +36,8 @@ pub(super) struct Source {
     last_nonce: Option<u64>,
     /// Oldest first, each with when its request left. They all overlap.
     samples: VecDeque<(Monotonic, Estimate)>,
+    /// The reference id in its last answer, and how many samples in a row have had it.
+    named: ([u8; 4], usize),
     /// Whether what it says missed the clock's line when that was last looked at.
     pub has_left_line: bool,
     pub last_answer: Option<(Monotonic, Claim)>,
@@ -53,6 +56,7 @@ impl Source {
             open: VecDeque::new(),
             last_nonce: None,
             samples: VecDeque::new(),
+            named: Default::default(),
             has_left_line: false,
             last_answer: None,
             contradicted_itself_at: None,
@@ -98,6 +102,8 @@ impl Source {
             self.samples.pop_front();
         }
         self.samples.push_back((sent, Estimate { at: received, interval, drift }));
+        let before = if self.named.0 == packet.reference_id { self.named.1 } else { 0 };
+        self.named = (packet.reference_id, keep.min(before + 1));
         let holdover = packet.reference_id == ntp::REFERENCE_HOLDOVER;
         self.last_answer = Some((received, if holdover { Claim::Holdover } else { Claim::Locked }));
         self.round_trip = Some((received - sent) - (left - arrived));
@@ -135,6 +141,13 @@ impl Source {
             earliest: a.earliest.max(b.earliest),
             latest: a.latest.min(b.latest),
         })
+    }
+
+    /// The moments that it answered both before and after, alike, narrowly and under one name.
+    pub fn steady(&self) -> Option<Range<Monotonic>> {
+        let named = self.samples.iter().skip(self.samples.len().saturating_sub(self.named.1));
+        let narrow = || named.clone().filter(|(_, it)| it.read(it.at).is_ok());
+        Some(narrow().next()?.1.at..narrow().map(|&(asked, _)| asked).max()?)
     }
 
     pub fn has_told_time_since(&self, since: Monotonic) -> bool {

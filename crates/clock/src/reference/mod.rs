@@ -12,9 +12,9 @@
 //!   knows how true time moved, and narrows its interval. No clock is asked who is active.
 //!
 //! So a takeover moves nothing. The new line is a guess, the interval states the doubt, and the
-//! doubt shrinks as true time comes to the guess. `knowing` checks each reference's clock against
-//! the others and the masters, and `pledging` chooses whom to back and makes cold starts.
-//! `models/time.pml` is the model.
+//! doubt shrinks as true time comes to the guess. `knowing` narrows the intervals, `opinions`
+//! checks each reference's clock against the others and the masters, `pledging` chooses whom to
+//! back, and `founding` makes cold starts. `models/time.pml` is the model.
 //!
 //! The driver's duties:
 //! 1. Call [`Reference::tick`] every [`TICK`], by a timer that does not depend on the counter.
@@ -22,7 +22,9 @@
 //! 3. Pass each datagram to [`Reference::receive`], and send back what that returns.
 //! 4. Write what [`Reference::unsaved`] gives, in order, and report each to [`Reference::saved`].
 
+mod founding;
 mod knowing;
+mod opinions;
 mod peer;
 mod pledging;
 mod wire;
@@ -34,7 +36,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::ntp::Key;
 use crate::{Client, ClientOptions, Drift, Estimate, Master, Moment};
+use founding::Offer;
+use opinions::{Doubt, is_narrow};
 use peer::{FRESH_TICKS, Peer};
+use pledging::PATIENCE_TICKS;
 pub use wire::{Message, Status};
 
 /// How many references a cluster has.
@@ -64,6 +69,8 @@ pub enum Safeguard {
     ColdWait,
     /// A cold start is above all that was said.
     Ceiling,
+    /// A reference yields only to what the others say again, when it asks after the doubt arose.
+    SecondAsking,
 }
 
 #[derive(Clone, Debug)]
@@ -88,7 +95,19 @@ pub struct State {
     /// that is still running behind a partition, and the two would make two pairs.
     has_joined: bool,
     known: Option<Estimate>,
+    /// Whether that was copied from a founder, and nobody has borne it out yet.
+    is_copy: bool,
+    /// How often a known time was dropped as wrong. It takes no other until the disk has this number.
+    corrections: u32,
     pledge: Option<Pledge>,
+}
+
+/// What is on the disk. Nothing beyond it is said.
+#[derive(Clone, Copy, Debug)]
+struct Durable {
+    ceiling: Timestamp,
+    pledge_id: Option<u64>,
+    corrections: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,6 +125,11 @@ impl State {
     /// What is left of it in another boot or on another host, where the counter means nothing.
     pub fn in_new_boot(self) -> Self {
         Self { ceiling: self.ceiling, era: self.era, ..Self::default() }
+    }
+
+    fn durable(&self) -> Durable {
+        let pledge_id = self.pledge.map(|pledge| pledge.id);
+        Durable { ceiling: self.ceiling, pledge_id, corrections: self.corrections }
     }
 
     /// True time when the counter read zero, as nearly as it is known.
@@ -127,8 +151,7 @@ pub struct Reference {
     key: Option<Key>,
     rng: SmallRng,
     state: State,
-    /// The ceiling and the pledge's id that are on the disk. Nothing beyond them is said.
-    durable: (Timestamp, Option<u64>),
+    durable: Durable,
     has_unsaved: bool,
     peers: [Peer; COUNT],
     /// Peers from this place on are yet to be asked in this tick.
@@ -137,13 +160,26 @@ pub struct Reference {
     server: Master,
     system_time: Timestamp,
     may_create: bool,
+    ticks: u64,
+    /// What the counter read at the last tick.
+    last_tick: Option<Monotonic>,
+    doubt: Option<Doubt>,
+    /// The tick in which it last dropped its time or took another's.
+    yielded_in: u64,
     outvoted: u32,
+    /// Ticks since another reference's narrow opinion last agreed with its own.
+    since_borne_out: u32,
+    turn: u32,
+    /// For how many ticks its pledge to itself has waited for the disk, and may do so.
+    unsaved_ticks: u32,
+    disk_patience: u32,
     /// Ticks since it last narrowed its interval as the active reference.
     since_steering: u32,
     /// Ticks since the reference that it is pledged to was last seen to be active.
     idle_ticks: u32,
     /// By place: the id of the other pledge in a pair that waits for a cold start, and its ticks.
     waits: [Option<(u64, u32)>; COUNT],
+    offer: Option<Offer>,
     removed: Option<Safeguard>,
 }
 
@@ -154,12 +190,14 @@ impl Reference {
         // Copies of one virtual machine share a boot id, so that alone is no proof.
         let rebooted = saved.known.is_some_and(|known| now < known.at);
         let state = if rebooted { saved.in_new_boot() } else { saved };
+        let (mut server, mut rng) = (Master::new(key.clone()), SmallRng::seed_from_u64(seed));
+        server.rename(rng.random());
         Self {
             place,
-            server: Master::new(key.clone()),
+            server,
             key,
-            rng: SmallRng::seed_from_u64(seed),
-            durable: (state.ceiling, state.pledge.map(|pledge| pledge.id)),
+            rng,
+            durable: state.durable(),
             state,
             has_unsaved: false,
             peers: Default::default(),
@@ -167,10 +205,19 @@ impl Reference {
             masters: masters.map(|masters| Client::new(masters, now)),
             system_time: Timestamp::ZERO,
             may_create: false,
+            ticks: 0,
+            last_tick: None,
+            doubt: None,
+            yielded_in: 0,
             outvoted: 0,
+            since_borne_out: u32::MAX,
+            turn: 0,
+            unsaved_ticks: 0,
+            disk_patience: PATIENCE_TICKS,
             since_steering: u32::MAX,
             idle_ticks: 0,
             waits: [None; COUNT],
+            offer: None,
             removed: None,
         }
     }
@@ -195,7 +242,12 @@ impl Reference {
         self.system_time = system_time;
         self.next_peer = 0;
         self.since_steering = self.since_steering.saturating_add(1);
+        self.since_borne_out = self.since_borne_out.saturating_add(1);
         self.review(now);
+        // After the review, so that this tick's questions count as later than a doubt that it raised.
+        self.ticks += 1;
+        self.count_offer(now);
+        self.check_fitness(now);
         self.choose(now);
         self.count_waits(now);
     }
@@ -205,7 +257,7 @@ impl Reference {
         if let Some(peer) = self.others().into_iter().find(|&peer| peer >= self.next_peer) {
             self.next_peer = peer + 1;
             let nonce = self.rng.random();
-            self.peers[peer].ask(nonce, now);
+            self.peers[peer].ask(nonce, now, self.ticks);
             let question = Message::Question { nonce }.encode(self.key.as_ref());
             return Some((Destination::Reference(peer), question));
         }
@@ -238,9 +290,8 @@ impl Reference {
             }
             Message::Answer { nonce, status } => {
                 let peer = self.peers.get_mut(usize::from(status.place))?;
-                let before = peer.fresh(now);
                 let heard = peer.take(nonce, status, received)?;
-                self.hear(heard, before, now);
+                self.hear(heard, now);
                 None
             }
         }
@@ -248,8 +299,10 @@ impl Reference {
 
     /// What the masters are told.
     pub fn served(&self, now: Monotonic) -> Option<Estimate> {
-        let known = Estimate { drift: Drift::UNDER_REFERENCES, ..self.state.known? };
-        (known.project(now).latest <= self.durable.0).then_some(known)
+        let known =
+            self.state.known.filter(|it| !self.state.is_copy && is_narrow(it.project(now)))?;
+        let known = Estimate { drift: Drift::UNDER_REFERENCES, ..known };
+        (known.project(now).latest <= self.durable.ceiling).then_some(known)
     }
 
     pub fn status(&self, received: Monotonic, now: Monotonic) -> Status {
@@ -263,6 +316,10 @@ impl Reference {
             cold: pledge.is_some_and(|pledge| pledge.to == self.place && pledge.origin.is_none()),
             waited: pledge.and_then(|pledge| self.waits[pledge.to]),
             outvoted: self.outvoted,
+            can_draw_line: self.can_draw_line(now),
+            under_way: self.is_under_way(),
+            turn: self.turn,
+            offers: self.offer.map(|offer| offer.first),
             era: self.state.era,
             ceiling: self.state.ceiling,
             system_time: self.system_time,
@@ -283,7 +340,7 @@ impl Reference {
     }
 
     pub fn saved(&mut self, state: &State) {
-        self.durable = (state.ceiling, state.pledge.map(|pledge| pledge.id));
+        self.durable = state.durable();
     }
 
     fn is_active(&self) -> bool {
@@ -292,7 +349,7 @@ impl Reference {
 
     /// A restart continues the pledge that is on the disk, so no other may have been told of.
     fn saved_pledge(&self) -> Option<Pledge> {
-        self.state.pledge.filter(|pledge| Some(pledge.id) == self.durable.1)
+        self.state.pledge.filter(|pledge| Some(pledge.id) == self.durable.pledge_id)
     }
 
     fn others(&self) -> [usize; 2] {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use meridian_time::{Interval, Monotonic, Span};
 
+use super::knowing::DOUBT_MAX;
 use super::{Status, TICK, estimate};
 use crate::Estimate;
 
@@ -15,6 +16,8 @@ const FRESH: Span = Span::from_nanos(TICK.as_nanos() * FRESH_TICKS as i64);
 pub(super) struct Heard {
     pub status: Status,
     pub asked: Monotonic,
+    /// The tick in which the question left.
+    pub tick: u64,
     pub received: Monotonic,
     /// What it says of true time, on our counter.
     pub sample: Option<Estimate>,
@@ -24,32 +27,45 @@ pub(super) struct Heard {
 
 #[derive(Debug, Default)]
 pub(super) struct Peer {
-    /// Oldest first: each one's nonce, and when it left.
-    open: VecDeque<(u64, Monotonic)>,
+    /// Oldest first: each one's nonce, and when it left, by the counter and in ticks.
+    open: VecDeque<(u64, Monotonic, u64)>,
     last: Option<Heard>,
+    /// How many answers in a row took too long for the two to keep time together.
+    slow_in_a_row: u32,
 }
 
 impl Peer {
-    pub fn ask(&mut self, nonce: u64, now: Monotonic) {
+    pub fn ask(&mut self, nonce: u64, now: Monotonic, tick: u64) {
         if self.open.len() == FRESH_TICKS as usize {
             self.open.pop_front();
         }
-        self.open.push_back((nonce, now));
+        self.open.push_back((nonce, now, tick));
     }
 
     /// Takes an answer, unless a later question has been answered already.
     pub fn take(&mut self, nonce: u64, status: Status, received: Monotonic) -> Option<Heard> {
         let place = self.open.iter().position(|open| open.0 == nonce)?;
-        let (_, asked) = self.open.drain(..=place).next_back()?;
+        let (_, asked, tick) = self.open.drain(..=place).next_back()?;
         let sample = status.time.and_then(|time| {
             let latest = estimate(asked, time).project(received).latest;
-            // Either failure means that a counter broke during the exchange.
-            let sound = asked < received && time.earliest <= latest;
+            // Any failure means that a counter broke during the exchange, or that we slept through it.
+            let sound = asked < received && received - asked <= FRESH && time.earliest <= latest;
             sound.then(|| estimate(received, Interval { latest, ..time }))
         });
+        let is_slow = received - asked > DOUBT_MAX;
+        self.slow_in_a_row = if is_slow { self.slow_in_a_row.saturating_add(1) } else { 0 };
         let in_a_row = self.fresh(received).map_or(1, |last| last.in_a_row.saturating_add(1));
-        self.last = Some(Heard { status, asked, received, sample, in_a_row });
+        self.last = Some(Heard { status, asked, tick, received, sample, in_a_row });
         self.last
+    }
+
+    pub fn is_near(&self) -> bool {
+        self.slow_in_a_row < FRESH_TICKS
+    }
+
+    /// Its place in the queue of candidates, when it was last heard.
+    pub fn turn(&self) -> u32 {
+        self.last.map_or(0, |last| last.status.turn)
     }
 
     pub fn fresh(&self, now: Monotonic) -> Option<Heard> {

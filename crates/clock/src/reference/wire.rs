@@ -36,6 +36,14 @@ pub struct Status {
     pub waited: Option<(u64, u32)>,
     /// How often it was outvoted, since it started.
     pub outvoted: u32,
+    /// Whether it has a time to lead from, which another reference has lately borne out.
+    pub can_draw_line: bool,
+    /// Whether the cold start that it waits for has been backed for a while.
+    pub under_way: bool,
+    /// Its place in the queue of candidates. The lowest is tried first.
+    pub turn: u32,
+    /// The time at which its new line began, while its backers may still copy that line.
+    pub offers: Option<Timestamp>,
     pub era: u32,
     pub ceiling: Timestamp,
     pub system_time: Timestamp,
