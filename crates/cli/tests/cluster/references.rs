@@ -107,6 +107,9 @@ fn after_a_power_cut_time_resumes_by_itself_above_all_that_was_said() {
             serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
         saved["boot"] = "an earlier one".into();
         saved["state"]["ceiling"] = (saved["state"]["ceiling"].as_i64().unwrap() + DAY).into();
+        let oscillator = serde_json::from_value(saved["oscillator"].clone()).unwrap();
+        let state = serde_json::from_value(saved["state"].clone()).unwrap();
+        saved["checksum"] = meridian_timekeeper::state_checksum(oscillator, &state).into();
         std::fs::write(path, saved.to_string()).unwrap();
     }
     cluster.fleet.up().unwrap();

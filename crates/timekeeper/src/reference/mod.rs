@@ -23,7 +23,7 @@ use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
 use crate::{ClockOptions, FaultTarget, os};
 use file::StateFile;
-pub use file::allow_creation;
+pub use file::{allow_creation, checksum};
 
 /// A flood of datagrams must not keep questions from leaving.
 const DATAGRAMS_PER_TURN: usize = 64;
@@ -77,7 +77,7 @@ impl Reference {
         let ReferenceOptions { key, state_file, addresses, place, masters, .. } = options;
         let address = socket.local_address()?;
         let file = StateFile::new(state_file)?;
-        let (saved, mut oscillator) = file.load();
+        let (saved, mut oscillator) = file.load()?;
         oscillator.heal(raw_counter());
         let sources = masters.iter().flat_map(|it| &it.sources).map(|it| it.address.clone());
         let names: Vec<_> = addresses.into_iter().chain(sources).collect();
@@ -163,7 +163,9 @@ fn serve(shared: &Mutex<Running>, mut socket: StampedSocket, disk: &Worker, bell
         }
         let mut news = None;
         if Instant::now() >= next_tick {
-            next_tick = Instant::now() + TICK.to_duration();
+            // Late wake-ups must not stretch a cold start, and missed ticks are not made up.
+            let tick = TICK.to_duration();
+            next_tick = (next_tick + tick).max(Instant::now() + tick / 2);
             let now = running.counter();
             running.logic.tick(now, system_time());
             news = Some(running.logic.status(now, now));
