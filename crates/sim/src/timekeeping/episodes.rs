@@ -136,7 +136,7 @@ impl Run {
     }
 
     /// A second fault of a clock goes to the machine that is wrong already.
-    fn break_clock(&mut self, victim: usize, jump: Option<Span>) -> usize {
+    pub(super) fn break_clock(&mut self, victim: usize, jump: Option<Span>) -> usize {
         let wrong = match self.wrong {
             Some(wrong) => Wrong { jump: None, ..wrong },
             None => Wrong { machine: victim, jump },

@@ -12,6 +12,7 @@ use meridian_clock::{
 };
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
+use super::SYSTEM_CLOCK_ERROR_MAX;
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::{Queue, START};
 use crate::{Options, Safeguard};
@@ -64,9 +65,15 @@ pub struct Machine {
     pub system_clock_error: Span,
     pub disk: State,
     pub disk_delay: Span,
+    pub disk_is_dead: bool,
     pub paused_until: Timestamp,
-    /// Added to all that it sends.
+    /// What befalls the reference alone, as if it had a host of its own.
+    pub reference_oscillator: Oscillator,
+    pub reference_paused_until: Timestamp,
+    pub master_is_silent: bool,
+    /// Added to all that it sends, and to what it sends to each machine.
     pub lag: Span,
+    pub lag_to: [Span; MACHINES + 1],
     /// The machines that hear nothing from it, as bits.
     pub cut_from: u8,
     write_ends: Timestamp,
@@ -119,6 +126,11 @@ impl Hosts {
         self.machines[machine].oscillator.read(self.raw())
     }
 
+    fn references_counter(&self, machine: usize) -> Monotonic {
+        let gained = self.machines[machine].reference_oscillator.read(self.raw()) - self.raw();
+        self.counter(machine) + gained
+    }
+
     fn reference_on(&mut self, machine: usize) -> Option<&mut Reference> {
         self.machines[machine].running.as_mut()?.reference.as_mut()
     }
@@ -138,7 +150,8 @@ impl Hosts {
     pub fn reboot(&mut self, machine: usize) {
         self.crash(machine);
         self.wander(machine);
-        let (counter, error) = (self.counter(machine), self.dice.scaled(millis(1), secs(1_000)));
+        let (counter, error) =
+            (self.counter(machine), self.dice.scaled(millis(1), SYSTEM_CLOCK_ERROR_MAX));
         let machine = &mut self.machines[machine];
         machine.oscillator.jump(Monotonic::ZERO + self.dice.up_to(secs(200)) - counter);
         machine.system_clock_error = self.dice.either_way(error);
@@ -182,11 +195,15 @@ impl Hosts {
         let (masters, seed) = (Some(self.client(MASTERS, LIARS, POLL)), self.dice.seed());
         let options = reference::Options { place, key: None, masters, seed };
         let saved = self.machines[machine].disk.clone();
-        let mut reference = Reference::new(options, saved, self.counter(machine));
+        let mut reference = Reference::new(options, saved, self.references_counter(machine));
         if let Some(Safeguard::Reference(safeguard)) = self.options.without {
             reference.remove_safeguard(safeguard);
         }
         Some(reference)
+    }
+
+    pub fn is_up(&self, machine: usize) -> bool {
+        self.machines[machine].running.is_some()
     }
 
     /// The machine's other processes run on.
@@ -227,19 +244,22 @@ impl Hosts {
             machine.oscillator.heal(raw);
             machine.oscillator.set_drift(raw, machine.healthy_drift_ppb);
             (machine.cut_from, machine.lag, machine.disk_delay) = (0, Span::ZERO, millis(2));
+            machine.reference_oscillator.heal(raw);
+            (machine.disk_is_dead, machine.master_is_silent) = (false, false);
+            machine.lag_to = Default::default();
             self.start(index);
             self.inject(index, Fault::Heal);
         }
     }
 
     pub fn longest_round_trip(&self) -> Span {
-        let lags = self.machines.iter().map(|machine| machine.lag);
+        let lags = self.machines.iter().flat_map(|it| it.lag_to.map(|lag| lag + it.lag));
         (self.lan_delay * 2 + lags.max().unwrap_or_default()) * 2
     }
 
     pub fn statuses(&self) -> [Option<Status>; REFERENCES] {
         std::array::from_fn(|machine| {
-            let now = self.counter(machine);
+            let now = self.references_counter(machine);
             Some(self.machines[machine].running.as_ref()?.reference.as_ref()?.status(now, now))
         })
     }
@@ -270,8 +290,11 @@ impl Hosts {
         let mut readings = Vec::with_capacity(3 * MACHINES);
         for (index, machine) in self.machines.iter().enumerate() {
             let (Some(running), now) = (&machine.running, self.counter(index)) else { continue };
+            let its_now = self.references_counter(index);
+            let served = running.reference.as_ref().and_then(|it| it.served(its_now));
+            readings
+                .extend(served.and_then(|it| Some((("reference", index), it.read(its_now).ok()?))));
             let estimates = [
-                ("reference", running.reference.as_ref().and_then(|it| it.served(now))),
                 ("master", running.master.as_ref().and_then(|it| it.0.estimate())),
                 ("node", running.node.as_ref().and_then(Client::estimate)),
             ];
@@ -286,7 +309,10 @@ impl Hosts {
     pub fn run_until(&mut self, until: Timestamp) {
         while let Some((at, (machine, event))) = self.queue.pop(until) {
             self.now = at;
-            match self.machines[machine].paused_until {
+            let host = &self.machines[machine];
+            let is_references = matches!(event, Event::Datagram { to: Port::Reference, .. });
+            let also = if is_references { host.reference_paused_until } else { at };
+            match host.paused_until.max(also) {
                 wakes if wakes > at => self.queue.push(wakes, (machine, event)),
                 _ => self.handle(machine, event),
             }
@@ -295,7 +321,7 @@ impl Hosts {
     }
 
     fn handle(&mut self, index: usize, event: Event) {
-        let now = self.counter(index);
+        let (now, references_now) = (self.counter(index), self.references_counter(index));
         let machine = &mut self.machines[index];
         let Some(running) = &mut machine.running else { return };
         let mut out = Vec::new();
@@ -303,19 +329,26 @@ impl Hosts {
             Event::Tick { life } | Event::Written { life, .. } if life != machine.life => return,
             Event::Tick { life } => {
                 self.queue.push(self.now + TICK, (index, Event::Tick { life }));
-                running.tick(now, self.now + machine.system_clock_error, &mut out);
+                if machine.reference_paused_until <= self.now {
+                    let system_time = self.now + machine.system_clock_error;
+                    running.tick_reference(references_now, system_time, &mut out);
+                }
+                running.tick_clocks(now, &mut out);
             }
             Event::Written { state, .. } => {
                 running.reference.as_mut().expect("it wrote").saved(&state);
                 machine.disk = *state;
             }
+            Event::Datagram { to: Port::Master, .. } if machine.master_is_silent => return,
             Event::Datagram { from: (from, port), to, bytes } => {
+                let now = if to == Port::Reference { references_now } else { now };
                 let place = if from == SPARE { self.copy_of.unwrap_or(SPARE) } else { from };
                 let answer = running.receive((place, port), to, &bytes, now);
                 out.extend(answer.map(|answer| (to, (from, port), answer)));
             }
         }
-        let writer = running.reference.as_mut().filter(|_| machine.write_ends <= self.now);
+        let can_write = machine.write_ends <= self.now && !machine.disk_is_dead;
+        let writer = running.reference.as_mut().filter(|_| can_write);
         if let Some(state) = writer.and_then(Reference::unsaved) {
             machine.write_ends = self.now + self.dice.up_to(machine.disk_delay) + Span::NANOSECOND;
             // A write may be on the disk well before the process hears so.
@@ -335,7 +368,11 @@ impl Hosts {
             machine = SPARE;
         }
         if !is_cut(machine) && !self.dice.percent(self.lost_percent) {
-            let at = self.now + sender.lag + self.lan_delay + self.dice.up_to(self.lan_delay);
+            let at = self.now
+                + sender.lag
+                + sender.lag_to[machine]
+                + self.lan_delay
+                + self.dice.up_to(self.lan_delay);
             self.queue.push(at, (machine, Event::Datagram { from, to, bytes }));
         }
     }
@@ -345,7 +382,7 @@ impl Hosts {
 type Outgoing = (Port, (usize, Port), Vec<u8>);
 
 impl Processes {
-    fn tick(&mut self, now: Monotonic, system_time: Timestamp, out: &mut Vec<Outgoing>) {
+    fn tick_reference(&mut self, now: Monotonic, system_time: Timestamp, out: &mut Vec<Outgoing>) {
         if let Some(reference) = &mut self.reference {
             reference.tick(now, system_time);
             while let Some((to, bytes)) = reference.poll_transmit(now) {
@@ -356,6 +393,9 @@ impl Processes {
                 out.push((Port::Reference, to, bytes));
             }
         }
+    }
+
+    fn tick_clocks(&mut self, now: Monotonic, out: &mut Vec<Outgoing>) {
         let clocks = [
             (self.master.as_mut().map(|it| &mut it.0), Port::MastersClock, Port::Reference),
             (self.node.as_mut(), Port::Node, Port::Master),

@@ -4,10 +4,14 @@
 //! see it. What can be checked is what the ledger needs: that there is one time line which every
 //! right clock's intervals hold. That is so if no interval is ever wholly below an earlier one.
 //!
-//! `hosts` has the processes and the network, and `episodes` draws the faults.
+//! `hosts` has the processes and the network, and `episodes` draws the faults. `storms` draws them
+//! densely, on one host after another.
 
 mod episodes;
 mod hosts;
+#[cfg(test)]
+mod stories;
+mod storms;
 
 use std::collections::BTreeMap;
 
@@ -29,6 +33,10 @@ const REST: Span = millis(2_500);
 const REFUSAL_MAX: Span = secs(1);
 /// The largest step that the promises let pass unseen, however wide the references are.
 const UNSEEN_MAX: Span = millis(40);
+/// The most that a host's system clock is off, and so the furthest that it can put a new line.
+const SYSTEM_CLOCK_ERROR_MAX: Span = secs(1_000);
+/// What a cold start may add: the ceiling's lead, the wait, and the reach of an offer.
+const COLD_START_GAIN_MAX: Span = secs(35);
 
 /// The one machine whose clock may be wrong in an episode.
 #[derive(Clone, Copy)]
@@ -47,6 +55,8 @@ struct Run {
     wrong: Option<Wrong>,
     /// The largest step that the promises let pass unseen in this episode.
     unseen: Span,
+    /// The same for the machines that were wrong earlier in it.
+    unseen_before: Span,
     /// The only machine at fault, if there is just one. Nodes elsewhere must go on serving.
     only_victim: Option<usize>,
     refused: Span,
@@ -54,28 +64,35 @@ struct Run {
 }
 
 pub fn run_timekeeping(seed: u64, options: Options) -> Verdict {
-    let mut dice = Dice::new(seed ^ 0x7469_6d65);
-    let mut run = Run {
-        hosts: Hosts::new(Dice::new(dice.seed()), options),
-        dice,
-        coverage: BTreeMap::new(),
-        proved: (Timestamp::ZERO, ("", 0)),
-        wrong: None,
-        unseen: Span::ZERO,
-        only_victim: None,
-        refused: Span::ZERO,
-        narrated: [None; REFERENCES],
-    };
+    let mut run = Run::new(seed, options);
     let violation = run.play().err();
     Verdict { violation, coverage: run.coverage, digest: 0 }
 }
 
 impl Run {
+    fn new(seed: u64, options: Options) -> Self {
+        let mut dice = Dice::new(seed ^ 0x7469_6d65);
+        Self {
+            hosts: Hosts::new(Dice::new(dice.seed()), options),
+            dice,
+            coverage: BTreeMap::new(),
+            proved: (Timestamp::ZERO, ("", 0)),
+            wrong: None,
+            unseen: Span::ZERO,
+            unseen_before: Span::ZERO,
+            only_victim: None,
+            refused: Span::ZERO,
+            narrated: [None; REFERENCES],
+        }
+    }
+
     fn play(&mut self) -> Result<(), Violation> {
         self.recover()?;
-        for _ in 0..3 {
+        for episode in
+            [Self::episode, Self::episode, Self::episode, Self::storm, Self::useless_host]
+        {
             let (era, active) = (self.hosts.era(), self.hosts.active());
-            self.episode()?;
+            episode(self)?;
             self.recover()?;
             if self.hosts.era() > era {
                 self.count("time: cold starts");
@@ -108,7 +125,7 @@ impl Run {
                 return Err(Violation { check: Check::Progress, what });
             }
         }
-        (self.wrong, self.unseen) = (None, Span::ZERO);
+        (self.wrong, self.unseen, self.unseen_before) = (None, Span::ZERO, Span::ZERO);
         (self.only_victim, self.refused) = (None, Span::ZERO);
         Ok(())
     }
@@ -141,6 +158,7 @@ impl Run {
             self.allow_for_unseen_steps();
             self.narrate_changes();
             self.check_one_line()?;
+            self.check_ceilings()?;
             self.check_service()?;
         }
         Ok(())
@@ -169,7 +187,8 @@ impl Run {
         self.proved =
             readings.iter().map(|&(who, it)| (it.earliest, who)).fold(self.proved, Ord::max);
         let (proved, prover) = self.proved;
-        match readings.iter().find(|(_, it)| it.latest + self.unseen < proved) {
+        match readings.iter().find(|(_, it)| it.latest + self.unseen + self.unseen_before < proved)
+        {
             None => Ok(()),
             Some((who, it)) => Err(Violation {
                 check: Check::Clock,
@@ -180,6 +199,19 @@ impl Run {
                 ),
             }),
         }
+    }
+
+    /// Time that has leapt ahead is in order, but can never come back.
+    fn check_ceilings(&self) -> Result<(), Violation> {
+        let gained = COLD_START_GAIN_MAX * self.hosts.era().into();
+        let limit = self.hosts.now + SYSTEM_CLOCK_ERROR_MAX + gained;
+        let Some(it) = self.hosts.statuses().into_iter().flatten().find(|it| it.ceiling > limit)
+        else {
+            return Ok(());
+        };
+        let ahead = it.ceiling - self.hosts.now;
+        let what = format!("at {}, ceiling {} is {ahead} ahead", self.hosts.elapsed(), it.place);
+        Err(Violation { check: Check::Clock, what })
     }
 
     fn check_service(&mut self) -> Result<(), Violation> {
