@@ -201,8 +201,12 @@ pub struct Health {
     pub sickness: Option<Sickness>,
     window_ends: Monotonic,
     ticks: Ticks,
-    /// A bit for each window, with the newest lowest.
+    /// A bit for each window in which it was flat out, with the newest lowest.
+    flat_out: u32,
+    /// The same for those in which late answers were to be expected: also while it caught up.
     excused: u32,
+    /// The same for the windows in which its peers were late too.
+    shared: u32,
     /// The lanes that it exchanges heartbeats with.
     fellows: Vec<Endpoint>,
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
@@ -319,7 +323,8 @@ impl Lane {
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);
-        health.excused = health.excused << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
+        health.excused = health.excused << 1 | health.flat_out & 1;
         health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
         let running = (100 * ticks.count - ticks.withheld).max(1);
         health.turns.rotate_right(1);
@@ -343,6 +348,11 @@ impl Lane {
         let mut stalls = Stalls::default();
         let links = self.links.all_trips().filter(|it| it.0.node != me && is_direct(it.0));
         links.for_each(|(peer, trips)| stalls.add(peer.node, trips));
+        // Otherwise whoever was last to recover from a common overload would fall sick seconds
+        // later, when its peers have forgotten their stalls and it has not.
+        let is_shared = median(&|it| it.told.answers.into()) >= PEERS_LATE;
+        health.shared = health.shared << 1 | u32::from(is_shared);
+        let excused = excused | health.shared;
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
         let told =
@@ -384,7 +394,8 @@ impl Lane {
         let of_writes =
             compare(Symptom::Writes, writes, |it| it.writes).filter(|_| is_store_stalled);
         let of_answers = if_late(Symptom::Answers, &health.unexcused, |it| it.answers);
-        let was_flat_out = health.excused.trailing_zeros() as usize <= LATE_WINDOWS;
+        // Catching up is no excuse for the rest, since a starved lane never does catch up.
+        let was_flat_out = health.flat_out.trailing_zeros() as usize <= LATE_WINDOWS;
         let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
             .filter(|it| !was_flat_out && health.is_starved(it.by, self.load.node));
         let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
@@ -401,7 +412,9 @@ impl Lane {
         // that doubles with a shorter period.
         let is_full = was_flat_out || health.vitals.load > health.load_when_late / 2;
         let lacks_room = health.sickness.filter(|_| health.is_sick_by_load() && is_full);
-        let found = of_writes.or(of_answers).or(of_turns).or(of_load).or(lacks_room);
+        // A starved lane shows both. The worse must count, since it decides whether a lead goes abroad.
+        let of_delay = of_answers.into_iter().chain(of_turns).max_by_key(|it| it.by);
+        let found = of_writes.or(of_delay).or(of_load).or(lacks_room);
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }

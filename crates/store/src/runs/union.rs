@@ -13,6 +13,7 @@ use super::filter::{self, Filter};
 use super::run::IDENTITIES;
 use super::sieve::Share;
 use crate::cache::Patience;
+use crate::failure::Outcome;
 
 pub struct Union {
     /// It has the identities of so many decisions of the book: those in its oldest runs.
@@ -31,14 +32,15 @@ impl RunArchive {
         for run in &self.runs {
             inputs.push((run.scan(IDENTITIES)?, run.source()));
         }
-        let offset = filter::write(&mut file, decisions, &mut inputs)?;
+        let offset = filter::write(&mut file, decisions, self.history(), &mut inputs)?;
         let (file, sieves) = (file.finish_unsynced()?, &self.folder.sieves);
-        let filter = Filter::locate(&file, offset, decisions)?;
+        let filter = Filter::locate(&file, offset, decisions, self.history())?;
         let share = sieves.enrol(self.group, filter, true);
         let union = Arc::new(Union { decisions, filter, share, file });
         publish(union.clone());
         let replaced = self.runs.iter().map(|run| &*run.share);
         let replaced = replaced.chain(self.union.iter().map(|old| &*old.share));
-        sieves.pass_on(replaced, &union.share, filter, union.file.source(Patience::ReadAhead))
+        let written = union.file.source(Patience::ReadAhead);
+        sieves.pass_on(replaced, &union.share, filter, written).writing(&union.file.path)
     }
 }
