@@ -12,7 +12,7 @@ Two opinions against a reference now raise only a doubt. It yields if the same m
 Both then held that opinion at the moment of the doubt, and two machines are not wrong at once. The same goes for taking a time from the two.
 
 A master counts references together only if each gave like answers before and after one moment. The simulator got past that with three faults: one reference was wrong, was put right
-and paused, and was wrong again when it woke. So a reference takes a new NTP reference id with each new time, and answers count as alike only under one id.
+and paused, and was wrong again when it woke. So a reference takes a new NTP reference id with each new time, and a master uses only the answers under its latest id.
 
 ## What it costs
 A wrong reference is right again after 60 to 100 ms, where it took 20 to 40. A master needs two answers from each of two references within 400 ms for a new agreement,

@@ -137,17 +137,22 @@ impl Source {
 
     /// The best lower end and the best upper end in the window, aged to `now`.
     pub fn interval(&self, now: Monotonic) -> Option<Interval> {
-        self.samples.iter().map(|(_, sample)| sample.project(now)).reduce(|a, b| Interval {
-            earliest: a.earliest.max(b.earliest),
-            latest: a.latest.min(b.latest),
-        })
+        best_ends(self.samples.iter(), now)
+    }
+
+    /// The same of the samples under its present name. It has taken the earlier ones back.
+    pub fn named_interval(&self, now: Monotonic) -> Option<Interval> {
+        best_ends(self.named_samples(), now)
     }
 
     /// The moments that it answered both before and after, alike, narrowly and under one name.
     pub fn steady(&self) -> Option<Range<Monotonic>> {
-        let named = self.samples.iter().skip(self.samples.len().saturating_sub(self.named.1));
-        let narrow = || named.clone().filter(|(_, it)| it.read(it.at).is_ok());
+        let narrow = || self.named_samples().filter(|(_, it)| it.read(it.at).is_ok());
         Some(narrow().next()?.1.at..narrow().map(|&(asked, _)| asked).max()?)
+    }
+
+    fn named_samples(&self) -> impl Iterator<Item = &(Monotonic, Estimate)> {
+        self.samples.iter().skip(self.samples.len().saturating_sub(self.named.1))
     }
 
     pub fn has_told_time_since(&self, since: Monotonic) -> bool {
@@ -166,6 +171,16 @@ impl Source {
         self.contradicted_itself_at = None;
         self.wrong_key_at = None;
     }
+}
+
+fn best_ends<'a>(
+    samples: impl Iterator<Item = &'a (Monotonic, Estimate)>,
+    now: Monotonic,
+) -> Option<Interval> {
+    samples.map(|(_, sample)| sample.project(now)).reduce(|a, b| Interval {
+        earliest: a.earliest.max(b.earliest),
+        latest: a.latest.min(b.latest),
+    })
 }
 
 #[test]

@@ -20,7 +20,8 @@ impl Client {
         };
         let moments = self.sources.iter().filter_map(|it| Some(it.steady()?.start));
         let moment = moments.max_by_key(|&moment| (steady_at(moment).count(), moment))?;
-        let heard: Vec<Interval> = steady_at(moment).filter_map(|it| it.interval(now)).collect();
+        let heard: Vec<Interval> =
+            steady_at(moment).filter_map(|it| it.named_interval(now)).collect();
         (heard.len() > self.options.liars).then(|| (self.rule)(&heard, self.options.liars))
     }
 }
