@@ -229,6 +229,13 @@ impl<B: Book> Ledger<B> {
         self.state.prepared.get(number).expect("the Prepare is committed and open")
     }
 
+    /// The lowest timestamp at which an open Prepare may be posted, if its credits have committed.
+    #[inline]
+    pub fn earliest_commit(&self, number: PrepareNumber) -> Option<Timestamp> {
+        let Standing::Covered(earliest) = self.state.rides.standing(number) else { return None };
+        Some(earliest.max(self.prepared(number).stamp))
+    }
+
     /// Posts an attempt that is known to be committed, although the log does not say so yet.
     pub fn post(&mut self, number: PrepareNumber, timestamp: Timestamp) {
         let posted = self.try_post(number, timestamp);
@@ -256,7 +263,7 @@ impl<B: Book> Ledger<B> {
             if let Some(rule) = rule.or(checks::broken_by_posting(balance, change, account)) {
                 broken.get_or_insert((rule, wallet, slot));
             }
-            digests.post(wallet, position, posting);
+            digests.post(wallet, balance, position, posting);
             book.post(slot, position, change);
         });
         if let Some(legs) = legs {

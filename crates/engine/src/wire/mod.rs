@@ -3,6 +3,7 @@
 //! Frames may be lost, repeated or late. Messages about the ledger state facts or are safe to act
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
+mod fitting;
 mod packed;
 mod replication;
 
@@ -228,6 +229,8 @@ pub enum LedgerMessage {
     /// From an owner's successor: "did you prepare this? If not, make sure that you never do."
     Fence {
         attempt: AttemptId,
+        /// What to look for if the attempt has been forgotten.
+        trace: Trace,
     },
     Vote {
         serial: Serial,
@@ -307,10 +310,26 @@ pub struct Prepare {
     /// Its credits are not sent until [`Vote::Claimed`] comes.
     pub is_careful: bool,
     pub may_ride: bool,
+    /// If it is careful, the newest term that the participant's group is known to have begun.
+    pub term: u64,
     /// Whether nobody is likely to be waiting for what it has claimed elsewhere.
     pub is_harmless: bool,
+    /// Whether the transfer's debits in all other groups have passed a trial.
+    pub is_backed: bool,
+    /// It must not be prepared. [`Vote::Claimed`] then says only that it could have been.
+    pub is_trial: bool,
     /// The participant's legs only.
     pub legs: Few<Leg>,
+}
+
+/// What an attempt has left in a participant's history, if it committed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Trace {
+    pub identity: Identity,
+    /// One of the participant's legs.
+    pub leg: Leg,
+    /// The owner's stamp, which no commit of it is below.
+    pub stamp: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -319,6 +338,9 @@ pub enum Vote {
     Prepared(Timestamp),
     /// Durable: the attempt will never get our vote.
     Fenced,
+    /// The owner's watermark had passed the attempt. Its transfer is posted here at this timestamp or
+    /// prepared at this stamp, or it is neither. See `leader::recall`.
+    Recalled(Option<Timestamp>),
     /// The rest bind no one, so only the leader that opened the attempt may act on them.
     Busy,
     /// The Prepare has been proposed. The transfer now has this age, which it may have inherited from a drain.
@@ -326,9 +348,13 @@ pub enum Vote {
         since: Timestamp,
         /// As in [`Prepare::depth`].
         depth: u32,
+        /// The voter's, for [`Prepare::term`].
+        term: u64,
     },
     /// An older transfer needs the wallet first. Unlike overload, that is over in a round or two.
     Contended,
+    /// It has a large credit here, so it must first pass a trial.
+    Unbacked,
     Declined {
         wallet: WalletId,
         at: Timestamp,
@@ -357,35 +383,5 @@ impl Message {
                 | Self::Ping
                 | Self::Alive
         )
-    }
-
-    /// Whether every group that it names exists.
-    #[inline]
-    pub fn fits(&self, groups: u32) -> bool {
-        let other = match self {
-            Self::Ledger { message, .. } => match message {
-                LedgerMessage::Prepare(Prepare { attempt, .. })
-                | LedgerMessage::Fence { attempt }
-                | LedgerMessage::Resolve { attempt, .. } => attempt.owner,
-                LedgerMessage::Vote { participant, .. }
-                | LedgerMessage::Inquire { participant, .. } => *participant,
-                LedgerMessage::WhoLeads | LedgerMessage::Ask { .. } => 0,
-            },
-            _ => 0,
-        };
-        match *self {
-            Self::Leading { group, .. }
-            | Self::NotLeading { group, .. }
-            | Self::Answer { group, .. }
-            | Self::Ledger { group, .. }
-            | Self::Digests { group, .. }
-            | Self::Replica { group, .. } => group.max(other) < groups,
-            Self::Alive
-            | Self::Ping
-            | Self::Hello { .. }
-            | Self::Welcome { .. }
-            | Self::Witness { .. }
-            | Self::Witnessed { .. } => true,
-        }
     }
 }
