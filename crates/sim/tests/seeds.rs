@@ -51,7 +51,7 @@ fn seeds_come_to_the_rare_paths_and_keep_every_promise() {
     campaign.seeds = 0..(campaign.threads as u64 * 250).min(4_000);
     let summary = campaign.run();
     assert_eq!(summary.violations, 0, "{summary}");
-    for path in RARE_PATHS {
+    for &path in RARE_PATHS {
         assert!(summary.paths.get(path).is_some_and(|it| it.seeds > 0), "no seed came to {path}");
     }
 }
