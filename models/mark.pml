@@ -1,6 +1,6 @@
 /*
- * The mark, by which a restart proves that its disk is not old. Such a start keeps its incarnation, so
- * to `rejoin.pml` it is a pause. This model shows that it is one: the disk has everything that was
+ * The mark, by which a restart proves that its disk is not old. Such a start keeps its incarnation, and
+ * `rejoin.pml` takes it to have forgotten nothing. This model shows that: the disk has everything that was
  * ever promised in that incarnation, the replica had caught up in it, and no other process is in it.
  *
  * A log is the set of its frames, and each frame is written once. The folder can be copied and put
@@ -8,8 +8,11 @@
  * or be restored from a snapshot of its disk and memory, which costs its counter the time in between.
  * A second process can run beside the first, on a copy of the folder.
  *
- * Left out: a process that is inside a snapshot goes on as after a pause, and is not a start. Here it
- * is killed at the restore. And a restore that sets the counter forward: `COUNTER_IS_SET` shows why.
+ * A process that is inside the snapshot is killed at the restore, or goes on. It then promises nothing until
+ * it has looked at the time, since it drops frames from its future. `KEEPS_ITS_ERA` is the rule by which that
+ * look only renewed the mark, and `KEEPS_ITS_INCARNATION` voids the mark and lets the replica go on.
+ *
+ * Left out: a restore that sets the counter forward. `COUNTER_IS_SET` shows why.
  */
 
 #ifndef FRAMES
@@ -30,7 +33,8 @@ typedef Mark { byte era, frame; bool is_touched, has_lost_time }
 
 Folder folder[2], backup, frozen_folder;
 Mark mark, mark_copy, frozen_mark;
-bool has_snapshot;
+bool has_snapshot, was_whole;
+byte frozen_era;  /* Of the process in the snapshot, if there is one. */
 
 bool is_up[2], has_mark[2], is_whole[2], is_new[2];
 byte era[2], start[2], unreported[2];
@@ -94,8 +98,20 @@ end:
             :: else
             fi;
             frames++ }
+#ifdef SNAPSHOTS
+    /* A running process finds that its counter has lost time. */
+    :: d_step { is_up[p] && mark.has_lost_time && starts < STARTS ->
+            starts++; mark.has_lost_time = false;
+#ifndef KEEPS_ITS_ERA
+            era[p] = starts; mark.era = starts;
+#ifndef KEEPS_ITS_INCARNATION
+            is_whole[p] = false; is_new[p] = true; start[p] = starts;
+#endif
+#endif
+            assert(!is_whole[p] || (promised[folder[p].incarnation] & ~folder[p].log) == 0) }
+#endif
     /* A frame is synced. It holds the replica's state, and its new incarnation if it needs one. */
-    :: d_step { is_up[p] && !unreported[p] && frames < FRAMES ->
+    :: d_step { is_up[p] && !mark.has_lost_time && !unreported[p] && frames < FRAMES ->
             unreported[p] = 1 << frames; frames++;
             folder[p].log = folder[p].log | unreported[p];
             if
@@ -117,7 +133,7 @@ end:
 #else
             mark.frame = (has_mark[p] -> unreported[p] : mark.frame); unreported[p] = 0 }
 #endif
-    :: d_step { is_up[p] && !is_new[p] && !is_whole[p] -> is_whole[p] = true; caught_up[folder[p].incarnation] = true }
+    :: d_step { is_up[p] && !mark.has_lost_time && !is_new[p] && !is_whole[p] -> is_whole[p] = true; caught_up[folder[p].incarnation] = true }
 
     :: d_step { is_up[p] -> kill(p) }
     :: d_step { copy_folder(backup, folder[p]) }
@@ -126,6 +142,13 @@ end:
     :: d_step { !is_up[p] && folder[p].state_frame ->
             folder[p].log = folder[p].log & folder[p].state_frame - 1; folder[p].state_frame = 0 }
     od
+}
+
+inline restore() {
+    kill(0); kill(1); copy_folder(folder[0], frozen_folder); copy_mark(mark, frozen_mark);
+#ifndef COUNTER_IS_SET
+    mark.has_lost_time = true
+#endif
 }
 
 active proctype machine() {
@@ -137,13 +160,12 @@ end:
     :: d_step { !is_up[0] && !is_up[1] -> copy_mark(mark, mark_copy); mark.is_touched = true }
 #endif
 #ifdef SNAPSHOTS
-    :: d_step { !has_snapshot -> has_snapshot = true; copy_folder(frozen_folder, folder[0]); copy_mark(frozen_mark, mark) }
-    :: d_step { has_snapshot ->
-            kill(0); kill(1); copy_folder(folder[0], frozen_folder); copy_mark(mark, frozen_mark);
-#ifndef COUNTER_IS_SET
-            mark.has_lost_time = true
-#endif
-        }
+    :: d_step { !has_snapshot ->
+            has_snapshot = true; copy_folder(frozen_folder, folder[0]); copy_mark(frozen_mark, mark);
+            frozen_era = (is_new[0] -> 0 : era[0]); was_whole = is_whole[0] }
+    :: d_step { has_snapshot -> restore() }
+    :: d_step { frozen_era ->
+            restore(); is_up[0] = true; has_mark[0] = true; era[0] = frozen_era; is_whole[0] = was_whole }
 #endif
     od
 }

@@ -16,7 +16,8 @@
  *
  * Left out: pre-votes, checkpoints, the follower's early commit, cluster files that
  * differ, the entry that adds a learner, and forgetting a removed replica's incarnation. An erased
- * replica is one that never speaks again.
+ * replica is one that never speaks again. Only nodes that were written off together start proved, so none
+ * backs another for having been down at another time.
  *
  * `search.pml` has the search for a group that goes on moving, and `stand_in.pml` has long runs of changes,
  * on more nodes than fit here.
@@ -60,6 +61,9 @@
 #endif
 #ifndef RETURNS
 #define RETURNS 0  /* 1: those come back blank once they have been written off. */
+#endif
+#ifndef PROOFS
+#define PROOFS 0   /* 1: those come back at any time with their disks, and with marks that prove them. */
 #endif
 #ifndef WORDS
 #define WORDS 0    /* Write-offs, each given to one replica. */
@@ -118,6 +122,10 @@ typedef Replica {
     byte asked;          /* Who has answered in that word's round. */
     bool outranked;
 #endif
+#if PROOFS
+    bool proved;         /* It recovers in its old incarnation. */
+    byte claimed_in;     /* Its term when it last answered a write-off's poll. */
+#endif
     byte bar;            /* It supports no log of lower rank. */
     byte salvaged        /* The voters that a write-off left it. */
 }
@@ -159,7 +167,13 @@ hidden byte i, j, k, ok;
     (on[r].term == 1 || on[r].terms[on[r].length] == on[r].term))
 #define holds(r, n) (on[r].length >= (n) && on[r].terms[n] == safe_terms[n])
 #define is_cut_off(nodes) ((CUT_OFF & (nodes)) && (!CALM_UNTIL || rewinds))
-#define linked(r, p) !is_cut_off(flag(r) | flag(p))
+/* A survivor that has taken over says nothing to those that it has left out. */
+#if PROOFS && !defined(ANSWERS_THE_WRITTEN_OFF)
+#define shuns(r, p) (on[r].salvaged && (applied(r) & ~on[r].salvaged & flag(p)))
+#else
+#define shuns(r, p) false
+#endif
+#define linked(r, p) (!is_cut_off(flag(r) | flag(p)) && !shuns(r, p) && !shuns(p, r))
 #define is_exposed(r) ((VICTIMS & flag(r)) && safe_length >= CALM_UNTIL)
 #define may_fail(r) (is_exposed(r) && ((flag(r) & replaced) || 2 * count((bad | gone | flag(r)) & ~replaced) < N))
 
@@ -191,6 +205,9 @@ inline cut_log(who, keep) {
 /* Takes the lowest free incarnation above `floor`. Without one it stays down. */
 inline start(who, floor) {
     step_down(who); forget_reports(who); on[who].bar = 0; on[who].salvaged = 0; end_view(who);
+#if PROOFS
+    on[who].proved = false;
+#endif
 #if WORDS && !defined(WORD_OUTLIVES_VIEW)
     /* Its next answer shows another life, so a word that still needs one is as good as void. */
     for (i : 0 .. NODES - 1) {
@@ -402,9 +419,21 @@ end:
     :: d_step { on[r].role != absent && linked(r, p) && on[p].role != absent &&
                 (must_ask(r, p) || is_behind(r) && ((applied(r) | on[r].newest | WANTED) & flag(p))) ->
             meet(r, p);
+#if PROOFS && !defined(STARTS_LEAVE_VIEWS)
+            /* To hear of a start ends p's view, and its life, and so any word that still needs its answer. */
+            for (i : 0 .. NODES - 1) {
+                if
+                :: on[r].proved && on[r].role == recovering && (i == p || must_ask(i, p)) -> forget_word(i)
+                :: else
+                fi
+            }
+#endif
 #if WORDS
             if
             :: ok && on[r].word && on[p].role != leader ->
+#if PROOFS
+                on[p].claimed_in = on[p].term;
+#endif
                 on[r].asked = on[r].asked | flag(p) & ~on[r].word;
                 on[r].outranked = on[r].outranked || !on[p].blank && outranks(p, r);
                 /* Its poll claims the group, and a worse copy gives way. */
@@ -450,6 +479,18 @@ end:
                 :: else
                 fi;
                 weigh_reports(r, 0);
+#if PROOFS
+                /* Of three voters, one that has rejoined makes a majority with the proved one. */
+                if
+                :: !ok && on[r].proved && (on[r].newest & flag(r)) && most(flag(r) | flag(p), on[r].newest) &&
+#ifndef ANY_VOTER_BACKS
+                   !is_behind(p) &&
+#endif
+                   on[p].terms[on[p].length] >= (on[p].claimed_in -> on[p].claimed_in + 1 : 0) ->
+                    ok = true; k = rank(p)
+                :: else
+                fi;
+#endif
                 if
                 :: ok -> j = k; rejoin(r, 0, j)
                 :: else
@@ -538,15 +579,26 @@ end:
     :: d_step { losses < LOSSES && on[r].role != absent && !written_off && safe_length >= CALM_UNTIL ->
             losses++; gone = gone | flag(r); step_down(r); forget_word(r); on[r].role = absent }
 #endif
+#if PROOFS
+    :: d_step { (gone & flag(r)) && written_off && on[r].role == absent ->
+#ifdef PROOF_IS_ENOUGH
+            on[r].role = follower }
+#else
+            on[r].role = recovering; on[r].proved = true }
+#endif
+#endif
 #if RETURNS
     :: d_step { (gone & flag(r)) && written_off ->
             gone = gone & ~flag(r); rewind(r, 0, 0); on[r].blank = true }
 #endif
 #if WORDS
+    /* A word that is refused gives nothing up, and with `PROOFS` the lost bring it all back. To keep
+       the books simple, there they have no commit or term that the survivor lacks. */
+#define gives_up_nothing(r) (holds(r, safe_length) && on[r].term >= max(on[0].term, max(on[1].term, on[2].term)))
     /* The operator tells the truth. What only the nodes that are gone had, commits and terms, is given up. */
     :: d_step { words < WORDS && !on[r].blank &&
                 (on[r].role == recovering || on[r].role == follower && FOLLOWERS_ARE_TOLD) &&
-                losses == LOSSES && (gone || wipes) ->
+                losses == LOSSES && (gone || wipes) && (!PROOFS || !written_off && gives_up_nothing(r)) ->
             words++; forget_word(r); k = gone;
             for (i : 0 .. NODES - 1) { k = (on[i].blank -> k | 1 << i : k) }
             on[r].word = k;
@@ -579,6 +631,9 @@ end:
             :: is_behind(r) ->
                 on[r].newest = (on[r].newest -> on[r].newest : applied(r));
                 weigh_reports(r, on[r].word);
+#ifndef ONLY_VOTERS_SET_THE_BAR
+                for (i : 0 .. NODES - 1) { k = ((on[r].word & 1 << i) -> k : max(k + 1, on[r].reports[i]) - 1) }
+#endif
                 if
                 :: ok -> surviving_term(); j = (written_off -> j : 0); rejoin(r, j, k)
                 :: else
@@ -588,6 +643,10 @@ end:
             if
             :: !is_behind(r) && !on[r].outranked && !most(~on[r].word, applied(r)) ->
                 on[r].salvaged = applied(r) & ~on[r].word | flag(r);
+                surviving_term(); hear(r, j); step_down(r)
+            /* Most voters are left, but a copy that has no vote is the best. It joins them, and none is left out. */
+            :: !is_behind(r) && !on[r].outranked && most(~on[r].word, applied(r)) && !(applied(r) & flag(r)) ->
+                on[r].salvaged = applied(r) | flag(r);
                 surviving_term(); hear(r, j); step_down(r)
             :: else
             fi;
