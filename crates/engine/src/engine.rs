@@ -3,7 +3,7 @@
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -32,6 +32,7 @@ pub struct Engine<D: Disk> {
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
+    is_new_era: bool,
 }
 
 impl<D: Disk> Engine<D> {
@@ -66,6 +67,7 @@ impl<D: Disk> Engine<D> {
             next_batch: vec![],
             sweep_at: Monotonic::ZERO,
             busy: false,
+            is_new_era: false,
         }
     }
 
@@ -94,6 +96,13 @@ impl<D: Disk> Engine<D> {
         effects: &mut Vec<Effect>,
     ) -> Span {
         self.lane.begin_turn(reading);
+        if std::mem::take(&mut self.is_new_era) {
+            self.lane.counters.eras_begun += 1;
+            self.groups.each(|group| {
+                group.begin_era(&mut self.lane);
+                true
+            });
+        }
         self.take_all(inputs);
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
@@ -144,6 +153,24 @@ impl<D: Disk> Engine<D> {
     /// Before the first turn. `counter` is what the counter reads now.
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.lane.past.recall(saved, counter);
+    }
+
+    /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
+    /// snapshot, so every replica recovers as after a start from an old disk.
+    #[inline]
+    pub fn enter_era(&mut self, era: u32) {
+        self.is_new_era |= std::mem::replace(&mut self.lane.config.era, era) != era;
+    }
+
+    /// Before the first turn, if the era goes on: a span that holds each time that the node had no process,
+    /// since [`Self::awaits_backers`] was last false in all its lanes.
+    pub fn recall_absence(&mut self, absence: Option<Interval>) {
+        self.lane.absence = absence;
+    }
+
+    /// Whether some replica has proved its disk, and is yet to learn that it was not written off.
+    pub fn awaits_backers(&self) -> bool {
+        self.groups.iter().any(|group| group.replica.awaits_backers())
     }
 
     /// As of the last turn.
@@ -250,6 +277,7 @@ impl<D: Disk> Engine<D> {
         };
         lane.health.hear(from.node, header.vitals, lane.now);
         lane.hear_time(from, &header);
+        lane.reckoning.frame_left_after = header.time.earliest;
         let fresh = lane.links.receive(from, &header, lane.now);
         let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);
         while !rest.0.is_empty() {
@@ -275,7 +303,14 @@ impl<D: Disk> Engine<D> {
                 lane.counters.frames_fenced += 1;
                 lane.links.greet(from, lane.now);
             }
+            Message::Reckoning(time) => lane.reckoning.frame_left_after = time,
+            Message::Replica { .. } | Message::Welcome { .. }
+                if lane.is_frame_from_the_future() =>
+            {
+                lane.counters.frames_from_the_future += 1;
+            }
             Message::Hello { challenge, is_urgent } => {
+                lane.date_frame(from);
                 lane.send(
                     from,
                     Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
@@ -313,7 +348,10 @@ impl<D: Disk> Engine<D> {
     fn deliver(&mut self, from: Endpoint, message: &mut Message) {
         let lane = &mut self.lane;
         match *message {
-            Message::Hello { .. } | Message::Welcome { .. } | Message::Replica { .. } => {
+            Message::Hello { .. }
+            | Message::Welcome { .. }
+            | Message::Replica { .. }
+            | Message::Reckoning(_) => {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.

@@ -102,6 +102,12 @@ pub const COPY_PATIENCE_MAX: Span = ms(600_000);
 pub const REPAIR_OVERDUE: Span = ms(5_000);
 /// A group must have had no leader for this long before its survivors say that they lack a majority.
 pub const LEADERLESS: Span = ms(5_000);
+/// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
+/// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
+pub const LOST_TIME_MAX: Span = ms(100);
+/// The nodes that a write-off names have had no process for this long, all at once. The command waits
+/// so long, and two replicas that were down together for less know that it did not name them both.
+pub const WRITE_OFF_NOTICE: Span = ms(5_000);
 /// A write-off is refused if its round of polls takes longer.
 pub const WRITE_OFF: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.

@@ -19,7 +19,7 @@ pub enum Safeguard {
     Store(StoreSafeguard),
     /// A mark proves nothing of a log that ends before it.
     MarkLog,
-    /// Nor on a machine that has lost time.
+    /// Nor on a machine that has lost time, whose running node must recover too.
     MarkTime,
     LiarFilter,
     /// A clock refuses for a while after its sources step.
@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 18] = [
+    pub const ALL: [(&str, Self); 20] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -51,6 +51,8 @@ impl Safeguard {
         ("agreed-moves", Self::Engine(meridian_engine::Safeguard::AgreedMoves)),
         ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
+        ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
+        ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [

@@ -4,7 +4,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// A seed tells another story whenever the engine or the nemesis changes, so no list of seeds can
 /// guard a fix. What can be held on to is that seeds keep coming to the places where faults were.
-const RARE_PATHS: [&str; 36] = [
+const RARE_PATHS: [&str; 39] = [
     "aimed: at a candidate",
     "aimed: at a vote",
     "aimed: at a change of members",
@@ -29,6 +29,9 @@ const RARE_PATHS: [&str; 36] = [
     "late words",
     "starts_proved",
     "machines restored from a snapshot",
+    "running machines put back",
+    "eras_begun",
+    "fault: most voters killed and written off",
     "store: merges",
     "store: unions of filters",
     "store: log files prepared or given up",
@@ -72,7 +75,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // These guard against faults too rare for so few seeds. `membership` has their stories.
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
-    let rare = [&rare[..], &["few-stand-ins", "ask-spares"]].concat();
+    let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers", "future-frames"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();

@@ -3,16 +3,17 @@
 //! The node keeps a *mark* in its machine's memory, which outlives the process and not a reboot. It
 //! advances the mark after each sync, before any lane hears of that sync. So a log that reaches the mark
 //! has every vote and acknowledgement that was ever sent. `models/mark.pml` has the argument.
+//!
+//! A virtual machine that is restored from a snapshot has an old mark beside its old disk, and perhaps a
+//! running node too. But its counter has lost the time in between. So an *era* lasts only while the counter
+//! and the time run on alike. Any break ends it, either way: a step of the time sources can hide a restore
+//! from the machine itself, and then it is the others that must wait for every voter.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::LOST_TIME_MAX;
 use meridian_time::{Interval, Monotonic, Span};
 
 use crate::LogPosition;
-
-/// A virtual machine that is restored from a snapshot has an old mark beside its old disk, but its
-/// counter has lost all the time since the snapshot. Any start, and so any promise by one, takes longer
-/// than this. Drift uses it up too, in eight minutes at the worst.
-const LOST_TIME_MAX: Span = Span::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
@@ -21,6 +22,8 @@ pub struct Mark {
     pub log: LogPosition,
     /// Any recent one.
     pub moment: Option<Moment>,
+    /// For [`Engine::recall_absence`](meridian_engine::Engine::recall_absence).
+    pub absence: Option<Interval>,
 }
 
 /// The machine's counter and the time, read together.
@@ -34,14 +37,31 @@ impl Mark {
     /// A release on another machine waits this out, so no mark may prove a start for longer.
     pub const LIFE: Span = Span::from_secs(500);
 
-    /// Whether the mark is within its life, and the counter has run on with true time since it was made.
-    pub fn has_kept_time(&self, now: Moment) -> bool {
-        self.moment.is_some_and(|then| {
+    pub fn new(era: u32, log: LogPosition) -> Self {
+        Self { era, log, moment: None, absence: None }
+    }
+
+    /// The mark for a start, unless it has expired. It is then judged like a running node's, by the next moment.
+    pub fn taken_over(self, counter: Monotonic) -> Option<Self> {
+        let then = self.moment.filter(|then| counter - then.counter <= Self::LIFE)?;
+        let earliest = self.absence.unwrap_or(then.time).earliest;
+        // If the counter has lost more than this, the next moment ends the era.
+        let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
+        Some(Self { absence: Some(Interval { earliest, latest }), ..self })
+    }
+
+    /// Takes a new moment. If the counter has not run on with the time since the last, the mark goes
+    /// on in `new_era`, and so proves nothing that came before. Returns whether it does.
+    pub fn observe(&mut self, now: Moment, new_era: impl FnOnce() -> u32) -> bool {
+        let is_broken = self.moment.replace(now).is_some_and(|then| {
             let counted = now.counter - then.counter;
-            counted <= Self::LIFE
-                && now.time.latest - then.time.earliest - counted <= LOST_TIME_MAX
-                && counted - (now.time.earliest - then.time.latest) <= LOST_TIME_MAX
-        })
+            now.time.latest - then.time.earliest - counted > LOST_TIME_MAX
+                || counted - (now.time.earliest - then.time.latest) > LOST_TIME_MAX
+        });
+        if is_broken {
+            (self.era, self.absence) = (new_era(), None);
+        }
+        is_broken
     }
 }
 
@@ -60,8 +80,8 @@ mod tests {
                 time: Interval { earliest: time, latest: time },
             }
         };
-        let mark = Mark { era: 1, log: LogPosition::default(), moment: Some(after(Span::ZERO)) };
-        assert!(mark.has_kept_time(after(Span::from_secs(8 * 60))));
-        assert!(!mark.has_kept_time(after(Mark::LIFE + Span::from_secs(1))));
+        let mark = Mark { moment: Some(after(Span::ZERO)), ..Mark::new(1, LogPosition::default()) };
+        assert!(mark.taken_over(after(Span::from_secs(8 * 60)).counter).is_some());
+        assert!(mark.taken_over(after(Mark::LIFE + Span::from_secs(1)).counter).is_none());
     }
 }

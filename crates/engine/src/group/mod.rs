@@ -189,6 +189,9 @@ impl<B: Book> Group<B> {
     }
 
     pub fn step(&mut self, lane: &mut Lane, message: raft::eraftpb::Message) {
+        if self.replica.has_written_off(ReplicaId(message.from)) {
+            return;
+        }
         // To the leader this is a lost append: it goes on with the others, and sends it again.
         // Heartbeats and votes still pass, so a stuck store causes no election.
         if !message.entries.is_empty() && lane.books == Books::Stuck {
@@ -204,6 +207,11 @@ impl<B: Book> Group<B> {
         if let Some(leader) = self.replica.step(lane, message) {
             self.fetch(lane, leader, offered_index);
         }
+        self.end_lost_tenure(lane);
+    }
+
+    pub fn begin_era(&mut self, lane: &mut Lane) {
+        self.replica.begin_era(lane);
         self.end_lost_tenure(lane);
     }
 
@@ -414,6 +422,7 @@ impl<B: Book> Group<B> {
             leader: replica.leader().map(ReplicaId::node),
             term: replica.term(),
             last_index: replica.log_end().index,
+            last_term: replica.log_end().term,
             applied_index: replica.applied.index,
             saved_index: replica.saved_index(),
             voters: nodes(&replica.members.voters),

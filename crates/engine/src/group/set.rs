@@ -12,7 +12,7 @@ use super::checking::Checking;
 use super::{Copying, Group};
 use crate::lane::{Books, Examination, Lane};
 use crate::ports::{Disk, Incarnations, LogWrite, ReplicaState, Stored};
-use crate::replica::EntryReader;
+use crate::replica::{EntryReader, vetting};
 use crate::timing;
 use crate::wire::{ReplicaId, ReplicaMessage};
 
@@ -200,6 +200,9 @@ impl<D: Disk> Groups<D> {
         message: ReplicaMessage,
         theirs: &Incarnations,
     ) {
+        if !vetting::is_well_formed(&message, from.node, lane.config.me.node) {
+            return vetting::refuse(lane, id);
+        }
         if let ReplicaMessage::SeekRoom(size) = message
             && self.offer_room(lane, id, size)
         {

@@ -189,6 +189,10 @@ impl Links {
         self.boot
     }
 
+    pub fn boot_of(&self, peer: Endpoint) -> u64 {
+        self.links.get(&peer).map_or(0, |link| link.boot)
+    }
+
     pub fn knows_boot(&self, peer: Endpoint) -> bool {
         self.links.get(&peer).is_some_and(|link| link.boot != 0)
     }

@@ -7,6 +7,7 @@ mod health;
 mod lag;
 mod links;
 mod past;
+mod reckoning;
 mod roll;
 mod routes;
 mod unsynced;
@@ -32,6 +33,7 @@ use health::Health;
 pub use health::{Examination, Trips};
 use links::Links;
 use past::Past;
+use reckoning::Reckoning;
 use routes::Routes;
 pub use routes::Sent;
 use unsynced::Unsynced;
@@ -67,6 +69,9 @@ pub struct Lane {
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
+    pub reckoning: Reckoning,
+    /// See [`Engine::recall_absence`](crate::Engine::recall_absence).
+    pub absence: Option<Interval>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
@@ -127,6 +132,8 @@ impl Lane {
             profile,
             now: Monotonic::ZERO,
             last_counter: None,
+            reckoning: Reckoning::default(),
+            absence: None,
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
             may_witness: false,
@@ -167,6 +174,7 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
+        self.reckoning.watch(reading);
         self.links.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -384,6 +392,7 @@ impl Lane {
         match self.endpoint(node, group) {
             Some(to) if to == self.config.me => {}
             Some(to) if self.links.knows_boot(to) => {
+                self.date_frame(to);
                 self.send(to, Message::Replica { group, message, incarnations })
             }
             Some(to) => self.links.greet(to, self.now),

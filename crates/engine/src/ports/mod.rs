@@ -6,6 +6,7 @@
 //! 3. Answer every [`Effect::Fetch`], with a failure if need be.
 //! 4. Call [`Engine::read_in_bulk`](crate::Engine::read_in_bulk) between turns, as time allows.
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
+//! 6. Show each reading to the node's mark, and call [`Engine::enter_era`](crate::Engine::enter_era) before its turn.
 
 mod digest;
 mod disk;
@@ -131,8 +132,9 @@ pub struct Word {
     pub id: u64,
     /// The [`GroupStatus::view`] that the operator had read when the word was true.
     pub view: u64,
-    /// A *write-off*: these nodes have no copy, and commits that only they held are given up. With none it
-    /// is a *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
+    /// A *write-off*: these nodes have no copy, or have had no process for [a while](crate::WRITE_OFF_NOTICE).
+    /// Commits that only they held are given up. With none it is a
+    /// *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
     pub lost: Vec<NodeId>,
     /// Of the operator's cluster file. A lane with an older one may not know of a better copy.
     pub epoch: u32,
@@ -233,4 +235,8 @@ pub enum Safeguard {
     FewStandIns,
     /// Without it a write-off does not ask the spares.
     AskSpares,
+    /// Without it a start that proves its disk asks nobody.
+    Backers,
+    /// Without it replicas act on frames that show the node's clock to be behind.
+    FutureFrames,
 }

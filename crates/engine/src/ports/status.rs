@@ -107,6 +107,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub last_index: u64,
+    /// The term of that entry.
+    pub last_term: u64,
     pub applied_index: u64,
     /// How far its log is on its own disk. It may have applied more.
     pub saved_index: u64,

@@ -156,8 +156,7 @@ impl Replica {
             return true;
         }
         self.electorate().any(|voter| voter == self.id)
-            && (!self.newest_members(lane).has_removed(self.id)
-                || !self.salvage.written_off.is_empty())
+            && (!self.newest_members(lane).has_removed(self.id) || self.salvage.is_under_way())
     }
 
     fn beat(&mut self, lane: &mut Lane) {

@@ -51,6 +51,7 @@ impl Replica {
         self.undo_write_off();
         self.words.end_view();
         self.rejoin = Some(Rejoin::default());
+        self.proof.is_held = false;
         self.answers = Default::default();
         self.round += 1;
         self.shortcut = Default::default();

@@ -74,6 +74,7 @@ impl Replica {
             }
         }
         let (members, me) = (&self.members, self.id);
+        self.salvage.promotes_itself &= !members.voters.contains(&me);
         self.fence.incarnations.retain(|id| id == me.0 || !members.has_removed(ReplicaId(id)));
         self.tell_raft_the_members();
         // No leader proposes its own removal, but it may inherit one. Raft would let it lead on.
@@ -100,7 +101,8 @@ impl Replica {
             .collect();
         for (change_type, replica) in changes {
             let change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
-            self.raft.apply_conf_change(&change).expect("a change leaves at least one voter");
+            // It refuses only to remove the last voter, which no sound leader proposes.
+            let _ = self.raft.apply_conf_change(&change);
         }
     }
 
@@ -126,11 +128,11 @@ impl Replica {
         if self.raft.raft.has_pending_conf() {
             return None;
         }
+        if self.salvage.is_under_way() && !self.members.voters.contains(&self.id) {
+            return Some((ConfChangeType::AddNode, self.id));
+        }
         if let Some(&lost) = self.salvage.written_off.first() {
-            return Some(match self.members.voters.contains(&self.id) {
-                true => (ConfChangeType::RemoveNode, lost),
-                false => (ConfChangeType::AddNode, self.id),
-            });
+            return Some((ConfChangeType::RemoveNode, lost));
         }
         if let Some(replica) = self.surplus(lane) {
             return Some((ConfChangeType::RemoveNode, replica));

@@ -13,11 +13,13 @@ mod leaving;
 mod log;
 mod members;
 mod polls;
+mod proof;
 mod rejoin;
 mod salvage;
 mod shortcut;
 #[cfg(test)]
 mod tests;
+pub mod vetting;
 mod withdrawal;
 mod words;
 
@@ -39,6 +41,7 @@ use healing::Healing;
 pub use log::{EntryReader, Log, cost};
 use members::Roster;
 use polls::Answers;
+use proof::Proof;
 use rejoin::Rejoin;
 use salvage::Salvage;
 use shortcut::Shortcut;
@@ -74,6 +77,7 @@ pub struct Replica {
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
     rejoin: Option<Rejoin>,
+    proof: Proof,
     /// It is damaged, and so never ends its recovery.
     has_withdrawn: bool,
     fence: Fence,
@@ -141,7 +145,7 @@ fn restore(
 }
 
 impl Replica {
-    /// It starts by recovering, unless it had rejoined and its disk is proved to have lost nothing since.
+    /// It starts by recovering, in a new incarnation unless its disk is proved to have lost nothing.
     pub fn new(
         lane: &mut Lane,
         group: GroupId,
@@ -164,6 +168,7 @@ impl Replica {
             unpersisted: VecDeque::new(),
             has_withdrawn: false,
             rejoin: None,
+            proof: Proof::default(),
             fence: Fence { incarnations, ..Fence::default() },
             answers: Answers::default(),
             round: first,
@@ -187,9 +192,7 @@ impl Replica {
         };
         replica.await_leader(lane);
         if is_proved {
-            // It keeps its incarnation, so to its peers this was a pause.
-            lane.counters.starts_proved += 1;
-            replica.expect_election(lane);
+            replica.start_proved(lane);
         } else {
             replica.start_anew(lane, replica.fence.incarnations.of(id.0));
         }
@@ -205,7 +208,7 @@ impl Replica {
         self.raft = restore(self.group, reader, self.state(lane), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
         self.unpersisted.clear();
-        self.salvage.written_off.clear();
+        self.salvage = Salvage::default();
         self.words.end_view();
         self.shortcut = Shortcut::default();
         self.rewrite(lane);
@@ -222,13 +225,14 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
+        let is_whole = self.has_rejoined() || self.proof.is_held;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
             incarnations: self.fence.incarnations.clone(),
-            rejoined_in: if self.has_rejoined() && has_all_voters { lane.config.era } else { 0 },
+            rejoined_in: if is_whole && has_all_voters { lane.config.era } else { 0 },
         }
     }
 
@@ -287,6 +291,10 @@ impl Replica {
         let mut copy_from = None;
         match message.msg_type {
             _ if self.is_recovering() => return None,
+            _ if self.is_contradicted_by(&message) => {
+                vetting::refuse(lane, self.group);
+                return None;
+            }
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
                 if !self.may_consider_vote(lane, &message) =>
             {
@@ -306,11 +314,6 @@ impl Replica {
             _ => {}
         }
         let (kind, term, led) = (message.msg_type, message.term, self.leads());
-        if matches!(kind, MessageType::MsgAppend | MessageType::MsgHeartbeat) && term == self.term()
-        {
-            let (group, known) = (self.group, self.leader().unwrap_or(from));
-            assert_eq!(known, from, "P1: group {group} has two leaders in term {term}");
-        }
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
         self.heard_from(lane, from, kind, term);

@@ -125,6 +125,13 @@ impl Replica {
     }
 
     pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
+        // An answer could let it rejoin beside us. Once the log has removed it, our report says so.
+        if self.salvage.written_off.contains(&from) {
+            return;
+        }
+        if is_recovering {
+            self.hear_of_start(lane, from.node());
+        }
         if claim.is_none_or(|log| self.admits_claim(from, log)) {
             self.pollers.retain(|it| it.0 != from.node());
             self.pollers.push((from.node(), round));
@@ -163,6 +170,7 @@ impl Replica {
             log: self.log_end(),
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
+            backing: self.backing(lane),
             is_damaged: self.has_withdrawn,
             wanted: self.line(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
@@ -191,6 +199,7 @@ impl Replica {
     }
 
     fn weigh_answers(&mut self, lane: &mut Lane) {
+        self.weigh_proof(lane);
         self.weigh_reports(lane);
         self.weigh_write_off(lane);
     }
@@ -199,6 +208,11 @@ impl Replica {
         // Nobody keeps the incarnation of a replica that has been removed.
         if !self.is_known_to(lane, theirs) && !report.members.has_removed(self.id) {
             return;
+        }
+        // Its log and its members are of a history that the group has given up.
+        if self.members.has_written_off(report.from) {
+            let Report { from, wanted, round, life, .. } = report;
+            return self.has_no_copy(lane, from.node(), NoCopy { wanted, round, life });
         }
         // The leader that committed a change may be gone, and the voters that it needed before too.
         if !self.leads() {

@@ -253,6 +253,9 @@ impl Replica {
     /// Ends the recovery. Every bar that we are given is enough by itself, so the lowest stands.
     /// Returns whether that is this one.
     pub(super) fn lower_bar(&mut self, lane: &mut Lane, bar: LogEnd) -> bool {
+        if self.forgoes_proof(lane) {
+            return false;
+        }
         let is_higher = |it: &&mut Rejoin| it.bar.is_none_or(|before| before > bar);
         let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
             self.check_caught_up(lane);

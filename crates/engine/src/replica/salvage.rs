@@ -3,6 +3,9 @@
 //! After a write-off (see `words`) the best log takes over, be it a voter's or not. It leaves the lost
 //! voters out of its own count, is elected by the rest, and then removes the lost through the log.
 //! Commits that only they held are gone, and if they are in fact alive there may be two leaders.
+//!
+//! Fewer may be lost, and the best log still be on a replica that has no vote, because a voter came back
+//! on an old disk. That replica then only adds itself to the count, as its promotion would have.
 
 use std::ops::RangeInclusive;
 
@@ -12,6 +15,7 @@ use raft::eraftpb::{Message, MessageType};
 use rand::Rng;
 
 use super::Replica;
+use super::polls::Answer;
 use crate::lane::Lane;
 use crate::timing;
 use crate::wire::{LogEnd, ReplicaId, Takeover};
@@ -26,14 +30,27 @@ pub struct Salvage {
     /// The members that we have left out, and are yet to remove.
     pub written_off: Vec<ReplicaId>,
     pub takeover: Takeover,
+    /// We count ourselves as a voter, which our log is yet to make us.
+    pub promotes_itself: bool,
+}
+
+impl Salvage {
+    pub fn is_under_way(&self) -> bool {
+        self.promotes_itself || !self.written_off.is_empty()
+    }
 }
 
 impl Replica {
     /// Those that count towards a majority.
     pub(super) fn electorate(&self) -> impl Iterator<Item = ReplicaId> {
         let (voters, written_off) = (&self.members.voters, &self.salvage.written_off);
-        let survivor = (!written_off.is_empty() && !voters.contains(&self.id)).then_some(self.id);
+        let survivor =
+            (self.salvage.is_under_way() && !voters.contains(&self.id)).then_some(self.id);
         voters.iter().copied().filter(|it| !written_off.contains(it)).chain(survivor)
+    }
+
+    pub fn has_written_off(&self, replica: ReplicaId) -> bool {
+        self.salvage.written_off.contains(&replica) || self.members.has_written_off(replica)
     }
 
     /// Whether a peer could have written the node off: we have no leader, and it shows no copy.
@@ -53,7 +70,22 @@ impl Replica {
         }
         let mut voters = self.newest_members(lane).voters.clone();
         voters.retain(|it| !self.salvage.written_off.contains(it));
-        2 * self.silent(&voters, self.answers.recent(lane.now)).count() >= voters.len()
+        let answers = self.answers.recent(lane.now);
+        2 * self.silent(&voters, answers.clone()).count() >= voters.len()
+            || self.is_needed_as_voter(&voters, answers)
+    }
+
+    /// Whether our log is better than any voter's, and those that have rejoined can elect nobody.
+    fn is_needed_as_voter<'a>(
+        &self,
+        voters: &[ReplicaId],
+        answers: impl Iterator<Item = &'a Answer> + Clone,
+    ) -> bool {
+        let reports = answers.filter_map(|it| it.report.as_ref());
+        let mut reports = reports.filter(|it| voters.contains(&it.from));
+        !voters.contains(&self.id)
+            && 2 * reports.clone().filter(|it| it.has_rejoined).count() <= voters.len()
+            && reports.all(|it| it.log < self.log_end())
     }
 
     /// Of equal logs a voter's is preferred, and then the oldest replica's, so that only one acts.
@@ -62,7 +94,7 @@ impl Replica {
         rank(rival, log) > rank(self.id, self.log_end())
     }
 
-    /// Does so if half of the voters gave no report in these rounds, and none that came is better.
+    /// Does so if the voters that reported in these rounds cannot do without, and no report is better.
     pub(super) fn take_over(
         &mut self,
         lane: &mut Lane,
@@ -73,10 +105,16 @@ impl Replica {
         let voters = &self.members_by(answers.clone()).voters;
         let lost = self.silent(voters, answers.clone()).count();
         let members: Vec<_> = self.members.all().filter(|it| named.contains(&it.node())).collect();
-        let written_off: Vec<_> = self.silent(&members, answers.clone()).collect();
+        let has_majority = 2 * lost < voters.len();
+        let written_off: Vec<_> =
+            self.silent(&members, answers.clone()).filter(|_| !has_majority).collect();
+        let promotes_itself = has_majority
+            && !self.members.voters.contains(&self.id)
+            && self.is_needed_as_voter(voters, answers.clone());
         let mut rivals = answers.filter_map(|it| it.report.as_ref());
-        if 2 * lost < voters.len()
-            || written_off == self.salvage.written_off
+        if has_majority && !promotes_itself
+            || (&written_off, promotes_itself)
+                == (&self.salvage.written_off, self.salvage.promotes_itself)
             || rivals.any(|it| self.is_outranked_by(it.from, it.log))
         {
             return false;
@@ -86,7 +124,8 @@ impl Replica {
         lane.note(self.group, self.term(), "told by an operator to do without a lost majority");
         self.skip_lost_terms(lane);
         let takeover = Takeover { kept: self.log_end(), term: self.term() };
-        self.salvage = Salvage { written_off, takeover };
+        self.pollers.retain(|it| written_off.iter().all(|lost| lost.node() != it.0));
+        self.salvage = Salvage { written_off, takeover, promotes_itself };
         self.tell_raft_the_members();
         true
     }
@@ -94,9 +133,12 @@ impl Replica {
     /// Whether a peer may take over by our answer, which a leader never allows. Its log can have grown since
     /// it answered us, by a late append from the lost, so our own takeover gives way if it is better.
     pub(super) fn admits_claim(&mut self, rival: ReplicaId, log: LogEnd) -> bool {
+        if !self.leads() {
+            self.proof.claimed_in = Some(self.term());
+        }
         if !self.leads() && self.is_outranked_by(rival, log) {
             self.words.pending.iter_mut().for_each(|it| it.is_outranked = true);
-            if !self.salvage.written_off.is_empty() {
+            if self.salvage.is_under_way() {
                 self.raft.raft.become_follower(self.term(), INVALID_ID);
                 self.undo_write_off();
             }
@@ -134,7 +176,7 @@ impl Replica {
 
     /// Another leads, so it is for that one to remove them.
     pub(super) fn undo_write_off(&mut self) {
-        if !std::mem::take(&mut self.salvage.written_off).is_empty() {
+        if std::mem::take(&mut self.salvage).is_under_way() {
             self.tell_raft_the_members();
         }
     }

@@ -117,7 +117,9 @@ impl Replica {
         if self.is_recovering() {
             self.skip_lost_terms(lane);
         }
-        let bar = self.best_voters_log(self.answers.to(rounds.clone()));
+        // The voters that are left may have lost what a learner still has, and then that takes over.
+        let reports = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
+        let bar = reports.map(|it| it.log).max().unwrap_or_default();
         let has_lowered = self.lower_bar(lane, bar);
         if has_lowered {
             lane.note(self.group, self.term(), "told by an operator to do without lost voters");

@@ -209,6 +209,8 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
+    /// From a lane with no reading for the header: by its counter alone, the frame left after this.
+    Reckoning(Timestamp),
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -354,6 +356,7 @@ impl Message {
                     ..
                 }
                 | Self::Digests { .. }
+                | Self::Reckoning(_)
                 | Self::Ping
                 | Self::Alive
         )
@@ -382,6 +385,7 @@ impl Message {
             | Self::Replica { group, .. } => group.max(other) < groups,
             Self::Alive
             | Self::Ping
+            | Self::Reckoning(_)
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::Witness { .. }

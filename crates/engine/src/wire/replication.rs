@@ -4,6 +4,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
+use meridian_time::Interval;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
 use crate::ports::BookSize;
@@ -67,6 +68,10 @@ impl Members {
         self.voters.iter().chain(&self.learners).copied()
     }
 
+    pub fn has_written_off(&self, replica: ReplicaId) -> bool {
+        self.written_off.iter().any(|it| it.0 == replica)
+    }
+
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
         replica.added_at() <= self.changed_at && self.all().all(|member| member != replica)
     }
@@ -115,6 +120,7 @@ pub struct Report {
     pub log: LogEnd,
     pub members: Members,
     pub has_rejoined: bool,
+    pub backing: Backing,
     /// Its sender is out of service. All this is true, but it will never vote or lead again.
     pub is_damaged: bool,
     /// Where its cluster file wants the group.
@@ -125,6 +131,16 @@ pub struct Report {
     pub round: u64,
     /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
     pub life: u64,
+}
+
+/// Whether a reporter backs a peer that has proved its disk. None does while a takeover may be under way.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Backing {
+    Withheld,
+    /// It has rejoined.
+    Given,
+    /// It waits for backers itself, and its node has had a process at all times outside this span.
+    UnlessAbsentDuring(Interval),
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].

@@ -46,6 +46,7 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
+    awaits_backers: bool,
     turns: u64,
     busy: Duration,
 }
@@ -60,6 +61,7 @@ impl Work for Driver {
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let clock = self.node.clock.read();
         let now = (Instant::now(), clock.counter);
+        self.engine.enter_era(self.node.mark.era_at(&clock));
         let load = lanes.crew.gauge.load(self.me.lane.into());
         let reading = Reading {
             counter: clock.counter,
@@ -79,6 +81,11 @@ impl Work for Driver {
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = self.engine.proved_past().max(*proof);
+        }
+
+        if self.awaits_backers && !self.engine.awaits_backers() {
+            self.awaits_backers = false;
+            self.node.mark.end_absence(lanes.count());
         }
 
         let turned = Instant::now();
@@ -119,6 +126,7 @@ impl Driver {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(node.saved_past, node.clock.read().counter);
+        engine.recall_absence(mark.absence());
         Self {
             me,
             log: node.store.log(move |batch| {
@@ -134,6 +142,7 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
+            awaits_backers: true,
             turns: 0,
             busy: Duration::ZERO,
         }

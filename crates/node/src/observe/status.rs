@@ -302,6 +302,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         leader: group.leader.map(Into::into),
         term: group.term,
         last_index: group.last_index,
+        last_term: group.last_term,
         applied_index: group.applied_index,
         saved_index: group.saved_index,
         voters: widen(&group.voters),

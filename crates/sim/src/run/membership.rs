@@ -1,6 +1,7 @@
 //! Faults for the seeds that attack membership: moves, nodes that should be gone, and disks that go
 //! back and forth in time. Some outlast every timeout of the engine, as real outages do.
 
+use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_model::{GroupId, NodeId};
 use meridian_time::Span;
 
@@ -14,7 +15,7 @@ pub const OUTAGE_MAX: Span = secs(12);
 
 pub const MOVE: (&str, Plan) = ("fault: node replaced, its disk intact", Nemesis::retire);
 pub const ABSENCE: (&str, Plan) = ("fault: node gone until further notice", Nemesis::absence);
-pub const KINDS: [(&str, Plan); 12] = [
+pub const KINDS: [(&str, Plan); 14] = [
     MOVE,
     ("fault: retired node brought back", Nemesis::bring_back),
     ("fault: any earlier disk put back", Nemesis::put_back),
@@ -27,6 +28,8 @@ pub const KINDS: [(&str, Plan); 12] = [
     ("fault: machine restarts", Nemesis::restart_machine),
     ("fault: most voters lost", Nemesis::lose_majority),
     ("fault: hasty operator", Nemesis::hasty_operator),
+    ("fault: running machine put back", Nemesis::snapshot),
+    ("fault: most voters killed and written off", Nemesis::write_off_the_killed),
 ];
 
 impl Nemesis {
@@ -183,6 +186,21 @@ impl Nemesis {
         vec![Fault::Twin { node, loss: self.dice.pick(&[Loss::Unsynced, backup]) }]
     }
 
+    /// It is put back while the cluster is in any state, a moment later or many seconds.
+    fn snapshot(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
+        let is_alone = world.nodes_on_machine_of(node) == [node];
+        if !world.is_up(node) || world.has_twin(node) || !is_alone {
+            return Vec::new();
+        }
+        if !self.damaged.allows_twin(world, node) {
+            return Vec::new();
+        }
+        self.damaged.add(world, node);
+        let at = world.now() + millis(200) + self.dice.up_to(secs(8));
+        self.later.push(at, Later::Revert(node));
+        vec![Fault::Snapshot { node }]
+    }
+
     fn restart_unheard(&mut self, world: &World, _: NodeId, _: Span) -> Vec<Fault> {
         let group = self.dice.below(world.shape.groups as usize) as GroupId;
         self.restart_unheard_in(world, group)
@@ -251,16 +269,41 @@ impl Nemesis {
         self.lose_all_of(world, lost.iter().map(|it| it.node()).collect(), length)
     }
 
-    fn lose_all_of(&mut self, world: &World, lost: Vec<NodeId>, length: Span) -> Vec<Fault> {
+    /// Only their processes end, and they are started again at any moment of the write-off, or after it.
+    fn write_off_the_killed(&mut self, world: &World, _: NodeId, _: Span) -> Vec<Fault> {
+        let group = self.dice.below(world.logs.len()) as GroupId;
+        let voters = &world.logs[group as usize].members.voters;
+        let lost = self.dice.some(voters, voters.len().div_ceil(2));
+        let lost: Vec<_> = lost.iter().map(|it| it.node()).collect();
+        if !self.may_lose(world, &lost) {
+            return Vec::new();
+        }
+        let said_at = world.now() + WRITE_OFF_NOTICE;
+        for node in world.node_ids().filter(|it| !lost.contains(it)) {
+            self.later.push(said_at, Later::WriteOffIfDown { node, group, lost: lost.clone() });
+        }
+        let most = self.dice.pick(&[millis(5), millis(500), secs(6)]);
+        let kill = |&node: &NodeId| {
+            self.damaged.add(world, node);
+            let length = WRITE_OFF_NOTICE + millis(1) + self.dice.up_to(most);
+            Fault::Kill { node, loss: Loss::Unsynced, length }
+        };
+        lost.iter().map(kill).collect()
+    }
+
+    fn may_lose(&self, world: &World, lost: &[NodeId]) -> bool {
         let survives = |group: GroupId| {
             let log = &world.logs[group as usize];
             let mut others = log.members.all().map(|it| it.node()).filter(|it| !lost.contains(it));
             others.any(|it| world.last_commit_on(it, group) == log.commit_index())
         };
-        if !self.damaged.none_counts(world)
-            || !lost.iter().all(|&node| world.is_up(node))
-            || !(0..world.shape.groups).all(survives)
-        {
+        self.damaged.none_counts(world)
+            && lost.iter().all(|&node| world.is_up(node))
+            && (0..world.shape.groups).all(survives)
+    }
+
+    fn lose_all_of(&mut self, world: &World, lost: Vec<NodeId>, length: Span) -> Vec<Fault> {
+        if !self.may_lose(world, &lost) {
             return Vec::new();
         }
         let has_room = world.node_ids().len() + lost.len() <= NODES_MAX;

@@ -91,6 +91,12 @@ pub enum Later {
     },
     SwapTwins(NodeId),
     KillTwin(NodeId),
+    Revert(NodeId),
+    WriteOffIfDown {
+        node: NodeId,
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
     RestartUnheard(GroupId),
     Operate,
     /// The node, which is down, comes back on any disk or is replaced.
@@ -178,6 +184,14 @@ impl Nemesis {
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
+                Later::Revert(node) => {
+                    self.damaged.add(world, node);
+                    vec![Fault::Revert { node }, Fault::KillTwin { node }]
+                }
+                Later::WriteOffIfDown { node, group, lost } => {
+                    let is_true = lost.iter().all(|&it| !world.is_up(it));
+                    Vec::from_iter(is_true.then_some(Fault::WriteOff { node, group, lost }))
+                }
                 Later::KillTwin(node) => {
                     self.damaged.add(world, node);
                     vec![Fault::KillTwin { node }]

@@ -101,7 +101,7 @@ enum Taint {
 }
 
 pub struct NodeClock {
-    client: Client,
+    pub(super) client: Client,
     wake: Timestamp,
     taint: Taint,
 }

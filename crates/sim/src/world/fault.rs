@@ -60,6 +60,14 @@ pub enum Fault {
     RestoreMemory {
         node: NodeId,
     },
+    /// A snapshot is taken of the running machine. The node has a twin until it is reverted.
+    Snapshot {
+        node: NodeId,
+    },
+    /// The machine is put back to that snapshot, with its counter and its running process.
+    Revert {
+        node: NodeId,
+    },
     /// The node is told to stop, and does so after `notice`, whether or not it has handed over.
     Stop {
         node: NodeId,
@@ -291,6 +299,8 @@ impl World {
                 let backup = self.nodes[usize::from(node)].backups.last();
                 self.restore_memory(node, backup.expect("the node was backed up").2);
             }
+            Fault::Snapshot { node } => self.take_snapshot(node),
+            Fault::Revert { node } => self.revert(node),
             Fault::Stop { node, notice, length } => {
                 for lane in 0..self.shape.lanes {
                     self.schedule_for(node, now, Event::Input { lane, input: Input::Leave });

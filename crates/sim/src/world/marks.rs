@@ -2,14 +2,17 @@
 
 use meridian_model::NodeId;
 use meridian_store::{Mark, Moment};
-use meridian_time::{Interval, Span, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::World;
+use super::{Loss, World};
 use crate::Safeguard;
 use crate::dice::millis;
 
 /// The least time for which a machine stands still while it is restored from a snapshot.
 const RESTORING: Span = millis(150);
+
+/// As in the daemon.
+pub const CLOCK_WAIT: Span = millis(1_000);
 
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone, Copy)]
@@ -19,25 +22,63 @@ pub struct Memory {
 }
 
 impl World {
-    /// A start reads its clock before it has one here, so this stands in with true time.
-    fn moment(&self, node: NodeId) -> Moment {
-        let (earliest, latest) = (self.now, self.now + self.shape.clock_width);
-        Moment { counter: self.counter(node), time: Interval { earliest, latest } }
+    fn new_era(&mut self, node: NodeId) -> u32 {
+        let eras = &mut self.nodes[usize::from(node)].eras;
+        *eras += 1;
+        *eras
     }
 
-    /// The mark of the process that is starting.
+    /// The mark of the process that is starting. Its first reading of the time is yet to judge it.
     pub(super) fn take_mark(&mut self, node: NodeId) -> Mark {
-        let (found, now) = (self.nodes[usize::from(node)].mark.take(), self.moment(node));
+        let (found, counter) = (self.nodes[usize::from(node)].mark.take(), self.counter(node));
+        let fresh = Mark::new(self.new_era(node), Default::default());
         let store = self.real_store(node).and_then(|it| it.running()).map(|it| &it.store);
-        let without = self.options.without;
-        let proves = |mark: &Mark| {
+        let is_kept = |mark: &Mark| {
             let has_the_log = store.is_none_or(|it| it.log_had_reached(mark.log));
-            (has_the_log || without == Some(Safeguard::MarkLog))
-                && (mark.has_kept_time(now) || without == Some(Safeguard::MarkTime))
+            has_the_log || self.options.without == Some(Safeguard::MarkLog)
         };
-        let new_era = self.nodes[usize::from(node)].starts + 1;
-        let era = found.filter(proves).map_or(new_era, |mark| mark.era);
-        Mark { era, log: store.map(|it| it.log_position()).unwrap_or_default(), moment: None }
+        let log = store.map(|it| it.log_position()).unwrap_or_default();
+        Mark { log, ..found.filter(is_kept).and_then(|it| it.taken_over(counter)).unwrap_or(fresh) }
+    }
+
+    pub(super) fn awaits_clock(&mut self, node: NodeId) -> bool {
+        let now = self.now;
+        if now < self.process(node).awaits_clock_until && !self.clock_refuses(node) {
+            self.process(node).awaits_clock_until = now;
+        }
+        now < self.process(node).awaits_clock_until
+    }
+
+    /// Shows a turn's reading to the mark, and returns the era.
+    pub(super) fn era_at(&mut self, node: NodeId, counter: Monotonic) -> u32 {
+        let mut mark = self.process(node).mark;
+        // A delusion stands for a counter that is wrong along with the clock, which breaks no era.
+        if let Ok(time) = self.process(node).clock.client.read(counter) {
+            let (era, ignores_time) = (mark.era, self.options.without == Some(Safeguard::MarkTime));
+            let new_era = || if ignores_time { era } else { self.new_era(node) };
+            mark.observe(Moment { counter, time }, new_era);
+        }
+        let mut awaits_backers =
+            || self.process(node).lanes.iter().any(|it| it.engine.awaits_backers());
+        mark.absence = mark.absence.filter(|_| awaits_backers());
+        self.process(node).mark = mark;
+        mark.era
+    }
+
+    /// The process stays in the snapshot, as a frozen twin. What the machine goes on to do is played by
+    /// another, which proves the same disk and so keeps the incarnation.
+    pub(super) fn take_snapshot(&mut self, node: NodeId) {
+        self.leave_mark(node);
+        self.start_twin(node, Loss::Unsynced);
+    }
+
+    pub(super) fn revert(&mut self, node: NodeId) {
+        let Some(taken_at) = self.frozen_since(node).filter(|_| self.is_up(node)) else { return };
+        self.count("running machines put back");
+        self.swap_twins(node);
+        self.kill_twin(node);
+        let lost = (self.now - taken_at).max(RESTORING);
+        self.break_oscillator(node, Span::ZERO).jump(lost * -1);
     }
 
     pub(super) fn advance_mark(&mut self, node: NodeId) {
@@ -48,8 +89,7 @@ impl World {
 
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
-        let refreshed = |mark| Mark { moment: Some(self.moment(id)), ..mark };
-        let mark = node.process.as_ref().map(|it| refreshed(it.mark)).or(node.mark);
+        let mark = node.process.as_ref().map(|it| it.mark).or(node.mark);
         Memory { mark, at: self.now }
     }
 

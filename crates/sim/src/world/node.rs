@@ -13,7 +13,7 @@ use meridian_time::{Span, Timestamp};
 use super::clocks::NodeClock;
 use super::cpu::Core;
 use super::daemon::{Daemon, Write};
-use super::marks::Memory;
+use super::marks::{CLOCK_WAIT, Memory};
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -36,6 +36,8 @@ pub struct Node {
     /// The cluster file that it has in place of the newest.
     pub own_file: Option<Arc<Topology>>,
     pub starts: u32,
+    /// How many eras its marks have had.
+    pub eras: u32,
     /// It is down, and is not due to return.
     pub is_gone: bool,
     /// An operator has written it off while it was gone, so it must never return.
@@ -77,6 +79,8 @@ pub struct Process {
     pub mark: Mark,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
+    /// A start that has a mark waits for its clock, until then at most.
+    pub(super) awaits_clock_until: Timestamp,
     /// A fault that waits for the middle of a turn.
     pub ambush: Option<Fault>,
     pub daemon: Daemon,
@@ -128,6 +132,7 @@ impl World {
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
             engine.recall_past(self.nodes[usize::from(id)].saved_past.0, counter);
+            engine.recall_absence(mark.absence);
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -155,6 +160,7 @@ impl World {
             mark,
             lanes,
             paused_until: now,
+            awaits_clock_until: if mark.moment.is_some() { now + CLOCK_WAIT } else { now },
             ambush: None,
             daemon: Daemon::default(),
             store_jobs: Vec::new(),
@@ -195,6 +201,10 @@ impl World {
         if self.lane(me).wake != due {
             return;
         }
+        if self.awaits_clock(me.node) {
+            self.lane(me).wake = Timestamp::MAX;
+            return self.wake_lane(me, self.now + millis(10));
+        }
         if self.shape.hardware.is_some() {
             return self.call_lane(me);
         }
@@ -214,6 +224,8 @@ impl World {
             None => self.shape.load,
         };
         let reading = self.read_clock(me.node, load);
+        let era = self.era_at(me.node, reading.counter);
+        self.lane(me).engine.enter_era(era);
         let words = self.status_before_words(me);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         let had_input = !lane.inbox.is_empty();

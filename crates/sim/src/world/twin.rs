@@ -26,6 +26,10 @@ impl World {
         self.nodes[usize::from(node)].twin.is_some()
     }
 
+    pub(super) fn frozen_since(&self, node: NodeId) -> Option<Timestamp> {
+        Some(self.nodes[usize::from(node)].twin.as_ref()?.since)
+    }
+
     pub(super) fn start_twin(&mut self, id: NodeId, loss: Loss) {
         let node = &mut self.nodes[usize::from(id)];
         assert!(node.twin.is_none(), "a node has one twin at most");

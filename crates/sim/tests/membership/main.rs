@@ -9,6 +9,8 @@ mod leaders;
 mod marks;
 mod old_copies;
 mod operator;
+mod snapshots;
 mod story;
 mod terms;
 mod voters;
+mod written_off;

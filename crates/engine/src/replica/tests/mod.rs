@@ -3,6 +3,7 @@
 
 mod changes;
 mod starts;
+mod vetting;
 mod words;
 
 use std::sync::Arc;
@@ -124,6 +125,7 @@ impl Scene {
             log,
             members,
             has_rejoined: true,
+            backing: wire::Backing::Given,
             is_damaged: false,
             wanted,
             spares: self.replica.spares(&self.lane).into(),

@@ -1,0 +1,68 @@
+//! Covers the moments between a machine's restore from a snapshot and its clock's noticing.
+//!
+//! Until the masters have corrected it, such a machine lives in the past, and would vote with an old log.
+//! But every frame that reaches it was sent in its future, and says so. So its replicas take nothing from
+//! a frame that left after now. If it is the sender's clock that is wrong, they only miss that one peer.
+//!
+//! Both ends go by their last reading and their counter, so this holds while their clocks refuse too.
+
+use meridian_model::Endpoint;
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
+
+use super::Lane;
+use crate::ports::{Reading, Safeguard};
+use crate::timing;
+use crate::wire::Message;
+
+/// More than any healthy counter drifts from the time.
+const DRIFT_ONE_IN: i64 = 1_000;
+
+#[derive(Default)]
+pub struct Reckoning {
+    /// The last reading that had a time.
+    last: Option<(Monotonic, Interval)>,
+    /// Of the frame that is being taken in, as its sender has it.
+    pub frame_left_after: Timestamp,
+}
+
+impl Reckoning {
+    #[inline]
+    pub fn watch(&mut self, reading: Reading) {
+        if let Ok(time) = reading.interval {
+            self.last = Some((reading.counter, time));
+        }
+    }
+
+    #[inline]
+    fn at(&self, counter: Monotonic) -> Option<Interval> {
+        let (then, Interval { earliest, latest }) = self.last?;
+        let counted = counter - then;
+        let drift = Span::from_nanos(counted.as_nanos() / DRIFT_ONE_IN);
+        Some(Interval { earliest: earliest + counted - drift, latest: latest + counted + drift })
+    }
+}
+
+impl Lane {
+    /// Whether the driver has had a time by which to judge [`Config::era`](crate::Config::era).
+    pub fn has_told_time(&self) -> bool {
+        self.reckoning.last.is_some()
+    }
+
+    #[inline]
+    pub fn is_frame_from_the_future(&self) -> bool {
+        let is_ahead =
+            |now: Interval| self.reckoning.frame_left_after > now.latest + timing::LOST_TIME_MAX;
+        self.reckoning.at(self.counter()).is_some_and(is_ahead)
+            && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// Goes before whatever the peer must not take from its future, if the header will have no time.
+    #[inline]
+    pub fn date_frame(&mut self, to: Endpoint) {
+        if self.second_reading().is_none()
+            && let Some(now) = self.reckoning.at(self.counter())
+        {
+            self.links.send_at_leisure(to, &Message::Reckoning(now.earliest));
+        }
+    }
+}

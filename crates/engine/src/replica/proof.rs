@@ -1,0 +1,118 @@
+//! How a replica comes back when its node has proved that the disk lost nothing (see the store's `Mark`).
+//!
+//! It keeps its incarnation, and need not hear every voter. But the proof says nothing of what the group
+//! did while the process was gone: an operator may have written it off, and a majority of such replicas
+//! would form a second group. So it recovers until enough voters *back* it to make a majority with it.
+//!
+//! A takeover leaves out half of the voters or more, which have all been down together for some seconds.
+//! A voter backs another only if it has rejoined, or can show that the two were not down together for so
+//! long. So the first of those voters to come back has no backers but the survivors, and:
+//!
+//! - a survivor that has taken over does not answer it until the log has removed it;
+//! - one that has answered another's claim backs nobody until it has an entry from a later leader;
+//! - and if it was backed before either, that has ended the views on which a write-off could rest.
+//!
+//! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
+
+use meridian_model::NodeId;
+use meridian_time::Interval;
+
+use super::Replica;
+use super::rejoin::Rejoin;
+use crate::lane::Lane;
+use crate::ports::Safeguard;
+use crate::timing;
+use crate::wire::Backing;
+
+#[derive(Default)]
+pub struct Proof {
+    /// This incarnation is from before the start, and the disk has all that it promised.
+    pub is_held: bool,
+    /// Our term when we last answered a peer that may take over.
+    pub claimed_in: Option<u64>,
+    /// The boot from which each recovering peer last polled us.
+    starts: Vec<(NodeId, u64)>,
+}
+
+fn backs(backing: Backing, own_absence: Option<Interval>) -> bool {
+    match (backing, own_absence) {
+        (Backing::Given, _) => true,
+        (Backing::UnlessAbsentDuring(theirs), Some(ours)) => {
+            let together = ours.latest.min(theirs.latest) - ours.earliest.max(theirs.earliest);
+            together < timing::WRITE_OFF_NOTICE
+        }
+        _ => false,
+    }
+}
+
+impl Replica {
+    pub(super) fn start_proved(&mut self, lane: &mut Lane) {
+        lane.counters.starts_proved += 1;
+        self.proof.is_held = true;
+        self.rejoin = Some(Rejoin::default());
+    }
+
+    /// The node may have been restored from a snapshot, so this is a start from an old disk.
+    pub fn begin_era(&mut self, lane: &mut Lane) {
+        self.abdicate(lane);
+        lane.end_life_of(self.group);
+        self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+    }
+
+    pub fn awaits_backers(&self) -> bool {
+        self.proof.is_held && !self.has_rejoined()
+    }
+
+    pub(super) fn backing(&self, lane: &Lane) -> Backing {
+        let absence = lane.absence.filter(|_| self.proof.is_held && lane.has_told_time());
+        match absence {
+            _ if self.proof.claimed_in >= Some(self.log_end().term) => Backing::Withheld,
+            _ if self.has_rejoined() => Backing::Given,
+            Some(absence) => Backing::UnlessAbsentDuring(absence),
+            None => Backing::Withheld,
+        }
+    }
+
+    /// Our answer may let the poller rejoin, so no write-off that was said before its start may act.
+    pub(super) fn hear_of_start(&mut self, lane: &mut Lane, node: NodeId) {
+        let Some(peer) = lane.endpoint(node, self.group) else { return };
+        let start = (node, lane.links.boot_of(peer));
+        if !self.proof.starts.contains(&start) {
+            self.proof.starts.retain(|earlier| earlier.0 != node);
+            self.proof.starts.push(start);
+            self.words.end_view();
+            lane.end_life_of(self.group);
+        }
+    }
+
+    pub(super) fn weigh_proof(&mut self, lane: &mut Lane) {
+        if !self.awaits_backers() || !lane.has_told_time() {
+            return;
+        }
+        let members = self.known_members();
+        let backers = || {
+            let reports = self.answers.reports(lane.now);
+            reports
+                .filter(|it| backs(it.backing, lane.absence) && members.voters.contains(&it.from))
+        };
+        let count = backers().count() + usize::from(members.voters.contains(&self.id));
+        if (2 * count > members.voters.len() || !lane.keeps(Safeguard::Backers))
+            && !members.has_removed(self.id)
+            && self.knows_its_members()
+        {
+            // A backer may have the first entries of a takeover, and we must not outvote those.
+            let bar = backers().map(|it| it.log).max().unwrap_or_default();
+            self.lower_bar(lane, bar);
+        }
+    }
+
+    /// The node can judge its mark only once it has a clock. A replica that could do without the proof
+    /// before then does so, in a new incarnation. Returns whether this one has.
+    pub(super) fn forgoes_proof(&mut self, lane: &mut Lane) -> bool {
+        let is_unjudged = self.proof.is_held && !lane.has_told_time();
+        if is_unjudged {
+            self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+        }
+        is_unjudged
+    }
+}

@@ -1,0 +1,172 @@
+//! Nodes that were dead when they were written off may be started again, with their data and their marks.
+
+use meridian_engine::{Role, Safeguard};
+use meridian_model::NodeId;
+use meridian_sim::{Fault, Loss, Options, Step};
+use meridian_time::Span;
+
+use crate::story::*;
+
+fn kill(story: &mut Story, nodes: &[NodeId]) {
+    for &node in nodes {
+        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+    }
+}
+
+fn assert_no_leader_among(story: &Story, nodes: &[NodeId]) {
+    let leads = |&node: &NodeId| story.replica(node).is_some_and(|it| it.leader == Some(node));
+    assert!(!nodes.iter().any(leads), "the written-off have formed a second group");
+}
+
+fn written_off_and_started(options: Options, is_survivor_in_reach: bool) -> Ending {
+    let mut story = Story::begin(3, 3, options)?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    kill(&mut story, &gone);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    let new = gone.map(|node| story.replace(node));
+    story.wait(secs(15))?;
+    assert!(story.pay(survivor, 2, secs(1))?);
+
+    if !is_survivor_in_reach {
+        story.part(&gone, &[survivor, new[0], new[1]]);
+    }
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    story.pay(second, 3, secs(2))?;
+    story.read(second);
+    story.wait(secs(1))?;
+    story.end(&[])
+}
+
+#[test]
+fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
+    assert!(without(Safeguard::Backers, |it| written_off_and_started(it, false)).is_some());
+    written_off_and_started(Options::default(), false)?;
+    written_off_and_started(Options::default(), true)
+}
+
+/// The survivor has taken over, and its log is yet to remove them. A report would let them rejoin.
+#[test]
+fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
+    for keeps_marks in [true, false] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [survivor, second, third] = story.nodes();
+        let gone = [second, third];
+        match keeps_marks {
+            true => kill(&mut story, &gone),
+            false => gone.into_iter().for_each(|node| story.stop(node)),
+        }
+        story.wait(secs(7))?;
+        story.then(Fault::SlowSyncs {
+            node: survivor,
+            by: Span::from_millis(700),
+            length: secs(9),
+        });
+        assert!(story.write_off(&[survivor], &gone)?);
+        gone.into_iter().for_each(|node| story.start(node));
+        while story.replica(survivor).unwrap().voters != [survivor] {
+            story.wait(BRIEFLY)?;
+            assert_no_leader_among(&story, &gone);
+        }
+        assert!(story.pay(survivor, 2, secs(10))?);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// The word was true when it was said. The survivor hears them, and they do not hear its polls.
+#[test]
+fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    kill(&mut story, &gone);
+    story.wait(secs(7))?;
+    story.then(Fault::LateWords { node: survivor, length: secs(5), is_repeated: false });
+    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    gone.into_iter().for_each(|node| story.start(node));
+    let is_free = |story: &Story, node| story.replica(node).unwrap().role != Role::Recovering;
+    assert!(story.wait_until(secs(2), |it| is_free(it, second) && is_free(it, third))?);
+    story.part(&[survivor], &gone);
+    story.wait(secs(8))?;
+    assert!(!story.replica(survivor).unwrap().ruling.unwrap().has_acted);
+    assert!(story.pay(second, 2, secs(2))?);
+    story.end(&[])
+}
+
+/// To the two, a third that is down looks just like one that has written them off and is cut off.
+#[test]
+fn two_that_were_down_together_wait_for_the_third_or_for_a_release() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [absent, second, third] = story.nodes();
+    assert!(story.pay(absent, 2, secs(1))?);
+    story.stop(absent);
+    // A brief restart must not make them forget the long one before it.
+    for down in [secs(6), BRIEFLY] {
+        kill(&mut story, &[second, third]);
+        story.wait(down)?;
+        [second, third].into_iter().for_each(|node| story.start(node));
+        story.wait(secs(10))?;
+    }
+    assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
+    story.then(Fault::Release { node: second, group: 0 });
+    story.then(Fault::Release { node: third, group: 0 });
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(absent);
+    story.end(&[])
+}
+
+/// Each is down for long, but the two are down together for less time than a write-off takes.
+#[test]
+fn two_that_were_down_in_turn_go_on_without_the_third() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [absent, second, third] = story.nodes();
+    story.stop(absent);
+    for _ in 0..2 {
+        for (node, then) in [(second, secs(10)), (third, secs(2))] {
+            kill(&mut story, &[node]);
+            story.wait(then)?;
+        }
+        for node in [second, third] {
+            story.start(node);
+            story.wait(secs(10))?;
+        }
+        assert!(story.world.leader_of(0).is_some());
+    }
+    assert!(story.pay(second, 2, secs(1))?);
+    story.start(absent);
+    story.end(&[])
+}
+
+/// Two of three voters are left, but one missed the transfer and the other has forgotten it.
+#[test]
+fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [lost, forgetful, replaced] = story.nodes();
+    story.then(Fault::BackUp { node: forgetful });
+    story.stop(replaced);
+    assert!(story.pay(lost, 2, secs(1))?);
+    let learner = story.replace(replaced);
+    assert!(story.wait_for(learner, Step::Fetches { from: lost }, secs(10))?);
+    // Its promotion cannot be committed now.
+    story.stop(forgetful);
+    story.mute(&[learner], &[lost]);
+    story.wait(secs(1))?;
+    assert!(story.replica(learner).is_some_and(|it| it.wallets == 3 && it.learners == [learner]));
+
+    story.then(Fault::Crash { node: lost, loss: Loss::Everything, length: Span::MAX });
+    story.then(Fault::Start { node: forgetful, loss: Loss::SinceBackup });
+    story.start(replaced);
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[forgetful, replaced], &[lost])?);
+    story.wait(secs(3))?;
+    assert_eq!(story.world.leader_of(0), None);
+    assert_eq!(story.replica(learner).unwrap().waiting_for, [lost]);
+    assert!(story.write_off(&[learner], &[lost])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    assert!(!story.pay(learner, 3, secs(1))?, "the money is spent");
+    story.replace(lost);
+    story.end(&[lost])
+}
