@@ -13,6 +13,7 @@ use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
 use meridian_client::Error;
+use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
 use serde_json::json;
@@ -21,6 +22,8 @@ use crate::common::{ClusterArg, Output};
 
 /// For the groups that were released to elect their leaders.
 const ELECTION_WAIT: Duration = Duration::from_secs(10);
+/// For the drift of this host's clock.
+const NOTICE_MARGIN: Duration = Duration::from_millis(100);
 const GROUPS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -42,6 +45,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if !args.write_off.is_empty() && args.accept_data_loss {
+        // Nodes that were down for less than this when they restart do not ask whether they were written off.
+        eprintln!(
+            "Waiting {WRITE_OFF_NOTICE}. The named nodes must stay as they are until the end."
+        );
+        std::thread::sleep(WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN);
+    }
     // Only the newest file names every node that may hold a copy.
     let mut canvass = Canvass::of(&args.cluster.load()?)?;
     if !args.write_off.is_empty() {
@@ -78,6 +88,7 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     check_the_nodes(&survey, &waiting, &groups, &write_off)?;
+    check_all_have_answered(&survey, &write_off)?;
     groups.iter().take(GROUPS_SHOWN).for_each(|&group| eprintln!("{}", survey.describe(group)));
     let (holders, awaited) = (names(&survey, waiting.keys().copied()), names(&survey, awaited));
     let warning = warning(&holders, &awaited, !write_off.is_empty());
@@ -114,8 +125,10 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     let survey = await_leaders(&surveyor, &released);
+    // A write-off answers for every group that was stuck, also one that had no survivor to tell.
+    let asked_for = if write_off.is_empty() { groups } else { stuck.into_iter().collect() };
     let leaderless: BTreeSet<_> =
-        groups.into_iter().filter(|&it| survey.leader(it).is_none()).collect();
+        asked_for.into_iter().filter(|&it| survey.leader(it).is_none()).collect();
     if !write_off.is_empty() {
         released.retain(|group| !leaderless.contains(group));
     }
@@ -132,7 +145,7 @@ pub fn run(args: Args) -> Result<()> {
             0 => "Now `meridian replace` the node that is gone.".into(),
             count => format!("{count} still have no leader."),
         };
-        format!("Released {} groups. {next}", released.len())
+        format!("Released {} groups. {next} Then run `meridian audit --transfers`.", released.len())
     })?;
     match leaderless.difference(&released).count() {
         0 => Ok(()),
@@ -174,7 +187,7 @@ fn would_overlook_a_copy(survey: &Survey, replica: &GroupStatus) -> bool {
     survey.unlisted(replica.group).any(|(node, copy)| {
         let mut members = replica.voters.iter().chain(&replica.learners);
         copy.role() != Role::Damaged
-            && copy.applied_index > replica.applied_index
+            && (copy.last_term, copy.last_index) > (replica.last_term, replica.last_index)
             && members.all(|&member| member != u32::from(node))
     })
 }
@@ -196,6 +209,12 @@ fn check_the_nodes(
         }
     }
     let digest = survey.cluster.history_digest();
+    let mut answers = (0..).zip(&survey.nodes).filter_map(|(id, it)| Some((id, it.as_ref().ok()?)));
+    let newer =
+        answers.find(|(_, it)| it.epoch >= survey.cluster.epoch && it.history_digest != digest);
+    if let Some((node, _)) = newer.filter(|_| !write_off.is_empty()) {
+        bail!("{} has a cluster file that may name other copies; try again", survey.name(node));
+    }
     let has_other_file = |&&node: &&NodeId| {
         survey.nodes[usize::from(node)].as_ref().is_ok_and(|it| it.history_digest != digest)
     };
@@ -203,6 +222,22 @@ fn check_the_nodes(
         bail!(
             "{} lacks the newest cluster file, and so may not know of a better copy; give it that first",
             survey.name(node)
+        );
+    }
+    Ok(())
+}
+
+/// A cluster file that had parted may have put a copy on any node, and no survivor need know of it.
+fn check_all_have_answered(survey: &Survey, write_off: &[u32]) -> Result<()> {
+    let is_unheard = |&node: &NodeId| {
+        survey.nodes[usize::from(node)].is_err() && !write_off.contains(&node.into())
+    };
+    let silent = names(survey, (0..survey.nodes.len() as NodeId).filter(is_unheard));
+    if !write_off.is_empty() && !silent.is_empty() {
+        bail!(
+            "the groups were not released: the write-off waits for {silent}, where a better copy may \
+             be. Start each, or name it too in --write-off if it has no copy of these groups, or its \
+             data is gone for good"
         );
     }
     Ok(())
@@ -227,7 +262,7 @@ fn warning(holders: &str, awaited: &str, writing_off: bool) -> String {
     let risk = match writing_off {
         false => format!(
             "because {holders} restarted and {awaited} cannot say what was forgotten.\n\
-             If the disk of {holders} is just as it was when it stopped, releasing loses nothing.\n\
+             If the disk of {holders} is as it was left, and was not written off, releasing loses nothing.\n\
              If it is an older copy, confirmed transfers that it shared only with {awaited} are lost for"
         ),
         true => format!(
@@ -237,7 +272,7 @@ fn warning(holders: &str, awaited: &str, writing_off: bool) -> String {
         ),
     };
     format!(
-        "{risk}\ngood, and one that spans shards may be left half applied. Audit afterwards.\n\
+        "{risk}\ngood, and one that spans shards may be left half applied: `meridian audit --transfers` names those.\n\
          If {awaited} can be started with its data, do that instead: it is always safe."
     )
 }
