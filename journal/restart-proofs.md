@@ -4,6 +4,8 @@
 With one node of three down, neither can happen. A crash or an upgrade of a second node's *process* then stopped their shards until the first returned, or until an operator
 ran `release --accept-data-loss`. Among 600 machines one is always down, so this is no rare case. And the disk was perfectly good: the node only could not know that.
 
+Three later entries change what is said here: [written-off-restart.md](written-off-restart.md), [snapshot-then-restart.md](snapshot-then-restart.md) and [proof-thrown-away.md](proof-thrown-away.md).
+
 ## The design
 
 The node keeps a *mark* in a file of `/dev/shm`. That is memory, so it outlives the process, ends with the boot, and is not in any copy of the data folder.

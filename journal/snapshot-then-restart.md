@@ -1,0 +1,35 @@
+# A restored snapshot of a running node
+
+**How it showed.** A virtual machine was put back to a snapshot that included its memory. In the time that was undone, it had confirmed a transfer with one other node, which was now down.
+The node logged that its counter had jumped, and then voted with its old log. It did so too if it was restarted first, and then it logged that its disk was proved. The transfer was gone for good.
+
+**The cause.** The node's [mark](restart-proofs.md) holds a reading of the counter and the time, and a start compares that with a new one. But a running node wrote a new reading over the old one every second, and compared nothing.
+
+## The fix
+
+**A mark is judged by every reading.** If the counter and the time have parted by over 100 ms since the last one, the mark goes on in a new era, which proves nothing that was saved before.
+Each lane is given the era before each turn. When it changes, every replica takes a new incarnation and recovers, as after a reboot. A leader first tells its best follower to stand, so that a mere jump of a counter costs no election timeout.
+
+**It counts either way.** A restore only ever loses time. But if the time sources step back by as much, the restored machine sees nothing, and if they step further it sees a gain.
+The other nodes do see that step, so they recover, and wait for every voter.
+
+**The peers cover the moments before the clock notices.** That takes a poll of the masters and the pause after a step, or much longer if they are silent. Every frame says when it left, and a replica takes nothing from one that left over 100 ms after now.
+A lane whose clock refuses sends the time that it reckons from its counter instead, in a new message.
+
+## What it costs
+
+- A freeze of a virtual machine, a jump of a counter, a step of all sources, or so long without a clock that drift adds up to 100 ms, now makes replicas recover. That is brief while their peers are up.
+  If a voter is down, the group waits for it or for `meridian release`.
+- The replicas of a node whose clock is wrong by over 100 ms are cut off one way until it is corrected.
+- Nine more bytes go with each message between replicas while the sender's clock refuses.
+
+## What is left
+
+- A host that sets the counter forward to the present hides the restore. It then looks like a pause. To recover after every pause would catch it, but any busy moment beside a node that is down would then stop a group.
+- A restored *leader* can send entries before any frame reaches it. They cannot be committed. But a follower that has heard nothing from the undone time, and has not restarted, takes them, and may then hold another entry than its peers under one index and term. The digests catch that.
+- A node that has never had a time since it started can neither be judged nor warn a peer.
+
+## Tests
+
+`models/mark.pml` now has a process that goes on inside the snapshot, and finds the old rule with `KEEPS_ITS_ERA`. The stories are in `sim/tests/membership/snapshots.rs`, and lose the transfer with `--without mark-time` or `future-frames`.
+The seeds put running machines back. `cluster/marks.rs` makes a real node's counter lose time. No real hypervisor was tried.
