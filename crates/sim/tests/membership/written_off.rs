@@ -47,33 +47,27 @@ fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
     written_off_and_started(Options::default(), true)
 }
 
-/// The survivor has taken over, and its log is yet to remove them. A report would let them rejoin.
+/// The survivor has taken over, and is yet to stand. Its report would let them rejoin, even after a reboot.
 #[test]
 fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
-    for keeps_marks in [true, false] {
-        let mut story = Story::begin(3, 3, Options::default())?;
-        let [survivor, second, third] = story.nodes();
-        let gone = [second, third];
-        match keeps_marks {
-            true => kill(&mut story, &gone),
-            false => gone.into_iter().for_each(|node| story.stop(node)),
-        }
-        story.wait(secs(7))?;
-        story.then(Fault::SlowSyncs {
-            node: survivor,
-            by: Span::from_millis(700),
-            length: secs(9),
-        });
-        assert!(story.write_off(&[survivor], &gone)?);
-        gone.into_iter().for_each(|node| story.start(node));
-        while story.replica(survivor).unwrap().voters != [survivor] {
-            story.wait(BRIEFLY)?;
-            assert_no_leader_among(&story, &gone);
-        }
-        assert!(story.pay(survivor, 2, secs(10))?);
-        story.end(&[])?;
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    // Its timers stand still, and it goes on answering.
+    story.then(Fault::Stall { node: survivor, length: secs(1) });
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(Span::from_millis(500))?;
+    assert_eq!(story.replica(survivor).unwrap().leader, None);
+    for node in gone {
+        assert_eq!(story.replica(node).unwrap().waiting_for, [survivor]);
     }
-    Ok(())
+    story.part(&[survivor], &gone);
+    story.wait(secs(5))?;
+    assert_no_leader_among(&story, &gone);
+    story.end(&gone)
 }
 
 /// The word was true when it was said. The survivor hears them, and they do not hear its polls.
