@@ -87,6 +87,7 @@
 #define NOBODY 7
 #define FOUNDERS ((1 << N) - 1)
 #define WANTED (((1 << (N - MOVES)) - 1) | (((1 << MOVES) - 1) << N))
+#define LISTED (WANTED | SPARE)
 
 #define node(r) ((r) == NODES -> 1 : (r))
 #define flag(r) (1 << node(r))
@@ -109,6 +110,9 @@ typedef Replica {
     byte news;           /* The nodes whose incarnation this leader learned after its last entry. */
     byte reports[NODES]; /* One more than the rank of each peer's log. */
     byte answered;       /* Blank nodes too. */
+#if SPARES
+    byte rejoined;       /* Those whose reports say that they have. */
+#endif
     byte newest, newest_at; /* The newest voters reported. */
 #ifdef NO_CRASH_VECTORS
     byte nominees;       /* Learners whose promotion is in a reported log, which it then asks too. */
@@ -126,7 +130,7 @@ Replica on[PROCESSES];
 byte restarts, rewinds, wipes, losses, words;
 byte used[NODES];        /* Incarnations are random in part, so no two are equal. */
 byte bad;                /* Nodes that count against the limit on disks. */
-byte replaced;           /* Nodes that the group has been whole without. */
+byte replaced;           /* Nodes that the group has removed. */
 byte gone;
 bool written_off;        /* The operator has named the nodes that are gone. */
 
@@ -180,6 +184,9 @@ inline hear(who, heard) {
 
 inline forget_reports(who) {
     for (i : 0 .. NODES - 1) { on[who].reports[i] = 0 }
+#if SPARES
+    on[who].rejoined = 0;
+#endif
     on[who].answered = 0; on[who].newest = 0; on[who].newest_at = 0
 }
 
@@ -302,7 +309,10 @@ inline try_commit(r) {
         if
         :: on[r].length > safe_length ->
             for (i : 0 .. ENTRIES) { safe_terms[i] = on[r].terms[i] }
-            safe_length = on[r].length; safe_term = on[r].term; safe_voters = applied(r)
+            safe_length = on[r].length; safe_term = on[r].term; safe_voters = applied(r);
+            /* A voter may have missed the removal. The removed one's disk no longer counts all the same. */
+            replaced = (REWINDS > 1 && count(safe_voters) == N && safe_length >= CALM_UNTIL ->
+                (1 << NODES) - 1 & ~(safe_voters | WANTED) : replaced)
         :: else
         fi;
         if
@@ -342,9 +352,15 @@ inline weigh_reports(r, named) {
         fi
     }
 #ifndef ASKS_ONLY_VOTERS
-    /* The group may be elsewhere if few of these voters are wanted. A write-off has asked everywhere. */
-    ok = ok && (named || (WANTED & ~on[r].answered & ~flag(r)) == 0 ||
+    /* The group may be on any node that the file lists. A write-off has asked everywhere. */
+    ok = ok && (named || (LISTED & ~on[r].answered & ~flag(r)) == 0 ||
+#if defined(SEARCH_GIVES_UP)
         2 * count(WANTED & on[r].newest) > max(N, count(on[r].newest)))
+#elif SPARES
+        on[r].newest == WANTED && most(on[r].rejoined, WANTED))
+#else
+        false)
+#endif
 #endif
 }
 
@@ -400,7 +416,7 @@ end:
             fi }
     /* A poll. Even a recovering peer answers. Until r has caught up, newer reports may lower its bar. */
     :: d_step { on[r].role != absent && linked(r, p) && on[p].role != absent &&
-                (must_ask(r, p) || is_behind(r) && ((applied(r) | on[r].newest | WANTED) & flag(p))) ->
+                (must_ask(r, p) || is_behind(r) && ((applied(r) | on[r].newest | LISTED) & flag(p))) ->
             meet(r, p);
 #if WORDS
             if
@@ -429,7 +445,10 @@ end:
                 :: !on[r].newest && !on[r].blank -> on[r].newest = applied(r); on[r].newest_at = on[r].commit
                 :: else
                 fi;
-                on[r].answered = on[r].answered | flag(p) & WANTED;
+                on[r].answered = on[r].answered | flag(p) & LISTED;
+#if SPARES
+                on[r].rejoined = on[r].rejoined & ~flag(p) | (is_behind(p) -> 0 : flag(p) & WANTED);
+#endif
                 if
                 :: !on[p].blank ->
                     on[r].reports[node(p)] = rank(p) + 1;
@@ -494,14 +513,6 @@ end:
     :: d_step { on[r].role == leader && on[r].length < ENTRIES && safe_length >= CALM_UNTIL ->
             k = (on[r].salvaged -> on[r].salvaged : logged(r)); propose(r) }
 
-    /* The group is whole without r. Its disk may be erased, or put back, and no longer counts. */
-    :: d_step { MOVES > 1 && !((safe_voters | WANTED | replaced) & flag(r)) && count(safe_voters) == N ->
-            ok = true;
-            for (i : 0 .. NODES - 1) {
-                ok = ok && (!(safe_voters & 1 << i) || applied(i) == safe_voters && !is_behind(i))
-            }
-            replaced = (ok -> replaced | flag(r) : replaced) }
-
     :: d_step { restarts < RESTARTS && on[r].role != absent && is_exposed(r) -> restarts++; j = own(r); start(r, j) }
 #define REWIND(keep, floor) \
     d_step { rewinds < REWINDS && on[r].role != absent && may_fail(r) && keep <= on[r].length && floor < STARTS -> \
@@ -520,7 +531,7 @@ end:
 #if RELEASES
     /* A start that no peer hears of may be above a later one from a copy of the disk. */
     :: d_step { restarts < RESTARTS && on[r].role != absent && is_exposed(r) -> restarts++; j = own(r) + 1; start(r, j) }
-    :: d_step { on[r].role == recovering && !(bad & flag(r)) ->
+    :: d_step { on[r].role == recovering && !((bad | replaced) & flag(r)) ->
             weigh_reports(r, 0); j = flag(r);
             for (i : 0 .. NODES - 1) { j = (on[r].reports[i] -> j | 1 << i : j) }
             if

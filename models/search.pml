@@ -1,9 +1,9 @@
 /*
  * Replicas that were replaced look for their group, which may be on any node that the cluster file has
- * wanted since. `rejoin.pml` has too few nodes for that. The group moves on meanwhile, and a node that
+ * listed since. `rejoin.pml` has too few nodes for that. The group moves on meanwhile, and a node that
  * it has left forgets it. With STAND_INS it also returns to nodes that have lost it, as it does to a spare,
  * and to a node that has lost its disk. They may go on by themselves only if the group is on none of those nodes.
- * `stand_in.pml` shows that the search needs no spare's answer.
+ * `stand_in.pml` shows which nodes those are.
  *
  * With WRITE_OFF an operator names some nodes that have no copy at that moment. The group may move to
  * them afterwards, and the word and every answer may be any amount late.
@@ -55,7 +55,11 @@ inline hear(from, its_life, its_round) {
     :: else -> answered = answered | its_round << from
 #endif
     fi;
+#ifdef SEARCH_GIVES_UP
+    assert((answered | 1 << BETWEEN) != ALL) /* The last node has been silent for too long. */
+#else
     assert(answered != ALL)
+#endif
 }
 #else
 inline hear(from, its_life, its_round) {
