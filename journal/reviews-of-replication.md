@@ -67,7 +67,7 @@ A, B and C restart together and hear each other. Their files want D in place of 
 
 The three cannot tell these apart. They must either stop in the first run, although every voter is up with a good disk, or lose the transfer in the second.
 They serve, so C counts as a bad disk until A has caught up, and the second run has two. That is narrower than "until it has been replaced", which the promise once said.
-To stop instead, drop the time limit in `Replica::unheard`. Then a whole restart during any move waits for the new node, or for `meridian release`.
+That choice has since been [reversed](missed-move.md): a whole restart during any move waits for the new node, or for `meridian release`.
 
 Nothing made them wait even for a D that was up and merely slower to answer. They now give it five seconds. That is no guarantee, and the promise does not lean on it.
 

@@ -64,7 +64,7 @@ The story is `a_refused_write_off_does_not_take_back_a_release`, which failed be
 
 ## The three exceptions for replaced replicas
 
-The [promises](../docs/promises.md#what-is-assumed) count a replaced replica as a bad disk in three cases. A limit is allowed only where two runs look alike.
+The promises once counted a replaced replica as a bad disk in three cases. [The first](missed-move.md) and [the third](wanted-again.md) are gone, and [the second](old-files-search.md) is narrower. A limit is allowed only where two runs look alike.
 
 | case | its two runs |
 |---|---|

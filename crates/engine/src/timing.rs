@@ -102,6 +102,9 @@ pub const COPY_PATIENCE_MAX: Span = ms(600_000);
 pub const REPAIR_OVERDUE: Span = ms(5_000);
 /// A group must have had no leader for this long before its survivors say that they lack a majority.
 pub const LEADERLESS: Span = ms(5_000);
+/// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
+/// cluster file. It is the only defence against hosts that were all restored with their old ones.
+pub const NEWER_FILE: Span = ms(2_000);
 /// A write-off is refused if its round of polls takes longer.
 pub const WRITE_OFF: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.

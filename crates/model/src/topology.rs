@@ -85,9 +85,25 @@ pub struct GroupPlacement {
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,
+    /// The last epoch that changed which nodes are [listed](Self::listed).
+    pub epoch: u32,
+    /// The nodes that are no longer listed, each with the epoch that last dropped it.
+    pub dropped: Vec<(NodeId, u32)>,
 }
 
 impl GroupPlacement {
+    /// The nodes that a leader may add. A group of one has nobody to call on a spare.
+    pub fn listed(&self) -> impl Iterator<Item = NodeId> + Clone {
+        let spares = self.spares.iter().filter(|_| self.wanted.len() > 1);
+        self.wanted.iter().chain(spares).copied()
+    }
+
+    /// Those that were listed in `epoch` or any later one.
+    pub fn listed_since(&self, epoch: u32) -> impl Iterator<Item = NodeId> + Clone {
+        let dropped = self.dropped.iter().filter(move |it| it.1 > epoch);
+        self.listed().chain(dropped.map(|it| it.0))
+    }
+
     /// Where the group is or was wanted. Most of its voters are always there.
     pub fn homes(&self) -> impl Iterator<Item = NodeId> + Clone {
         self.wanted.iter().chain(&self.former).copied()

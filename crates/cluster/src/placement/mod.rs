@@ -44,6 +44,7 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
     let mut placer = Placer::new(cluster);
     for epoch in epochs {
         let before: Vec<_> = placer.topology.placement.iter().map(|it| it.wanted.clone()).collect();
+        let listed: Vec<_> = placer.topology.placement.iter().map(listed_by).collect();
         placer.advance_to(epoch);
         for (group, before) in placer.topology.placement.iter_mut().zip(before) {
             if epoch == 0 {
@@ -53,8 +54,20 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
             group.former.retain(|node| !group.wanted.contains(node));
         }
         (0..cluster.groups).for_each(|group| placer.choose_spares(group));
+        for (group, before) in placer.topology.placement.iter_mut().zip(listed) {
+            let now = listed_by(group);
+            if now != before {
+                group.epoch = epoch;
+                group.dropped.retain(|it| !now.contains(&it.0));
+                group.dropped.extend(before.difference(&now).map(|&node| (node, epoch)));
+            }
+        }
     }
     placer.topology
+}
+
+fn listed_by(group: &GroupPlacement) -> BTreeSet<NodeId> {
+    group.listed().collect()
 }
 
 impl<'a> Placer<'a> {

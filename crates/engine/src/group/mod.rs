@@ -420,6 +420,7 @@ impl<B: Book> Group<B> {
             learners: nodes(&replica.members.learners),
             stand_ins: replica.stand_ins(lane).map(|it| it.replica.node()).collect(),
             lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
+            logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane),
             view: replica.view(),
             ruling: replica.ruling(),

@@ -222,8 +222,8 @@ impl Lane {
 
     pub fn no_copy(&self, group: GroupId, round: u64) -> crate::wire::NoCopy {
         let placement = self.config.topology.placement.get(group as usize);
-        let wanted = placement.map_or(vec![], |it| it.wanted.clone());
-        crate::wire::NoCopy { wanted, round, life: self.life_of(group) }
+        let (wanted, epoch) = placement.map_or((vec![], 0), |it| (it.wanted.clone(), it.epoch));
+        crate::wire::NoCopy { wanted, epoch, round, life: self.life_of(group) }
     }
 
     #[cfg(feature = "sabotage")]

@@ -231,6 +231,6 @@ pub enum Safeguard {
     AgreedMoves,
     /// Without it any number of a group's voters may be stand-ins.
     FewStandIns,
-    /// Without it a write-off does not ask the spares.
+    /// Without it neither a search nor a write-off asks the spares.
     AskSpares,
 }

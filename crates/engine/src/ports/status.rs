@@ -116,6 +116,8 @@ pub struct GroupStatus {
     pub stand_ins: Vec<NodeId>,
     /// Known to a leader: a voter that is overdue for a stand-in.
     pub lost_voter: Option<NodeId>,
+    /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.
+    pub logged_epoch: u32,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some
     /// seconds with no leader, also every other node that a write-off would have to name.
     pub waiting_for: Vec<NodeId>,

@@ -5,8 +5,8 @@
 //! silent node, which is added again as a learner at once. When it or its replacement has caught up, the
 //! stand-in is the voter too many.
 //!
-//! A replica that starts looks for its group only where the file has wanted it. So the log marks the
-//! stand-ins, and they stay a minority. `models/stand_in.pml` shows that this is enough.
+//! Requests look for a group only where the file has wanted it. So the log marks the stand-ins, and they
+//! stay a minority. A replica that starts asks the spares too: see `search`.
 
 use std::borrow::Cow;
 
@@ -30,7 +30,7 @@ pub struct Healing {
 
 impl Replica {
     pub(super) fn spares<'a>(&self, lane: &'a Lane) -> &'a [NodeId] {
-        &lane.config.topology.placement[self.group as usize].spares
+        &self.placement(lane).spares
     }
 
     /// One whose node the file has come to want is a member like any other.

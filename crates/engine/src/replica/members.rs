@@ -5,8 +5,11 @@
 //! A move promotes a learner and then removes a voter, so the voters are the configured number or one
 //! more. That number is odd, and a majority of one more is a majority of the rest without any one of
 //! them. So every commit is on a majority of the configured number, before a removal and after it.
+//!
+//! The log also says which epoch of the file the group follows, and no leader goes by an older one. That
+//! tells a replica which nodes it need not ask when it starts: see `search`.
 
-use meridian_model::NodeId;
+use meridian_model::{GroupPlacement, NodeId};
 use raft::eraftpb::{ConfChange, ConfChangeType, Entry, EntryType};
 use raft::{GetEntriesContext, INVALID_ID, Progress, ProgressState, StateRole};
 
@@ -14,7 +17,10 @@ use super::Replica;
 use super::log::LAG_MAX;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
-use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, StandIn, Takeover};
+use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report, StandIn, Takeover};
+
+/// The change that names no replica logs the epoch of the leader's file.
+const LOG_THE_EPOCH: (ConfChangeType, ReplicaId) = (ConfChangeType::AddNode, ReplicaId(INVALID_ID));
 
 /// The members that a leader knows to be recovering, and the entry that is to vouch for each.
 #[derive(Default)]
@@ -54,12 +60,15 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let Members { changed_at, changed_in, voters, learners, written_off, stand_ins } =
+        let Members { changed_at, changed_in, voters, learners, written_off, stand_ins, epoch } =
             &mut self.members;
         (*changed_at, *changed_in) = (entry.index, entry.term);
         voters.retain(|&voter| voter != replica);
         learners.retain(|&learner| learner != replica);
         match kind {
+            _ if (kind, replica) == LOG_THE_EPOCH => {
+                *epoch = borsh::from_slice(&change.context).unwrap_or(*epoch);
+            }
             ConfChangeType::AddNode => voters.push(replica),
             ConfChangeType::AddLearnerNode => {
                 learners.push(replica);
@@ -132,6 +141,16 @@ impl Replica {
                 false => (ConfChangeType::AddNode, self.id),
             });
         }
+        if self.members.epoch > lane.config.topology.epoch {
+            return None;
+        }
+        let GroupPlacement { epoch, wanted, .. } = self.placement(lane);
+        if self.members.epoch < *epoch {
+            if self.most_voters(lane, |it| (it.epoch, &it.wanted) == (*epoch, wanted)) {
+                return Some(LOG_THE_EPOCH);
+            }
+            self.poll(lane);
+        }
         if let Some(replica) = self.surplus(lane) {
             return Some((ConfChangeType::RemoveNode, replica));
         }
@@ -150,7 +169,7 @@ impl Replica {
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, *node))
             }
         };
-        if !self.most_voters_want(lane, change.1.node()) {
+        if !self.most_voters(lane, |report| report.wanted.contains(&change.1.node())) {
             self.poll(lane);
             return None;
         }
@@ -196,12 +215,11 @@ impl Replica {
 
     /// A file that only the leader has may be one of two that have parted. To follow it could take
     /// the whole group to nodes that the rest of the cluster has never heard of.
-    fn most_voters_want(&self, lane: &Lane, node: NodeId) -> bool {
-        let wants = |&voter: &ReplicaId| {
-            let report = self.answers.report_of(voter, lane.now);
-            voter == self.id || report.is_some_and(|report| report.wanted.contains(&node))
+    fn most_voters(&self, lane: &Lane, has_our_file: impl Fn(&Report) -> bool) -> bool {
+        let agrees = |&voter: &ReplicaId| {
+            voter == self.id || self.answers.report_of(voter, lane.now).is_some_and(&has_our_file)
         };
-        2 * self.electorate().filter(wants).count() > self.electorate().count()
+        2 * self.electorate().filter(agrees).count() > self.electorate().count()
             || !lane.keeps(Safeguard::AgreedMoves)
     }
 
@@ -214,6 +232,11 @@ impl Replica {
     ) {
         let mut change = ConfChange { change_type, node_id: replica.0, ..ConfChange::default() };
         let what = match change_type {
+            _ if (change_type, replica) == LOG_THE_EPOCH => {
+                let epoch = self.placement(lane).epoch;
+                change.context = borsh::to_vec(&epoch).expect("it encodes").into();
+                "logging the epoch of a cluster file that lists other nodes for the group"
+            }
             ConfChangeType::AddLearnerNode if !self.line(lane).contains(&replica.node()) => {
                 let lost = self.lost_voter(lane).expect("only a stand-in is not wanted");
                 change.context = borsh::to_vec(&lost).expect("it encodes").into();

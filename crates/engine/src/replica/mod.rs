@@ -15,6 +15,7 @@ mod members;
 mod polls;
 mod rejoin;
 mod salvage;
+mod search;
 mod shortcut;
 #[cfg(test)]
 mod tests;

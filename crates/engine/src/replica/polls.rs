@@ -100,7 +100,7 @@ impl Replica {
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane).all().map(ReplicaId::node));
-        nodes.extend(self.unheard(lane));
+        nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
         nodes.sort_unstable();
         nodes.dedup();
         // Without the floor on voters, to say so is to ask to be removed, so a voter waits first.
@@ -109,8 +109,9 @@ impl Replica {
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
         let claim = self.words.pending.is_some().then(|| self.log_end());
         let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
-        // Only a write-off needs the spares, so an ordinary start does not ask them.
-        let spares = lane.possible_replicas(self.group, self.is_orphaned(lane) && !self.leads());
+        // Only a search and a write-off need the spares, so an ordinary start does not ask them.
+        let asks_spares = self.is_orphaned(lane) && !self.leads() || self.is_searching(lane);
+        let spares = lane.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
@@ -166,14 +167,15 @@ impl Replica {
             is_damaged: self.has_withdrawn,
             wanted: self.line(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
+            epoch: self.placement(lane).epoch,
             round,
             life: lane.life_of(self.group),
         }
     }
 
     pub fn has_no_copy(&mut self, lane: &mut Lane, node: NodeId, answer: NoCopy) {
-        let NoCopy { round, life, wanted } = answer;
-        self.count_answer(lane, (node, life), round, &wanted);
+        let NoCopy { round, life, wanted, epoch } = answer;
+        self.count_answer(lane, (node, life), round, (epoch, &wanted));
         self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.now });
         self.weigh_answers(lane);
     }

@@ -6,7 +6,8 @@
 //!
 //! - *every other voter*. Whatever it helped to elect or commit, one of them with a good disk did too.
 //!   Of five replicas another may be bad as well, and not always the same. So there each must report
-//!   twice from one life, with a moment in between that is common to all;
+//!   twice from one life, with a moment in between that is common to all. If those voters may have been
+//!   replaced, it must also hear every node that the group may have moved to: see `search`;
 //! - or a leader that *vouches* for it, having committed an entry without it since it started;
 //! - or an operator, who can excuse it from hearing some voters: see `words`.
 //!
@@ -16,9 +17,9 @@ use meridian_model::NodeId;
 use raft::INVALID_ID;
 
 use super::Replica;
+use super::search::Search;
 use crate::lane::Lane;
-use crate::ports::{Incarnations, Safeguard};
-use crate::timing;
+use crate::ports::Incarnations;
 use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 
 /// Present from a start until the replica's log has reached the bar.
@@ -30,9 +31,7 @@ pub struct Rejoin {
     steady_since: u64,
     /// The newest that was ever reported. A reporter may come back on an old disk, but it was true.
     newest: Members,
-    /// The life that each node last answered from, and the nodes that have answered a poll made since.
-    lives: Vec<(NodeId, u64)>,
-    searched: Vec<NodeId>,
+    pub(super) search: Search,
     /// None while the replica is recovering.
     bar: Option<LogEnd>,
 }
@@ -69,8 +68,8 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
-        if self.may_have_moved(lane, rejoin) {
-            nodes.extend(self.unsearched(lane, rejoin));
+        if self.is_searching(lane) {
+            nodes.extend(self.unsearched(lane));
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -79,7 +78,7 @@ impl Replica {
 
     /// The nodes of the other voters that have yet to report.
     fn unreported(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        let agrees = |report: &Report| self.expects(lane, rejoin, &report.wanted);
+        let agrees = |report: &Report| self.expects(lane, &report.wanted);
         let has_reported = |voter| rejoin.reports.iter().any(|it| it.from == voter && agrees(it));
         let silent = rejoin.members(&self.members).voters.iter().filter(|&&it| !has_reported(it));
         silent.map(|voter| voter.node()).filter(|&node| node != self.id.node()).collect()
@@ -100,30 +99,17 @@ impl Replica {
         self.line(lane).len() > 3
     }
 
-    /// The nodes that the group may have moved to, and that have yet to answer in this round.
-    fn unsearched(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        let mut nodes = [self.line(lane), &self.wanted_in_between(lane, rejoin)].concat();
-        nodes.retain(|it| *it != self.id.node() && !rejoin.searched.contains(it));
-        nodes
+    /// Whether most of the voters have reported that they have rejoined.
+    pub(super) fn most_have_rejoined(&self) -> bool {
+        let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
     }
 
-    /// Replicas that have been replaced do not count against the limit on old disks. If they can be
-    /// most of the voters that we know of, the group may be elsewhere whatever they all say.
-    /// So it may if we know only of the few that a write-off left.
-    fn must_search(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
-        let (voters, wanted) = (&rejoin.members(&self.members).voters, self.line(lane));
-        let staying = voters.iter().filter(|voter| wanted.contains(&voter.node())).count();
-        2 * staying <= voters.len().max(wanted.len()) && lane.keeps(Safeguard::AskWanted)
-    }
-
-    /// Fewer can hide a move only beyond that limit, with another voter that has missed it. A short
-    /// wait then lets any living node speak.
-    fn may_have_moved(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
-        let (voters, wanted) = (&rejoin.members(&self.members).voters, self.line(lane));
-        let is_wary = lane.now - self.started_at < timing::LEADERLESS
-            && voters.iter().any(|voter| !wanted.contains(&voter.node()))
-            && lane.keeps(Safeguard::AskWanted);
-        is_wary || self.must_search(lane, rejoin)
+    /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
+    pub(super) fn is_searching(&self, lane: &Lane) -> bool {
+        let Some(rejoin) = &self.rejoin else { return false };
+        self.may_have_moved(lane)
+            && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
@@ -132,49 +118,9 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return false };
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
-            && (!self.must_search(lane, rejoin) || self.unsearched(lane, rejoin).is_empty())
+            && !self.has_likely_moved(lane)
             && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
-    }
-
-    /// The group may not have arrived yet, and be on nodes that the file has wanted since our voters.
-    fn wanted_in_between(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        let voters = &rejoin.members(&self.members).voters;
-        let is_voter = |node: &NodeId| voters.iter().any(|it| it.node() == *node);
-        let former = &lane.config.topology.placement[self.group as usize].former;
-        let first_gone = former.iter().rposition(is_voter);
-        former[..first_gone.unwrap_or(0)].iter().copied().filter(|it| !is_voter(it)).collect()
-    }
-
-    /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it
-    /// has left or lost its disk. But a node forgets nothing within one life. So if each has answered from
-    /// one life before the round and in it, none knew more than it says when the round began.
-    pub(super) fn count_answer(
-        &mut self,
-        lane: &Lane,
-        (node, life): (NodeId, u64),
-        round: u64,
-        wanted: &[NodeId],
-    ) {
-        let is_expected = self.rejoin.as_ref().is_some_and(|it| self.expects(lane, it, wanted));
-        let Some(rejoin) = &mut self.rejoin else { return };
-        if !rejoin.lives.contains(&(node, life)) {
-            rejoin.lives.retain(|earlier| earlier.0 != node);
-            rejoin.lives.push((node, life));
-            rejoin.searched.clear();
-            self.round += 1;
-        } else if round == self.round && is_expected && !rejoin.searched.contains(&node) {
-            rejoin.searched.push(node);
-        }
-    }
-
-    /// A peer whose cluster file has the group elsewhere may have a newer one, so we wait for that.
-    fn expects(&self, lane: &Lane, rejoin: &Rejoin, wanted_by_peer: &[NodeId]) -> bool {
-        let voters = &rejoin.members(&self.members).voters;
-        let is_expected = |node: &NodeId| {
-            self.line(lane).contains(node) || voters.iter().any(|it| it.node() == *node)
-        };
-        wanted_by_peer.iter().all(is_expected) || !lane.keeps(Safeguard::AskWanted)
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
@@ -218,7 +164,8 @@ impl Replica {
         {
             rejoin.newest = report.members.clone();
         }
-        self.count_answer(lane, (report.from.node(), report.life), report.round, &report.wanted);
+        let file = (report.epoch, &report.wanted[..]);
+        self.count_answer(lane, (report.from.node(), report.life), report.round, file);
         let needs_one_moment = self.allows_two_bad_disks(lane);
         if let Some(rejoin) = &mut self.rejoin {
             let is_alike = |it: &Report| (it.from, it.life) == (report.from, report.life);
@@ -237,6 +184,7 @@ impl Replica {
             && !self.has_withdrawn
             && self.knows_its_members()
             && self.unheard(lane).is_empty()
+            && lane.now - self.started_at >= self.time_for_a_newer_file()
         {
             let best = rejoin.binding(&self.members).map(|report| report.log).max();
             // A sole voter needs no vote, so it may have led a term that it never saved.

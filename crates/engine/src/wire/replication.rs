@@ -38,6 +38,8 @@ pub struct Members {
     /// The replicas that were ever written off, and how the group went on without each.
     pub written_off: Vec<(ReplicaId, Takeover)>,
     pub stand_ins: Vec<StandIn>,
+    /// No later change goes by a cluster file that is older than this.
+    pub epoch: u32,
 }
 
 /// A member that was added on a spare, to take the place of a voter that had long been silent.
@@ -121,6 +123,8 @@ pub struct Report {
     pub wanted: Vec<NodeId>,
     /// The nodes that its file lets stand in.
     pub spares: Vec<NodeId>,
+    /// The last epoch of its file that listed other nodes for the group.
+    pub epoch: u32,
     /// The poll's.
     pub round: u64,
     /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
@@ -128,9 +132,10 @@ pub struct Report {
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NoCopy {
     pub wanted: Vec<NodeId>,
+    pub epoch: u32,
     pub round: u64,
     pub life: u64,
 }

@@ -320,6 +320,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         stalled,
         stand_ins: widen(&group.stand_ins),
         lost_voter: group.lost_voter.map(Into::into),
+        logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }

@@ -54,7 +54,10 @@ impl Step {
             EntryType::EntryNormal => Vec::new(),
             EntryType::EntryConfChange => {
                 let change = ConfChange::parse_from_bytes(&entry.data).expect("it decodes");
-                vec![step(change.change_type, change.node_id)]
+                // One that names no replica only logs an epoch.
+                Vec::from_iter(
+                    (change.node_id != 0).then(|| step(change.change_type, change.node_id)),
+                )
             }
             EntryType::EntryConfChangeV2 => {
                 let joint = ConfChangeV2::parse_from_bytes(&entry.data).expect("it decodes");

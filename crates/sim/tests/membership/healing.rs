@@ -55,6 +55,12 @@ fn a_healed_group_outlives_another_lost_disk_and_a_restart_of_all() -> Ending {
     let stand_in = story.lose(a)?;
     [b, c, stand_in].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.wait(secs(10))?;
+    // The missing node may have come home since, for all that their disks can show.
+    for node in [b, c, stand_in] {
+        assert_eq!(story.replica(node).unwrap().waiting_for, [a]);
+    }
+    [b, c, stand_in].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(2))?;
     story.stop(b);
     story.wait(secs(2))?;
     assert!(story.pay(c, 2, secs(4))?);

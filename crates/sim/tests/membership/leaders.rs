@@ -1,9 +1,9 @@
 //! A voter forgets a vote, and those whom it asks have not heard of the candidate's term. So it
 //! votes again in that term, which then has two leaders.
 
-use meridian_engine::Safeguard;
+use meridian_engine::{Limits, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Check, Fault, Loss, Options, Step};
+use meridian_sim::{Check, Fault, Loss, Options, Shape, Step};
 
 use crate::story::*;
 
@@ -45,6 +45,21 @@ fn a_learner_stands(options: Options) -> Ending {
     vote_twice(story, [learner, leader, leaving, other])
 }
 
+/// The same with a stand-in. A start asks a learner that its file wants, but an ordinary one asks no spare.
+fn a_stand_in_stands(options: Options) -> Ending {
+    let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
+    let shape = Shape { nodes: 4, groups: 1, limits, ..Shape::default() };
+    let mut story = Story::begin_in(shape, options)?;
+    let ([leader, other, away], learner) = (story.nodes(), 3);
+    story.part(&[away], &[leader, other, learner]);
+    assert!(story.wait_for(leader, Step::Promotes(learner), secs(15))?);
+    story.then(Fault::BackUp { node: leader });
+    story.then(Fault::Mend);
+    story.mute(&[leader], &[other, away]);
+    story.part(&[other], &[away, learner]);
+    vote_twice(story, [learner, leader, away, other])
+}
+
 /// The candidate has just been removed. It has that entry, but never hears of its commit.
 fn a_removed_voter_stands(options: Options) -> Ending {
     let mut story = Story::begin(3, 3, options)?;
@@ -67,7 +82,8 @@ fn a_removed_voter_stands(options: Options) -> Ending {
 
 #[test]
 fn a_vote_for_a_learner_is_not_given_again() -> Ending {
-    a_learner_stands(Options::default())
+    a_learner_stands(Options::default())?;
+    a_stand_in_stands(Options::default())
 }
 
 #[test]
@@ -77,7 +93,7 @@ fn a_vote_for_a_removed_voter_is_not_given_again() -> Ending {
 
 #[test]
 fn without_crash_vectors_a_learner_is_a_second_leader() {
-    assert_eq!(without(Safeguard::CrashVectors, a_learner_stands), Some(Check::OneLeader));
+    assert_eq!(without(Safeguard::CrashVectors, a_stand_in_stands), Some(Check::OneLeader));
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod leaders;
 mod marks;
 mod old_copies;
 mod operator;
+mod searches;
 mod story;
 mod terms;
 mod voters;

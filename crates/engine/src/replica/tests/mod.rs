@@ -127,6 +127,7 @@ impl Scene {
             is_damaged: false,
             wanted,
             spares: self.replica.spares(&self.lane).into(),
+            epoch: self.replica.placement(&self.lane).epoch,
             round: self.replica.round,
             life: 0,
         }
@@ -146,7 +147,7 @@ impl Scene {
     }
 
     fn has_no_copy(&mut self, node: NodeId) {
-        let answer = NoCopy { wanted: vec![], round: self.replica.round, life: 0 };
+        let answer = NoCopy { round: self.replica.round, ..NoCopy::default() };
         self.replica.has_no_copy(&mut self.lane, node, answer);
     }
 

@@ -68,15 +68,55 @@ fn a_leader_vouches_only_by_an_entry_committed_since_the_start_and_removes_nobod
     }
 }
 
+impl Scene {
+    /// A search takes two answers from each voter too.
+    fn report_again(&mut self) {
+        [B, C].into_iter().for_each(|voter| self.hear(self.report(voter, BASE.term, BASE)));
+    }
+}
+
+/// The file has listed other nodes for the group since ours, although it wants the same ones now.
+#[test]
+fn a_search_does_not_end_while_a_peer_or_the_log_has_a_newer_file() {
+    for (peers, logged, ends) in [(1, 1, true), (2, 1, false), (1, 2, false)] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.replica.members.epoch = logged;
+        for _ in 0..3 {
+            for voter in [B, C] {
+                let report = scene.report(voter, BASE.term, BASE);
+                scene.hear(Report { has_rejoined: false, epoch: peers, ..report });
+            }
+            scene.wait(timing::NEWER_FILE);
+        }
+        assert_eq!(scene.replica.has_rejoined(), ends);
+    }
+}
+
+/// It would add a node that no later start asks.
+#[test]
+fn a_leader_whose_file_is_older_than_the_log_changes_no_members() {
+    for (logged, changes) in [(1, true), (2, false)] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.rejoin();
+        scene.lead();
+        Arc::make_mut(&mut scene.lane.config.topology).placement[0].wanted = vec![0, 1, 3];
+        scene.replica.members.epoch = logged;
+        scene.report_again();
+        assert_eq!(scene.replica.next_change(&mut scene.lane).is_some(), changes);
+    }
+}
+
 /// B and C were replaced long ago, and have come back on disks from before that.
 #[test]
 fn voters_that_may_all_have_been_replaced_are_not_enough_even_for_a_release() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
     [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
     scene.say(&[]);
+    scene.report_again();
     assert_eq!(scene.replica.waiting_for(&scene.lane), [3, 4]);
     assert!(!scene.replica.ruling().unwrap().has_acted);
     [3, 4, 3, 4].into_iter().for_each(|node| scene.has_no_copy(node));
+    scene.report_again();
     assert!(scene.replica.has_rejoined());
 }
 
@@ -86,8 +126,9 @@ fn a_search_is_not_evaded_by_disks_that_are_lost_in_turn() {
     let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
     [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
     for (node, life) in [(3, 0), (4, 0), (3, 0), (4, 1), (4, 1), (3, 0)] {
+        scene.report_again();
         assert!(scene.replica.is_recovering());
-        let answer = NoCopy { wanted: vec![], round: scene.replica.round, life };
+        let answer = NoCopy { wanted: vec![], epoch: 0, round: scene.replica.round, life };
         scene.replica.has_no_copy(&mut scene.lane, node, answer);
     }
     assert!(scene.replica.has_rejoined());
@@ -96,10 +137,12 @@ fn a_search_is_not_evaded_by_disks_that_are_lost_in_turn() {
 /// The file has moved the group from B and C to nodes 3 and 5, and then from 5 to 4. It may be on 5.
 #[test]
 fn nodes_that_were_wanted_in_between_are_asked_too() {
-    for (former, awaited) in [([5, 1, 2], &[3, 4, 5][..]), ([1, 2, 5], &[3, 4])] {
+    for (logged, awaited) in [(0, &[3, 4, 5][..]), (1, &[3, 4])] {
         let mut scene = Scene::wanted_on(&[0, 3, 4], &[ME, B, C], &[]);
-        Arc::make_mut(&mut scene.lane.config.topology).placement[0].former = former.into();
+        Arc::make_mut(&mut scene.lane.config.topology).placement[0].dropped = vec![(5, 1)];
+        scene.replica.members.epoch = logged;
         [B, C].into_iter().for_each(|voter| scene.hear(scene.report(voter, BASE.term, BASE)));
+        scene.report_again();
         assert_eq!(scene.replica.waiting_for(&scene.lane), awaited);
     }
 }

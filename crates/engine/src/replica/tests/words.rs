@@ -26,7 +26,11 @@ fn a_write_off_goes_only_by_answers_to_its_own_round_from_a_life_that_began_befo
         scene.say(&[1, 2]);
         assert_eq!(has_acted(&scene), None);
         let round = if is_late { before } else { scene.replica.round };
-        scene.replica.has_no_copy(&mut scene.lane, 3, NoCopy { wanted: vec![], round, life });
+        scene.replica.has_no_copy(
+            &mut scene.lane,
+            3,
+            NoCopy { wanted: vec![], epoch: 0, round, life },
+        );
         assert_eq!(has_acted(&scene), ruling);
     }
 }
@@ -36,7 +40,7 @@ fn a_write_off_that_is_not_answered_in_time_is_refused_for_good() {
     let mut scene = bereft();
     scene.say(&[1, 2]);
     let (wanted, round) = (vec![0, 3, 4], scene.replica.round);
-    scene.replica.has_no_copy(&mut scene.lane, 3, NoCopy { wanted, round, life: 0 });
+    scene.replica.has_no_copy(&mut scene.lane, 3, NoCopy { wanted, epoch: 0, round, life: 0 });
     assert_eq!(has_acted(&scene), None, "that file is newer, and node 4 has not been asked");
     scene.wait(timing::WRITE_OFF);
     scene.replica.tick(&mut scene.lane);

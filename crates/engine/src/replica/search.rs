@@ -1,0 +1,117 @@
+//! A start's search for its group, which may have moved on without the voters that the start knows of.
+//!
+//! Replicas that were replaced do not count against the limit on old disks, so those voters can all agree
+//! on members that are long gone. But a leader adds only nodes that its cluster file lists for the group,
+//! and its file is never older than the epoch in the log. So the start asks every node that was listed in
+//! that epoch or since, and waits for each however long it takes. `models/stand_in.pml` shows that the
+//! group is on those nodes, and `search.pml` that it cannot evade them.
+
+use meridian_model::{GroupPlacement, NodeId};
+use meridian_time::{Monotonic, Span};
+
+use super::{FOUNDING, Replica};
+use crate::lane::Lane;
+use crate::ports::Safeguard;
+use crate::timing;
+
+#[derive(Default)]
+pub struct Search {
+    /// The life that each node last answered from, and when that was first heard.
+    lives: Vec<((NodeId, u64), Monotonic)>,
+    /// The nodes that have answered a poll made since the newest of those.
+    searched: Vec<NodeId>,
+}
+
+impl Replica {
+    pub(super) fn placement<'a>(&self, lane: &'a Lane) -> &'a GroupPlacement {
+        &lane.config.topology.placement[self.group as usize]
+    }
+
+    /// Whether the voters that we know of are just the nodes that the file wants.
+    pub(super) fn is_in_place(&self, lane: &Lane) -> bool {
+        let (voters, wanted) = (&self.known_members().voters, self.line(lane));
+        voters.len() == wanted.len() && voters.iter().all(|it| wanted.contains(&it.node()))
+    }
+
+    /// An ordinary start needs no search. A move takes most of the voters, and one that has rejoined
+    /// has forgotten none.
+    pub(super) fn may_have_moved(&self, lane: &Lane) -> bool {
+        !(self.is_in_place(lane) && self.most_have_rejoined()) && lane.keeps(Safeguard::AskWanted)
+    }
+
+    /// The nodes that the group may be on, and that have yet to answer in this round.
+    pub(super) fn unsearched(&self, lane: &Lane) -> Vec<NodeId> {
+        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let members = self.known_members();
+        let listed = self.placement(lane).listed_since(members.epoch);
+        let is_asked =
+            |node: &NodeId| lane.keeps(Safeguard::AskSpares) || !self.spares(lane).contains(node);
+        let nodes = listed.filter(is_asked).chain(members.voters.iter().map(|it| it.node()));
+        // A file that is older than the log does not say where the group may be.
+        let has_the_file = members.epoch <= lane.config.topology.epoch;
+        let has_answered = |node: &NodeId| has_the_file && rejoin.search.searched.contains(node);
+        nodes.filter(|it| *it != self.id.node() && !has_answered(it)).collect()
+    }
+
+    /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,
+    /// and a node that the group was sent to is silent. It is then likely to be there.
+    pub(super) fn has_likely_moved(&self, lane: &Lane) -> bool {
+        let (voters, wanted) = (&self.known_members().voters, self.line(lane));
+        let staying = voters.iter().filter(|voter| wanted.contains(&voter.node())).count();
+        let is_destination = |&node: &NodeId| {
+            self.placement(lane).homes().any(|home| home == node)
+                && (wanted.contains(&node) || voters.iter().all(|it| it.node() != node))
+        };
+        2 * staying <= voters.len().max(wanted.len())
+            && self.unsearched(lane).iter().any(is_destination)
+            && lane.keeps(Safeguard::AskWanted)
+    }
+
+    /// Hosts that were restored together have old files too, and none of them can tell. So each must have
+    /// been up for this long, unless the group has never had a leader to move it.
+    pub(super) fn time_for_a_newer_file(&self) -> Span {
+        let may_all_be_old = !self.most_have_rejoined() && self.term() > FOUNDING.term;
+        if may_all_be_old { timing::NEWER_FILE } else { Span::ZERO }
+    }
+
+    /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it
+    /// has left or lost its disk. But a node forgets nothing within one life. So if each has answered from
+    /// one life before the round and in it, none knew more than it says when the round began.
+    pub(super) fn count_answer(
+        &mut self,
+        lane: &Lane,
+        from: (NodeId, u64),
+        round: u64,
+        (epoch, wanted): (u32, &[NodeId]),
+    ) {
+        // A file that lists other nodes than ours ever has may have sent the group to them.
+        let has_no_news = epoch <= lane.config.topology.epoch && self.expects(lane, wanted);
+        let least_time = self.time_for_a_newer_file();
+        let Some(Search { lives, searched }) = self.rejoin.as_mut().map(|it| &mut it.search) else {
+            return;
+        };
+        let node = from.0;
+        let Some(&(_, first_heard)) = lives.iter().find(|it| it.0 == from) else {
+            lives.retain(|it| it.0.0 != node);
+            lives.push((from, lane.now));
+            searched.clear();
+            self.round += 1;
+            return;
+        };
+        let has_had_time = lane.now - first_heard >= least_time;
+        if !has_no_news {
+            searched.retain(|&it| it != node);
+        } else if round == self.round && has_had_time && !searched.contains(&node) {
+            searched.push(node);
+        }
+    }
+
+    /// A peer whose cluster file has the group elsewhere may have a newer one, so we wait for that.
+    pub(super) fn expects(&self, lane: &Lane, wanted_by_peer: &[NodeId]) -> bool {
+        let voters = &self.known_members().voters;
+        let is_expected = |node: &NodeId| {
+            self.line(lane).contains(node) || voters.iter().any(|it| it.node() == *node)
+        };
+        wanted_by_peer.iter().all(is_expected) || !lane.keeps(Safeguard::AskWanted)
+    }
+}
