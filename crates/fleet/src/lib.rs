@@ -11,6 +11,7 @@ mod process;
 mod publish;
 mod survey;
 mod traffic;
+mod waits;
 
 pub use chaos::{ChaosReport, chaos};
 pub use demo::demo;

@@ -191,7 +191,9 @@ impl Survey<'_> {
                 && !self.has_hung_disk(node)
         };
         let in_step = |replica: &GroupStatus| {
-            votes(replica)
+            // Or after a restart it would wait for a node that has been drained.
+            replica.logged_epoch >= self.topology.placement[group as usize].epoch
+                && votes(replica)
                 && replica.learners.is_empty()
                 && wanted.iter().all(|&node| replica.voters.contains(&node.into()))
         };
@@ -337,7 +339,8 @@ impl Survey<'_> {
             let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };
             let (name, term, last) = (self.name(node), it.term, it.last_index);
             let breach = if it.breach.is_empty() { "" } else { ", waiting for `meridian resume`" };
-            format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}")
+            let wait = self.wait_of(it);
+            format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}{wait}")
         });
         let damaged = self.damaged(group).map(|(node, damage)| {
             format!("{} keeps damaged files in quarantine: {damage}", self.name(node))

@@ -58,6 +58,8 @@ struct Report {
     stopped_example: Option<String>,
     /// What has become of the groups of nodes that are gone.
     healing: Option<String>,
+    /// Whom the held replicas of leaderless groups wait for, and what ends that.
+    waits: Option<String>,
     /// What keeps the cluster from being settled.
     trouble: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -230,6 +232,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
         healing: survey.healing(),
+        waits: survey.waits(),
         trouble: survey.shortfall(Goal::Settled).or(timeless),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
@@ -281,7 +284,7 @@ fn render(report: &Report) -> String {
     for node in &report.nodes {
         text.extend(node.sick_because.iter().map(|why| format!("{} is sick: {why}.\n", node.name)));
     }
-    text.extend(report.healing.iter().map(|it| format!("{it}\n")));
+    text.extend(report.healing.iter().chain(&report.waits).map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);

@@ -1,0 +1,55 @@
+//! What an operator is told of groups that wait, and of the ways to end the wait.
+
+use std::collections::BTreeSet;
+
+use meridian_api::pb::GroupStatus;
+use meridian_api::pb::group_status::Role;
+use meridian_model::NodeId;
+
+use crate::Survey;
+
+const NAMES_SHOWN: usize = 10;
+
+impl Survey<'_> {
+    /// In words: whom the held replicas of leaderless groups wait for, and what ends that.
+    pub fn waits(&self) -> Option<String> {
+        let (mut groups, mut holders, mut awaited) = (0, BTreeSet::new(), BTreeSet::new());
+        for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
+            let waits = |it: &GroupStatus| it.role() == Role::Held && !it.waiting_for.is_empty();
+            let held: Vec<_> = self.replicas(group).filter(|it| waits(it.1)).collect();
+            groups += usize::from(!held.is_empty());
+            holders.extend(held.iter().map(|it| u32::from(it.0)));
+            awaited.extend(held.iter().flat_map(|it| &it.1.waiting_for));
+        }
+        let (holders, awaited) = (self.names(holders), self.names(awaited));
+        (groups > 0).then(|| {
+            format!(
+                "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
+                 transfers. Start those with their data and the newest cluster file: that is always \
+                 safe. If you cannot, and no held disk was restored from an older copy, `meridian \
+                 release` ends the wait. If one was, or if that is refused, it takes `meridian release \
+                 --write-off` of the nodes whose data is gone for good."
+            )
+        })
+    }
+
+    /// The end of a replica's description.
+    pub(crate) fn wait_of(&self, replica: &GroupStatus) -> String {
+        if replica.logged_epoch > self.cluster.epoch {
+            format!(", which needs epoch {} of the cluster file", replica.logged_epoch)
+        } else if replica.waiting_for.is_empty() {
+            String::new()
+        } else {
+            format!(", waiting for {}", self.names(replica.waiting_for.iter().copied().collect()))
+        }
+    }
+
+    fn names(&self, nodes: BTreeSet<u32>) -> String {
+        let shown: Vec<_> =
+            nodes.iter().take(NAMES_SHOWN).map(|&it| self.name(it as NodeId)).collect();
+        match nodes.len() - shown.len() {
+            0 => shown.join(", "),
+            more => format!("{} and {more} more", shown.join(", ")),
+        }
+    }
+}
