@@ -1,10 +1,9 @@
 //! The limit on disks: only a minority of each group's replicas may be on old or empty disks, or
-//! gone. Such a replica counts until it has caught up, or its group is whole without it.
+//! gone. Such a replica counts until it has caught up, or been replaced.
 
 use std::collections::BTreeMap;
 
 use meridian_engine::Role;
-use meridian_engine::probe::{Members, ReplicaId};
 use meridian_model::{GroupId, NodeId};
 
 use super::membership::OUTAGE_MAX;
@@ -14,8 +13,6 @@ use crate::World;
 pub struct Damaged {
     /// The replicas that have lost data and not caught up, each with the commit index at the time.
     replicas: BTreeMap<(NodeId, GroupId), u64>,
-    /// The last change of members that all of a group's voters have been seen to have.
-    whole_at: BTreeMap<GroupId, u64>,
 }
 
 impl Damaged {
@@ -26,11 +23,12 @@ impl Damaged {
 
     fn would_count(&self, world: &World, node: NodeId, group: GroupId) -> bool {
         let log = &world.logs[group as usize];
+        // One that was written off is replaced only when its group has all its voters again.
+        let is_short = log.voters_left() < world.shape.replicas as usize;
         log.has_member_on(node)
+            || is_short && log.last_removal_from(node).is_some()
             || world.has_own_file(node)
-            || log.last_removal_from(node) > self.whole_at.get(&group).copied()
-            || world.topology.placement[group as usize].wanted.contains(&node)
-            || world.has_twin(node) && may_stand_in(world, node, group)
+            || world.has_twin(node) && may_vote(world, node, group)
     }
 
     fn counted(&self, world: &World) -> impl Iterator<Item = (NodeId, GroupId)> {
@@ -43,9 +41,9 @@ impl Damaged {
         groups.all(|group| self.has_slack(world, node, group))
     }
 
-    /// A spare's old disk is made up for before it votes, but its twin is not.
+    /// A newcomer's old disk is made up for before it votes, but its twin is not.
     pub fn allows_twin(&self, world: &World, node: NodeId) -> bool {
-        let mut groups = (0..world.shape.groups).filter(|&it| may_stand_in(world, node, it));
+        let mut groups = (0..world.shape.groups).filter(|&it| may_vote(world, node, it));
         self.allows(world, node) && groups.all(|group| self.has_slack(world, node, group))
     }
 
@@ -68,22 +66,16 @@ impl Damaged {
         self.replicas.retain(|&(node, group), &mut index| {
             world.disk(node).is_unsound(group) || !has_caught_up(world, node, group, index)
         });
-        for (group, log) in (0..).zip(&world.logs) {
-            let Members { voters, changed_at, stand_ins, .. } = &log.members;
-            let has_it = |it: &ReplicaId| world.last_commit_on(it.node(), group) >= *changed_at;
-            // A voter that was relieved has missed the changes since, as `status --wait whole` knows.
-            let wanted = &world.topology.placement[group as usize].wanted;
-            let is_home = stand_ins.iter().all(|it| wanted.contains(&it.replica.node()));
-            if is_home && voters.len() >= wanted.len() && voters.iter().all(has_it) {
-                self.whole_at.insert(group, *changed_at);
-            }
-        }
     }
 }
 
-fn may_stand_in(world: &World, node: NodeId, group: GroupId) -> bool {
-    world.shape.limits.heal_after.is_some_and(|after| after < OUTAGE_MAX)
-        && world.topology.placement[group as usize].spares.contains(&node)
+/// Whether a process of the node may come to vote in the group, or think that it still does.
+fn may_vote(world: &World, node: NodeId, group: GroupId) -> bool {
+    let placement = &world.topology.placement[group as usize];
+    let heals = world.shape.limits.heal_after.is_some_and(|after| after < OUTAGE_MAX);
+    placement.wanted.contains(&node)
+        || heals && placement.spares.contains(&node)
+        || world.logs[group as usize].last_removal_from(node).is_some()
 }
 
 fn has_caught_up(world: &World, node: NodeId, group: GroupId, index: u64) -> bool {
