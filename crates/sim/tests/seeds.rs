@@ -4,7 +4,7 @@ use meridian_sim::{Campaign, Check, LargeRun, Options, Safeguard, run_seed};
 
 /// A seed tells another story whenever the engine or the nemesis changes, so no list of seeds can
 /// guard a fix. What can be held on to is that seeds keep coming to the places where faults were.
-const RARE_PATHS: [&str; 36] = [
+const RARE_PATHS: [&str; 37] = [
     "aimed: at a candidate",
     "aimed: at a vote",
     "aimed: at a change of members",
