@@ -45,7 +45,7 @@ impl Nemesis {
     }
 
     /// The node runs on, or is switched off before or during the move.
-    fn retire(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+    pub(super) fn retire(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
         let info = &world.topology.nodes[usize::from(node)];
         if info.retired || world.node_ids().len() >= NODES_MAX {
             return Vec::new();
@@ -57,61 +57,6 @@ impl Nemesis {
         }
         let node_in_its_place = Fault::AddNode { region: info.region };
         vec![Fault::BackUp { node }, node_in_its_place, Fault::Retire { node }]
-    }
-
-    /// The voters are backed up, and one is away while another is replaced, or while a stand-in goes home.
-    fn move_to_forget(&mut self, world: &World, _: NodeId, length: Span) -> Vec<Fault> {
-        let group = self.dice.below(world.logs.len());
-        let members = &world.logs[group].members;
-        let voters = self.dice.some(&Vec::from_iter(members.voters.iter().map(|it| it.node())), 9);
-        let (absent, leaving) = (voters[0], voters[voters.len() - 1]);
-        let after = secs(2) + self.dice.up_to(secs(4));
-        let backups = voters.iter().map(|&node| (node, world.backups_of(node))).collect();
-        self.later.push(world.now() + after, Later::ForgetMoves(group as GroupId, backups));
-        self.lull = self.dice.pick(&[Span::ZERO, after]);
-        let mut faults: Vec<_> = voters.iter().map(|&node| Fault::BackUp { node }).collect();
-        if self.dice.percent(70) {
-            faults.push(Fault::Crash { node: absent, loss: Loss::Unsynced, length: after });
-        }
-        match members.stand_ins.first().map(|it| it.relieves.node()) {
-            Some(node) if !world.is_gone(node) => {
-                faults.push(Fault::Start { node, loss: Loss::Unsynced })
-            }
-            _ => faults.extend(self.retire(world, leaving, length)),
-        }
-        faults
-    }
-
-    /// As many as the limit allows go back to their backups, at times with their cluster files, which
-    /// are then offered the newest within a second. The other nodes are out of reach for long.
-    pub(super) fn forget_moves(
-        &mut self,
-        world: &World,
-        group: GroupId,
-        mut voters: Vec<(NodeId, usize)>,
-    ) -> Vec<Fault> {
-        voters.retain(|it| !world.is_written_off(it.0) && !world.has_twin(it.0));
-        // Those that know most have most to forget.
-        voters.sort_by_key(|it| std::cmp::Reverse(world.last_commit_on(it.0, group)));
-        let (mut faults, with_files) = (Vec::new(), self.dice.percent(30));
-        for &(node, number) in voters.iter().filter(|it| world.is_up(it.0) || !world.is_gone(it.0))
-        {
-            let mut loss = Loss::Unsynced;
-            if self.damaged.allows(world, node) {
-                self.damaged.add(world, node);
-                loss = Loss::SinceBackupNumber(number);
-                if with_files && !world.has_own_file(node) {
-                    let length = self.dice.up_to(secs(1));
-                    faults.push(Fault::FileFromBackup { node, number, length });
-                }
-            }
-            let stop = Fault::Crash { node, loss: Loss::Unsynced, length: millis(1) };
-            faults.extend([stop, Fault::Start { node, loss }]);
-        }
-        let side: Vec<_> = voters.iter().map(|it| it.0).collect();
-        let length = self.dice.pick(&[secs(1), OUTAGE_MAX]);
-        faults.extend(sever(&side, &Vec::from_iter(world.node_ids()), false, length));
-        faults
     }
 
     /// It is often a stand-in that goes. The absence may end before a stand-in comes, midway or after.

@@ -7,6 +7,7 @@ mod clients;
 mod clock_faults;
 mod damage;
 mod dispatchers;
+mod forgetting;
 mod large;
 mod load;
 mod membership;

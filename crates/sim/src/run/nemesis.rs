@@ -13,6 +13,7 @@ use meridian_time::Span;
 use super::aim::{OPENINGS, Opening, Pursuit};
 use super::clock_faults::ClockFaults;
 use super::damage::Damaged;
+use super::forgetting::OldVoters;
 use super::membership;
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::Queue;
@@ -97,8 +98,7 @@ pub enum Later {
     EndAbsence(NodeId),
     /// Strikes a group in which a stand-in has relieved this node, if there is one by then.
     StrikeHealed(NodeId),
-    /// A group's voters of some time ago, each with the number of its backup from then, all start again.
-    ForgetMoves(GroupId, Vec<(NodeId, usize)>),
+    ForgetMove(OldVoters),
 }
 
 /// What was done: to whom, and for how long.
@@ -177,7 +177,7 @@ impl Nemesis {
                 Later::Damage { node, loss, length } => self.damage(world, node, loss, length),
                 Later::EndAbsence(node) => self.end_absence(world, node),
                 Later::StrikeHealed(node) => self.strike_healed(world, node),
-                Later::ForgetMoves(group, voters) => self.forget_moves(world, group, voters),
+                Later::ForgetMove(old) => self.forget_move(world, old),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
