@@ -22,6 +22,7 @@ mod observe;
 mod rebuilding;
 mod references;
 mod resizing;
+mod searching;
 mod sick_disk;
 mod sick_node;
 mod sources;
