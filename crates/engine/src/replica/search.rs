@@ -68,9 +68,10 @@ impl Replica {
     }
 
     /// Hosts that were restored together have old files too, and none of them can tell. So each must have
-    /// been up for this long, unless the group has never had a leader to move it.
+    /// been up for this long, unless our disk is proved, or the group has never had a leader to move it.
     pub(super) fn time_for_a_newer_file(&self) -> Span {
-        let may_all_be_old = !self.most_have_rejoined() && self.term() > FOUNDING.term;
+        let may_all_be_old =
+            !self.most_have_rejoined() && !self.proof.is_held && self.term() > FOUNDING.term;
         if may_all_be_old { timing::NEWER_FILE } else { Span::ZERO }
     }
 

@@ -10,6 +10,8 @@ mod marks;
 mod old_copies;
 mod operator;
 mod searches;
+mod snapshots;
 mod story;
 mod terms;
 mod voters;
+mod written_off;
