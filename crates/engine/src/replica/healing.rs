@@ -117,11 +117,17 @@ impl Replica {
     }
 
     /// A write-off asks the spares that its file lists, so a file that only we have must not choose one.
-    fn other_voters_list(&self, lane: &Lane, lost: ReplicaId, spare: NodeId) -> bool {
+    /// And a stand-in votes only once the others have saved that it has come.
+    fn other_voters_list(&self, lane: &Lane, lost: ReplicaId, stand_in: ReplicaId) -> bool {
+        let has_come = self.members.learners.contains(&stand_in);
         let mut others = self.members.voters.iter().filter(|&&it| it != lost && it != self.id);
         others.all(|&voter| {
             let report = self.answers.report_of(voter, lane.now);
-            report.is_some_and(|it| it.wanted == self.line(lane) && it.spares.contains(&spare))
+            report.is_some_and(|it| {
+                it.wanted == self.line(lane)
+                    && it.spares.contains(&stand_in.node())
+                    && (!has_come || it.members.changed_at >= stand_in.added_at())
+            })
         })
     }
 
@@ -166,7 +172,7 @@ impl Replica {
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, spare))
             }
         };
-        self.other_voters_list(lane, lost, replica.node()).then_some((change, replica))
+        self.other_voters_list(lane, lost, replica).then_some((change, replica))
     }
 
     /// Those in the lost voter's region, on machines that have no replica of the group.

@@ -56,7 +56,9 @@ impl Replica {
     pub fn begin_era(&mut self, lane: &mut Lane) {
         self.abdicate(lane);
         lane.end_life_of(self.group);
+        let has_run_on = self.has_run_on();
         self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+        self.rejoin.iter_mut().for_each(|it| it.search.has_run_on = has_run_on);
     }
 
     pub fn awaits_backers(&self) -> bool {

@@ -20,6 +20,9 @@ pub struct Search {
     lives: Vec<((NodeId, u64), Monotonic)>,
     /// The nodes that have answered a poll made since the newest of those.
     searched: Vec<NodeId>,
+    /// The process ran on, and only its clock casts doubt on it. A step of all sources does that to every
+    /// replica at once, and must cost no more than a pause.
+    pub has_run_on: bool,
 }
 
 impl Replica {
@@ -43,9 +46,14 @@ impl Replica {
     pub(super) fn unsearched(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let members = self.known_members();
+        // The other voters have saved a stand-in's arrival before it votes, so only a write-off can hide one.
+        let asks_spares = lane.keeps(Safeguard::AskSpares)
+            && !(rejoin.search.has_run_on && self.is_in_place(lane));
         let listed = self.placement(lane).listed_since(members.epoch);
-        let is_asked =
-            |node: &NodeId| lane.keeps(Safeguard::AskSpares) || !self.spares(lane).contains(node);
+        let is_asked = |node: &NodeId| {
+            let was_wanted = self.placement(lane).homes().any(|it| it == *node);
+            asks_spares || was_wanted || !self.spares(lane).contains(node)
+        };
         let nodes = listed.filter(is_asked).chain(members.voters.iter().map(|it| it.node()));
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.config.topology.epoch;
@@ -68,11 +76,16 @@ impl Replica {
     }
 
     /// Hosts that were restored together have old files too, and none of them can tell. So each must have
-    /// been up for this long, unless our disk is proved, or the group has never had a leader to move it.
+    /// been up for this long. Not if our file is as good as our disk, or no leader has ever moved the group.
     pub(super) fn time_for_a_newer_file(&self) -> Span {
+        let is_restarted = !self.proof.is_held && !self.has_run_on();
         let may_all_be_old =
-            !self.most_have_rejoined() && !self.proof.is_held && self.term() > FOUNDING.term;
+            is_restarted && !self.most_have_rejoined() && self.term() > FOUNDING.term;
         if may_all_be_old { timing::NEWER_FILE } else { Span::ZERO }
+    }
+
+    pub(super) fn has_run_on(&self) -> bool {
+        self.rejoin.as_ref().is_none_or(|it| it.search.has_run_on)
     }
 
     /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it
@@ -88,7 +101,8 @@ impl Replica {
         // A file that lists other nodes than ours ever has may have sent the group to them.
         let has_no_news = epoch <= lane.config.topology.epoch && self.expects(lane, wanted);
         let least_time = self.time_for_a_newer_file();
-        let Some(Search { lives, searched }) = self.rejoin.as_mut().map(|it| &mut it.search) else {
+        let Some(Search { lives, searched, .. }) = self.rejoin.as_mut().map(|it| &mut it.search)
+        else {
             return;
         };
         let node = from.0;

@@ -27,15 +27,18 @@ fn three_go_down_to_one(options: Options, loss: Loss) -> Ending {
     go_down_once_removed(&mut story, first)?;
 
     // The leader wakes to find that its last follower has waited for long too.
+    story.then(Fault::Pause { node: leader, length: secs(7) });
     story.restart(second, Loss::Unsynced);
-    if story.replica(leader).is_some_and(|it| !it.voters.contains(&first)) {
-        // It then searches, which takes the removed follower's answers, and an early one from the leader.
+    let has_removed =
+        |story: &Story, node| story.replica(leader).is_some_and(|it| !it.voters.contains(&node));
+    if has_removed(&story, first) {
+        // That follower then searches for its group, which takes the removed one's answers, and time.
         story.then(Fault::Mend);
         story.part(&[first], &[leader]);
         story.start(first);
-        story.wait(Span::from_millis(300))?;
+        story.wait_until(secs(15), |it| has_removed(it, second))?;
+        story.stop(second);
     }
-    story.then(Fault::Pause { node: leader, length: secs(7) });
     go_down_once_removed(&mut story, second)?;
 
     story.then(Fault::BackUp { node: leader });
