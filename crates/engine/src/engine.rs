@@ -279,11 +279,11 @@ impl<D: Disk> Engine<D> {
         lane.hear_time(from, &header);
         lane.reckoning.frame_left_after = header.time.earliest;
         let fresh = lane.links.receive(from, &header, lane.now);
-        let (mut rest, groups) = (Unpacker(messages), lane.config.topology.sharding.groups);
+        let (mut rest, sharding) = (Unpacker(messages), lane.config.topology.sharding);
         while !rest.0.is_empty() {
             // Most messages are for the inbox, so each is unpacked there.
             let (_, message) = self.lane.inbox.push_mut((from, Message::Alive));
-            if wire::take(&mut rest, message).is_none() || !message.fits(groups) {
+            if wire::take(&mut rest, message).is_none() || !message.fits(sharding) {
                 self.lane.inbox.pop();
                 self.lane.counters.frames_malformed += 1;
                 return;
@@ -426,6 +426,8 @@ impl<D: Disk> Engine<D> {
             lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
             self.front.keep_in_touch(lane);
+            let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
+            reads.for_each(|(since, group)| lane.probe_disk(since, group));
         }
         let is_rerouted = std::mem::take(&mut lane.routes.found);
         let thorough = is_rerouted || ticks;

@@ -68,6 +68,10 @@ impl Surveyor {
     pub fn survey(&self) -> Survey<'_> {
         let ask = async |node: NodeId| {
             let mut status = self.client.status(node, true).await.map_err(|it| it.to_string())?;
+            // A successor may have the address of a retired node, under the same name or another.
+            if status.name != self.cluster.nodes[usize::from(node)].name {
+                return Err(format!("{} has its address", status.name));
+            }
             status.groups.sort_by_key(|replica| replica.group);
             Ok(status)
         };
@@ -191,7 +195,9 @@ impl Survey<'_> {
                 && !self.has_hung_disk(node)
         };
         let in_step = |replica: &GroupStatus| {
-            votes(replica)
+            // Or after a restart it would wait for a node that has been drained.
+            replica.logged_epoch >= self.topology.placement[group as usize].epoch
+                && votes(replica)
                 && replica.learners.is_empty()
                 && wanted.iter().all(|&node| replica.voters.contains(&node.into()))
         };
@@ -337,7 +343,8 @@ impl Survey<'_> {
             let disk = if self.has_hung_disk(node.into()) { ", on a hung disk" } else { "" };
             let (name, term, last) = (self.name(node), it.term, it.last_index);
             let breach = if it.breach.is_empty() { "" } else { ", waiting for `meridian resume`" };
-            format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}")
+            let wait = self.wait_of(it);
+            format!("{name} {role} in term {term} at entry {last}{disk}{copy}{breach}{wait}")
         });
         let damaged = self.damaged(group).map(|(node, damage)| {
             format!("{} keeps damaged files in quarantine: {damage}", self.name(node))

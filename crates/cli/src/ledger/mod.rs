@@ -3,6 +3,7 @@
 //! With `--json` a failure is an object too, whose `outcome` is `invalid`, `conflict`, `denied`,
 //! `refused` or `unknown`. Only the last may have had an effect.
 
+mod half_applied;
 mod json;
 mod list;
 mod read;
@@ -65,7 +66,7 @@ struct Session {
     #[arg(long)]
     region: Option<u16>,
     /// How long to keep trying.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = crate::common::duration)]
     timeout: Duration,
     #[command(flatten)]
     output: Output,

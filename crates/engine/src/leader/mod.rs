@@ -14,6 +14,7 @@ mod opening;
 mod participant;
 mod prefetch;
 mod reads;
+mod recall;
 mod tables;
 mod transfers;
 
@@ -35,6 +36,7 @@ use legs::Unfit;
 use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
+use recall::Search;
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
 
@@ -52,6 +54,7 @@ enum Rare {
     SteppedAside(Identity),
     Rejected(Identity, Invalid),
     Fenced(AttemptId),
+    Recalled(Serial, GroupId, Vote),
     Vote(Endpoint, AttemptId, Vote),
     Answer(Caller, Timestamp, Answer),
     Opened,
@@ -72,7 +75,6 @@ impl Then {
 
 pub struct Tenure {
     term: u64,
-    began_at: Monotonic,
     floor: Timestamp,
     /// The highest timestamp that has been proposed.
     closing: Timestamp,
@@ -95,6 +97,7 @@ pub struct Tenure {
     careful_until: Monotonic,
     guests: FxHashMap<AttemptId, Guest>,
     aging: Aging,
+    searches: VecDeque<Search>,
     spare_transfers: Spares<Underway>,
     spare_attempts: Spares<Attempt>,
     /// The careful guests that were parked, when each is next held to wait-die, and how many times
@@ -135,7 +138,6 @@ impl Tenure {
         let leased = if lane.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
         let mut tenure = Box::new(Self {
             term,
-            began_at: lane.now,
             floor: state.closed.max(leased),
             closing: state.closed,
             lease_end: Timestamp::ZERO,
@@ -156,6 +158,7 @@ impl Tenure {
             careful_until: Monotonic::ZERO,
             guests: FxHashMap::default(),
             aging: Aging::new(lane.now, state.prepared.next_number()),
+            searches: VecDeque::new(),
             spare_transfers: Spares::default(),
             spare_attempts: Spares::default(),
             patient: VecDeque::new(),
@@ -187,6 +190,7 @@ impl Tenure {
     pub fn is_busy(&self) -> bool {
         self.attempts.len() + self.guests.len() + self.reads.len() + self.batch.len() > 0
             || !self.transfers.is_empty()
+            || !self.searches.is_empty()
             || self.escrow.has_alarms()
     }
 
@@ -310,7 +314,7 @@ impl<B: Book> Leader<'_, B> {
                 }
             }
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
-            LedgerMessage::Fence { attempt } => self.fence(from, attempt),
+            LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
             LedgerMessage::Vote { serial, participant, vote } => {
                 self.count(serial, participant, vote)
@@ -345,6 +349,7 @@ impl<B: Book> Leader<'_, B> {
             Rare::SteppedAside(identity) => self.stepped_aside(identity),
             Rare::Rejected(identity, why) => self.rejected(identity, why),
             Rare::Fenced(attempt) => self.fenced(attempt),
+            Rare::Recalled(serial, participant, vote) => self.count(serial, participant, vote),
             Rare::Vote(to, attempt, vote) => self.vote(to, attempt, vote),
             Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
             Rare::Opened => self.tenure.openings.finish_oldest(),
@@ -413,6 +418,7 @@ impl<B: Book> Leader<'_, B> {
         self.tenure.watermark = self.ledger.watermark();
         self.end_patience();
         self.end_rests();
+        self.search_history();
         if thorough {
             self.sweep_attempts();
             self.sweep_guests();

@@ -5,8 +5,8 @@
 //! silent node, which is added again as a learner at once. When it or its replacement has caught up, the
 //! stand-in is the voter too many.
 //!
-//! A replica that starts looks for its group only where the file has wanted it. So the log marks the
-//! stand-ins, and they stay a minority. `models/stand_in.pml` shows that this is enough.
+//! Requests look for a group only where the file has wanted it. So the log marks the stand-ins, and they
+//! stay a minority. A replica that starts asks the spares too: see `search`.
 
 use std::borrow::Cow;
 
@@ -30,7 +30,7 @@ pub struct Healing {
 
 impl Replica {
     pub(super) fn spares<'a>(&self, lane: &'a Lane) -> &'a [NodeId] {
-        &lane.config.topology.placement[self.group as usize].spares
+        &self.placement(lane).spares
     }
 
     /// One whose node the file has come to want is a member like any other.
@@ -117,11 +117,17 @@ impl Replica {
     }
 
     /// A write-off asks the spares that its file lists, so a file that only we have must not choose one.
-    fn other_voters_list(&self, lane: &Lane, lost: ReplicaId, spare: NodeId) -> bool {
+    /// And a stand-in votes only once the others have saved that it has come.
+    fn other_voters_list(&self, lane: &Lane, lost: ReplicaId, stand_in: ReplicaId) -> bool {
+        let has_come = self.members.learners.contains(&stand_in);
         let mut others = self.members.voters.iter().filter(|&&it| it != lost && it != self.id);
         others.all(|&voter| {
             let report = self.answers.report_of(voter, lane.now);
-            report.is_some_and(|it| it.wanted == self.line(lane) && it.spares.contains(&spare))
+            report.is_some_and(|it| {
+                it.wanted == self.line(lane)
+                    && it.spares.contains(&stand_in.node())
+                    && (!has_come || it.members.changed_at >= stand_in.added_at())
+            })
         })
     }
 
@@ -166,7 +172,7 @@ impl Replica {
                 (ConfChangeType::AddLearnerNode, ReplicaId::new(self.log_end().index + 1, spare))
             }
         };
-        self.other_voters_list(lane, lost, replica.node()).then_some((change, replica))
+        self.other_voters_list(lane, lost, replica).then_some((change, replica))
     }
 
     /// Those in the lost voter's region, on machines that have no replica of the group.

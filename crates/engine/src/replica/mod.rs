@@ -16,6 +16,7 @@ mod polls;
 mod proof;
 mod rejoin;
 mod salvage;
+mod search;
 mod shortcut;
 #[cfg(test)]
 mod tests;

@@ -15,8 +15,9 @@ pub const OUTAGE_MAX: Span = secs(12);
 
 pub const MOVE: (&str, Plan) = ("fault: node replaced, its disk intact", Nemesis::retire);
 pub const ABSENCE: (&str, Plan) = ("fault: node gone until further notice", Nemesis::absence);
-pub const KINDS: [(&str, Plan); 14] = [
+pub const KINDS: [(&str, Plan); 15] = [
     MOVE,
+    ("fault: a move to be forgotten", Nemesis::move_to_forget),
     ("fault: retired node brought back", Nemesis::bring_back),
     ("fault: any earlier disk put back", Nemesis::put_back),
     ("fault: twin", Nemesis::twin),
@@ -47,7 +48,7 @@ impl Nemesis {
     }
 
     /// The node runs on, or is switched off before or during the move.
-    fn retire(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
+    pub(super) fn retire(&mut self, world: &World, node: NodeId, length: Span) -> Vec<Fault> {
         let info = &world.topology.nodes[usize::from(node)];
         if info.retired || world.node_ids().len() >= NODES_MAX {
             return Vec::new();
