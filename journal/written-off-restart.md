@@ -19,6 +19,8 @@ So the first written-off node to come back can be backed only by the survivors, 
 
 The survivors also drop Raft messages from written-off replicas, and take their reports for "no copy".
 
+The new seeds then found a stop. A written-off replica that had more than the survivor is never erased, so on a node that was still wanted it blocked its successor for ever. It now moves its files into quarantine, where they stay.
+
 **No message aborts a replica** (`replica/vetting.rs`). The Raft library panics at a commit beyond its log, at entries with gaps, at a term of 0, at kinds of message that are meant to be local, and more. We also asserted that a term has one leader.
 All such messages are now dropped, logged and counted in `messages_refused`. A seed that has one fails.
 

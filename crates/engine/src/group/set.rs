@@ -11,7 +11,7 @@ use raft::eraftpb::MessageType;
 use super::checking::Checking;
 use super::{Copying, Group};
 use crate::lane::{Books, Examination, Lane};
-use crate::ports::{Disk, Incarnations, LogWrite, ReplicaState, Stored};
+use crate::ports::{Damage, Disk, Incarnations, LogWrite, ReplicaState, Stored};
 use crate::replica::{EntryReader, vetting};
 use crate::timing;
 use crate::wire::{ReplicaId, ReplicaMessage};
@@ -235,6 +235,8 @@ impl<D: Disk> Groups<D> {
                 replica.reported(lane, *report, theirs);
                 if replica.may_be_erased(lane) {
                     self.drop_replica(lane, id, "dropping a replica that its group has removed");
+                } else if replica.is_in_the_way(lane) {
+                    group.quarantine(lane, Damage::Diverged);
                 }
             }
             ReplicaMessage::NoCopy(answer) => replica.has_no_copy(lane, from.node, answer),

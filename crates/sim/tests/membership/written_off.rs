@@ -70,6 +70,26 @@ fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
     story.end(&gone)
 }
 
+/// Their nodes are still wanted, so what they hold must move aside.
+#[test]
+fn those_that_had_more_than_the_survivor_keep_it_in_quarantine_and_are_refilled() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [first, second, survivor] = story.nodes();
+    let gone = [first, second];
+    story.part(&[survivor], &gone);
+    assert!(story.pay(first, 2, secs(1))?);
+    kill(&mut story, &gone);
+    story.then(Fault::Mend);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(secs(2))?;
+    gone.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    assert_eq!(story.world.coverage()["replicas_damaged"], 2);
+    assert!(story.pay(first, 3, secs(1))?, "the money that was given up can be paid again");
+    Ok(())
+}
+
 /// The word was true when it was said. The survivor hears them, and they do not hear its polls.
 #[test]
 fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending {
