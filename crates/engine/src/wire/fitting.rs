@@ -28,6 +28,7 @@ impl Message {
             | Self::Replica { group, .. } => group < sharding.groups,
             Self::Alive
             | Self::Ping
+            | Self::Reckoning(_)
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::Witness { .. }
