@@ -17,7 +17,7 @@ And a cold start began again whenever a reference with a better place came up, w
 
 ## What it costs
 Two references can no longer keep time over a round trip of more than 10 ms, where 20 ms could do before while all three ran. If all disks are slow, a takeover takes a few seconds more.
-A reference's answer has three new fields for the ranking, so references of the two versions do not understand each other.
+A reference's answer has new fields for the ranking, so references of the two versions do not understand each other.
 
 On real processes the longest wait is now 0.2 s under the dead disk or the slow paths. After a power cut, payments resume in 23 s beside the dead disk, and 24 s beside the standing counter.
 

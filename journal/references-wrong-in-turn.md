@@ -26,3 +26,7 @@ The seeds had missed all six, because each episode had one wrong machine. Each s
 clock goes wrong as soon as the last is right again, mostly by the same amount. The seeds also check that no ceiling leaps ahead. They cost about twice as much as before.
 Storms found two more stops, both after a step too small to be seen while all intervals were wide. A standby could hang on to the others' interval by its edge for a minute: it now drops such a time.
 And two references could contradict each other while the third overlapped both and followed neither: that one now leads.
+
+They found three small wrong times as well. A reference that had served alone and then lost its file left no ceiling behind: it now serves only below a ceiling that another has saved too.
+One whose counter had gone back took that for a reboot, and a second restart revived its old file: that now counts as a correction. And after a cold start a node could join one end of a master's
+wide interval of the old line to one of the new: a master that follows references now says that it has no time once its bound passes 10 ms. `sim/tests/timekeeping.rs` keeps the seeds.

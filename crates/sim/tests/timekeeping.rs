@@ -3,7 +3,10 @@
 use meridian_sim::{Campaign, Check, Options, Safeguard, run_seed, run_timekeeping};
 
 /// Seeds that showed a fault in the references while they were being written.
-const ONCE_FAILED: &[u64] = &[465, 801, 1298, 1836, 2383, 6852, 14712, 17721, 21822, 77584];
+const ONCE_FAILED: &[u64] = &[
+    465, 801, 1298, 1836, 2383, 6852, 14712, 17721, 21822, 77584, 100_368, 102_905, 103_890,
+    105_261,
+];
 
 #[test]
 fn there_is_one_time_line_whatever_happens_to_the_references() {

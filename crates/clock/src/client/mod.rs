@@ -302,6 +302,10 @@ impl Client {
     }
 
     fn begin_round(&mut self, now: Monotonic) {
+        if self.options.role == Role::Master {
+            // After a cold start, one end of a wide interval of the old line could pass for the new one's.
+            self.estimate.take_if(|estimate| estimate.read(now).is_err());
+        }
         let poll = self.options.poll;
         let period = if self.estimate.is_some_and(|estimate| estimate.read(now).is_ok()) {
             self.retry = RETRY_MIN.min(poll);

@@ -28,6 +28,7 @@ impl Reference {
         if status.ceiling > self.state.ceiling {
             (self.state.ceiling, self.has_unsaved) = (status.ceiling, true);
         }
+        self.ceiling_elsewhere = self.ceiling_elsewhere.max(status.saved_ceiling);
         if status.era > self.state.era {
             self.forget(now);
             self.state.era = status.era;

@@ -152,6 +152,8 @@ pub struct Reference {
     rng: SmallRng,
     state: State,
     durable: Durable,
+    /// The highest ceiling on another's disk. It serves nothing above that, as it may lose its own file.
+    ceiling_elsewhere: Timestamp,
     has_unsaved: bool,
     peers: [Peer; COUNT],
     /// Peers from this place on are yet to be asked in this tick.
@@ -189,7 +191,10 @@ impl Reference {
         assert!(place < COUNT);
         // Copies of one virtual machine share a boot id, so that alone is no proof.
         let rebooted = saved.known.is_some_and(|known| now < known.at);
-        let state = if rebooted { saved.in_new_boot() } else { saved };
+        let durable = saved.durable();
+        // The counter will pass that reading again, so the file must not stay as it is.
+        let corrections = saved.corrections.wrapping_add(1);
+        let state = if rebooted { State { corrections, ..saved.in_new_boot() } } else { saved };
         let (mut server, mut rng) = (Master::new(key.clone()), SmallRng::seed_from_u64(seed));
         server.rename(rng.random());
         Self {
@@ -197,9 +202,10 @@ impl Reference {
             server,
             key,
             rng,
-            durable: state.durable(),
+            durable,
+            ceiling_elsewhere: Timestamp::ZERO,
             state,
-            has_unsaved: false,
+            has_unsaved: rebooted,
             peers: Default::default(),
             next_peer: COUNT,
             masters: masters.map(|masters| Client::new(masters, now)),
@@ -302,7 +308,8 @@ impl Reference {
         let known =
             self.state.known.filter(|it| !self.state.is_copy && is_narrow(it.project(now)))?;
         let known = Estimate { drift: Drift::UNDER_REFERENCES, ..known };
-        (known.project(now).latest <= self.durable.ceiling).then_some(known)
+        (known.project(now).latest <= self.durable.ceiling.min(self.ceiling_elsewhere))
+            .then_some(known)
     }
 
     pub fn status(&self, received: Monotonic, now: Monotonic) -> Status {
@@ -322,6 +329,7 @@ impl Reference {
             offers: self.offer.map(|offer| offer.first),
             era: self.state.era,
             ceiling: self.state.ceiling,
+            saved_ceiling: self.durable.ceiling,
             system_time: self.system_time,
             time: self.state.known.map(|known| Interval {
                 earliest: known.project(now).earliest,

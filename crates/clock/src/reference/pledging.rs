@@ -100,7 +100,7 @@ impl Reference {
                 peer => self.peers[peer].is_near(),
             };
             let queue = Reverse((it.turn, it.place));
-            (it.active && has_time, has_time, is_near, it.under_way, queue)
+            (it.active && has_time, has_time, it.under_way, is_near, queue)
         };
         let Some(best_peer) = peers.max_by_key(rank).filter(|_| me.has_joined) else { return };
         let (best, has_time) = std::cmp::max_by_key(best_peer, (me, me.can_draw_line), rank);

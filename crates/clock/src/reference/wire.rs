@@ -46,6 +46,8 @@ pub struct Status {
     pub offers: Option<Timestamp>,
     pub era: u32,
     pub ceiling: Timestamp,
+    /// The ceiling that is on its disk.
+    pub saved_ceiling: Timestamp,
     pub system_time: Timestamp,
     /// `latest` held as the question arrived, and `earliest` as the answer left. So the first may
     /// be the lower.
