@@ -12,11 +12,11 @@ Those whose handshake is unanswered, the plain ones and the [costly](stranger-me
 We also tried 7,000 to 12,000 connections that all send a TLS greeting at once, on a busy machine. A new payer used to wait 17 to 18 s, and now waits under 0.1 s, from the crowd's address or another.
 
 Two first attempts failed under a flood that did not end. A connection got its handshake without a turn when it was new, and again when it was told to close. Both now wait or go without.
-Then the node accepted the flood as fast as it came, and a payer at the same address never got a turn. So if the crowded address is one of the last 256 to have shown a token, the node accepts no faster than it answers.
+Then the node accepted the flood as fast as it came, and a payer at the same address never got a turn. So if the crowded address is one of the last 256 from which a payer has called, the node accepts no faster than it answers.
 
 **What it costs.** Each step of a handshake takes one more round of the thread's scheduler.
 
-**What is left.** A flood of greetings that does not end still delays new connections, by 0.4 s or by seconds on a busy machine, as it did before, if it comes from an address that payers use. If no token has been shown from there since the node started, it can keep them out.
-There are 32 lines of each kind, chosen by a keyed hash, so a flood from many addresses shares a line with everyone. A handshake takes over a millisecond, most of it for the curve P-384.
+**What is left.** [Floods of greetings that do not end](greeting-floods.md) have a page of their own.
+There are 32 lines of each kind, chosen by a keyed hash, so a flood from many addresses shares a line with every address that is not familiar. A handshake takes over a millisecond, most of it for the curve P-384.
 
 **The tests** are `a_strangers_headers_count_as_they_are_decoded`, in `crates/cli/tests/cluster/strangers.rs`, and the one beside the lines.

@@ -158,6 +158,10 @@ pub const ADMITTED_BYTES: usize = CONNECTION_BYTES - WINDOW_BYTES;
 /// Beyond this the token's connection that has held the most for the longest is closed.
 pub const TOKEN_BYTES: usize = 512 * MIB;
 pub const CALLS_PER_CONNECTION: u32 = 4_096;
+/// HTTP/2 never forgets a stream that was cancelled while the connection's window was full. Beyond
+/// this the connection is closed, before such streams leave it no memory for any call.
+pub const STREAMS_REMEMBERED: usize = 32_768;
+const _: () = assert!(STREAMS_REMEMBERED > ADMITTED_BYTES / SHORT_CALL_BYTES);
 /// What a call is charged for its task and its two buffers.
 pub const CALL_BYTES: usize = 20 * KIB;
 /// The same for an ordinary transfer or read that needs neither: its stream, request and answer.

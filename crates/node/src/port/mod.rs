@@ -31,7 +31,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use places::{Key, Places};
 pub use refusals::Refusals;
 pub use socket::{Connection, Socket, adopt, buffered, secure};
-use turns::{Stage, Turns};
+use turns::{Origin, Stage, Turns};
 use usage::Usage;
 
 pub struct Ports {
@@ -68,6 +68,8 @@ pub struct Place {
     port: Arc<Port>,
     key: Key,
     pub address: SocketAddr,
+    /// When it came, a payer or a peer had lately called from its address.
+    is_familiar: bool,
     is_stranger: AtomicBool,
     /// The node has sent its side of the handshake.
     is_greeted: AtomicBool,
@@ -124,10 +126,13 @@ impl Port {
         for serial in 0.. {
             let descriptor = self.descriptors.clone().acquire_owned().await;
             let (stream, address) = accept(&listener).await;
+            let key = Key::new(address.ip(), serial);
+            let is_familiar = self.places.lock().knows(key.address());
             let place = Arc::new(Place {
                 port: self.clone(),
-                key: Key::new(address.ip(), serial),
+                key,
                 address,
+                is_familiar,
                 is_stranger: true.into(),
                 is_greeted: false.into(),
                 is_costly: false.into(),
@@ -145,11 +150,9 @@ impl Port {
             let socket = Socket::new(stream, place.clone());
             let _descriptor = descriptor.expect("the semaphore is never closed");
             let work = Box::pin(serve(socket, Accepted { place: place.clone(), _descriptor }));
-            let from = place.key.address();
+            let origin = place.origin();
             tokio::spawn(place.in_turns(work));
-            // A flood is accepted as fast as it comes, so that other addresses get through. But honest
-            // callers at its own address would drown in it, so then the kernel's queue holds it back.
-            if self.turns.has_crowd(from) && self.places.lock().knows(from) {
+            if self.turns.holds_back(origin, self.millis()) {
                 self.turns.let_lines_move().await;
             }
         }
@@ -211,13 +214,17 @@ impl Place {
                 [false, true] => Stage::Plain,
                 [false, false] => Stage::Greeting,
             };
-            let mut turn = pin!(self.port.turns.wait(self.key.address(), stage));
+            let mut turn = pin!(self.port.turns.wait(self.origin(), stage));
             std::future::poll_fn(|context| match self.is_stranger() && self.is_open() {
                 true => turn.as_mut().poll(context),
                 false => Poll::Ready(()),
             })
             .await;
         }
+    }
+
+    fn origin(&self) -> Origin {
+        Origin { address: self.key.address(), is_familiar: self.is_familiar }
     }
 
     pub fn is_stranger(&self) -> bool {
@@ -244,7 +251,11 @@ impl Place {
     /// A call has come with a valid token.
     pub fn identify(&self, role: Role) {
         if self.role.set(role).is_ok() {
-            self.trust();
+            match role {
+                // Its token must not make a flood from its address dearer for payers elsewhere.
+                Role::Auditor => self.stop_being_strange(),
+                Role::Payer | Role::Operator => self.trust(),
+            }
             let used_at = |place: &Arc<Place>| place.used_at.load(Relaxed);
             let displaced = self.port.places.lock().identify(self.key, role, used_at);
             displaced.inspect(|idlest| idlest.close(Limit::Connections));
@@ -261,6 +272,11 @@ impl Place {
     /// It is no stranger any more. Unless it has shown a token it is another node of the cluster,
     /// to which no limit applies.
     pub fn trust(&self) {
+        self.port.places.lock().remember(self.key.address());
+        self.stop_being_strange();
+    }
+
+    fn stop_being_strange(&self) {
         self.is_stranger.store(false, Relaxed);
         self.port.costly.lock().leave(self.key);
     }
@@ -337,12 +353,12 @@ impl Place {
         let before = usage.bytes();
         change(usage);
         usage.note_slots();
-        let after = usage.bytes();
+        let (after, streams) = (usage.bytes(), usage.streams);
         if after != before {
             let growth = after.wrapping_sub(before);
             let total = self.port.token_bytes[role as usize].fetch_add(growth, Relaxed);
             drop(guard);
-            if after > limits::CONNECTION_BYTES {
+            if after > limits::CONNECTION_BYTES || streams > limits::STREAMS_REMEMBERED {
                 self.close(Limit::ConnectionMemory);
             } else if after > before && total + growth > limits::TOKEN_BYTES {
                 self.port.free_memory_of(role);
@@ -402,3 +418,6 @@ impl<B> Drop for Piece<B> {
         self.1.place.account(|usage| usage.pieces -= 1);
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -43,7 +43,7 @@ pub struct Places<T> {
     stranger_count: usize,
     /// Indexed by role.
     known: [BTreeMap<Key, T>; Role::ALL.len()],
-    /// The last addresses from which a token was shown, newest first.
+    /// The last addresses from which a payer or a peer called, newest first.
     shown_from: VecDeque<IpAddr>,
 }
 
@@ -61,7 +61,13 @@ impl<T> Places<T> {
         self.known[role as usize].values()
     }
 
-    /// Whether a token has lately been shown from that address.
+    pub fn remember(&mut self, address: IpAddr) {
+        self.shown_from.retain(|&other| other != address);
+        self.shown_from.truncate(ADDRESSES_REMEMBERED - 1);
+        self.shown_from.push_front(address);
+    }
+
+    /// Whether a payer or a peer has lately called from that address.
     pub fn knows(&self, address: IpAddr) -> bool {
         self.shown_from.contains(&address)
     }
@@ -86,9 +92,6 @@ impl<T> Places<T> {
     /// token that has less than its own share may displace a stronger one.
     pub fn identify(&mut self, key: Key, role: Role, used_at: impl Fn(&T) -> u64) -> Option<T> {
         let newcomer = self.remove_stranger(key)?;
-        self.shown_from.retain(|&address| address != key.0);
-        self.shown_from.truncate(ADDRESSES_REMEMBERED - 1);
-        self.shown_from.push_front(key.0);
         let (reserved, mut displaced) = (self.most / RESERVED_SHARE, None);
         let for_strangers = reserved.max(HANDSHAKES);
         if self.known_count() >= self.most - for_strangers {
@@ -173,6 +176,7 @@ mod tests {
         let mut places = Places::new(32);
         [key(1, 0), key(2, 1)].into_iter().for_each(|key| _ = places.arrive(key, 0));
         places.identify(key(1, 0), Role::Payer, |_| 0);
+        places.remember(key(1, 0).address());
         places.leave(key(1, 0));
         assert!(places.knows(key(1, 0).address()) && !places.knows(key(2, 1).address()));
     }

@@ -16,6 +16,18 @@ use parking_lot::Mutex;
 const LINES: usize = 32;
 /// A line of so many is a flood, or a crowd that will take a while.
 const CROWD: usize = 64;
+/// A flood from an unfamiliar address is held back for the first part of each period. One that waits
+/// for its connections then stalls for a second more, until TCP tries again. The period is no whole
+/// number of seconds, so that an honest caller's tries do not all fall in the same part.
+const HELD_MILLIS: u64 = 400;
+const PERIOD_MILLIS: u64 = 1_700;
+
+/// Familiar addresses have lines of their own, so that no flood from elsewhere shares theirs.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub address: IpAddr,
+    pub is_familiar: bool,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
@@ -58,18 +70,25 @@ impl Drop for Ticket<'_> {
 
 #[derive(Default)]
 pub struct Turns {
-    /// Indexed by stage.
-    lines: [[Mutex<Line>; LINES]; 3],
+    /// Indexed by whether the address is familiar, and by stage.
+    lines: [[[Mutex<Line>; LINES]; 3]; 2],
     hasher: RandomState,
 }
 
 impl Turns {
-    fn line(&self, address: IpAddr, stage: Stage) -> &Mutex<Line> {
-        &self.lines[stage as usize][self.hasher.hash_one(address) as usize % LINES]
+    fn line(&self, from: Origin, stage: Stage) -> &Mutex<Line> {
+        let lines = &self.lines[usize::from(from.is_familiar)][stage as usize];
+        &lines[self.hasher.hash_one(from.address) as usize % LINES]
     }
 
-    pub fn has_crowd(&self, address: IpAddr) -> bool {
-        self.line(address, Stage::Greeting).lock().waiting.len() >= CROWD
+    /// Whether to accept no faster than handshakes are answered, after a connection from there.
+    ///
+    /// A flood that is accepted as fast as it comes drowns the honest callers in its line. One that
+    /// is held back fills the kernel's queue, which all addresses share. An unfamiliar address may
+    /// have honest callers or not, so it gets each treatment in turn.
+    pub fn holds_back(&self, from: Origin, millis: u64) -> bool {
+        self.line(from, Stage::Greeting).lock().waiting.len() >= CROWD
+            && (from.is_familiar || millis % PERIOD_MILLIS < HELD_MILLIS)
     }
 
     /// Lets each line move on by a handshake. That takes two turns, and a turn takes two rounds.
@@ -79,8 +98,8 @@ impl Turns {
         }
     }
 
-    pub async fn wait(&self, address: IpAddr, stage: Stage) {
-        let line = self.line(address, stage);
+    pub async fn wait(&self, from: Origin, stage: Stage) {
+        let line = self.line(from, stage);
         let number = {
             let mut line = line.lock();
             line.tickets += 1;
@@ -111,7 +130,9 @@ fn a_newcomer_does_not_wait_for_a_crowd_of_handshakes_or_costly_ones_from_its_ow
         let (turns, served) = (turns.clone(), served.clone());
         tokio::spawn(async move {
             for &stage in steps {
-                turns.wait([192, 0, 2, 1].into(), stage).await;
+                turns
+                    .wait(Origin { address: [192, 0, 2, 1].into(), is_familiar: false }, stage)
+                    .await;
             }
             served.fetch_add(1, Relaxed)
         })
@@ -127,5 +148,23 @@ fn a_newcomer_does_not_wait_for_a_crowd_of_handshakes_or_costly_ones_from_its_ow
         futures_util::future::join_all(crowd).await;
     });
     let is_empty = |line: &Mutex<Line>| line.lock().called.is_none();
-    assert!(turns.lines.iter().flatten().all(is_empty));
+    assert!(turns.lines.iter().flatten().flatten().all(is_empty));
+}
+
+#[test]
+fn a_flood_from_many_addresses_does_not_bury_a_familiar_one() {
+    let turns = std::sync::Arc::new(Turns::default());
+    let arrive = |host: u16, is_familiar| {
+        let (turns, [high, low]) = (turns.clone(), host.to_be_bytes());
+        let from = Origin { address: [10, 0, high, low].into(), is_familiar };
+        tokio::spawn(async move { turns.wait(from, Stage::Greeting).await })
+    };
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(async {
+        let flood = || (1..=1_000).map(|host| arrive(host, false)).collect::<Vec<_>>();
+        let (_before, payer, after) = (flood(), arrive(0, true), flood());
+        payer.await.unwrap();
+        let served_first = after.iter().filter(|it| it.is_finished()).count();
+        assert!(served_first < 200, "{served_first}");
+    });
 }

@@ -1,0 +1,124 @@
+//! A port under a flood of greetings. The flood, the port and the honest caller share one thread, so
+//! the flood is as much faster than the port on any machine.
+
+use std::collections::VecDeque;
+use std::io::Write;
+use std::net::Ipv4Addr;
+
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::io::AsyncReadExt;
+use tokio::task::yield_now;
+
+use super::*;
+
+const HONEST: u8 = 1;
+/// Of an honest caller that makes its address familiar, as a peer's does.
+const TRUSTED: u8 = 2;
+const PLACES: usize = 400;
+
+struct Scene {
+    to: SocketAddr,
+    /// How many honest callers have been served.
+    served: Arc<AtomicUsize>,
+    open: VecDeque<std::net::TcpStream>,
+}
+
+impl Scene {
+    fn start() -> Self {
+        let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+        rustix::net::listen(&listener, 128).unwrap();
+        let (to, served) = (listener.local_addr().unwrap(), Arc::new(AtomicUsize::new(0)));
+        let counter = served.clone();
+        let serve = move |mut socket: Socket, accepted: Accepted| {
+            let served = counter.clone();
+            async move {
+                tokio::select! {
+                    Ok(greeting @ HONEST..) = socket.read_u8() => {
+                        (greeting == TRUSTED).then(|| accepted.place.trust());
+                        served.fetch_add(1, Relaxed);
+                    }
+                    _ = accepted.place.closed() => {}
+                }
+                drop(accepted);
+            }
+        };
+        let port = Port::new("test", PLACES, Arc::default());
+        tokio::spawn(port.listen(adopt(listener).unwrap(), serve));
+        Self { to, served, open: VecDeque::new() }
+    }
+
+    /// False if the kernel's queue had no room for it.
+    fn greet(&mut self, host: u8, greeting: u8) -> bool {
+        let (family, kind) = (AddressFamily::INET, SocketType::STREAM);
+        let socket = rustix::net::socket_with(family, kind, SocketFlags::NONBLOCK, None).unwrap();
+        sockopt::set_socket_linger(&socket, Some(Duration::ZERO)).unwrap();
+        rustix::net::bind(&socket, &SocketAddr::from(([127, 0, 9, host], 0))).unwrap();
+        let _under_way = rustix::net::connect(&socket, &self.to);
+        let mut stream = std::net::TcpStream::from(socket);
+        let is_in = stream.write(&[greeting]).is_ok();
+        self.open.extend(is_in.then_some(stream));
+        self.open.drain(..self.open.len().saturating_sub(2 * PLACES));
+        is_in
+    }
+
+    async fn become_familiar(&mut self) {
+        while self.served.load(Relaxed) == 0 {
+            self.greet(1, TRUSTED);
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    /// The flood fills the kernel's queue before each round of the thread. Now and then an honest caller
+    /// from the same address takes a place in it. Returns how many of those came, and how many were served.
+    async fn flood(&mut self, rounds: usize) -> [usize; 2] {
+        let (before, mut came) = (self.served.load(Relaxed), 0);
+        let mut is_due = false;
+        for round in 0..rounds {
+            is_due |= round % 50 == 49;
+            if is_due && self.greet(1, HONEST) {
+                (came, is_due) = (came + 1, false);
+            }
+            (0..48).find(|_| !self.greet(1, 0));
+            yield_now().await;
+        }
+        [came, self.served.load(Relaxed) - before]
+    }
+}
+
+fn play(story: impl AsyncFnOnce(Scene)) {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    runtime.block_on(async { story(Scene::start()).await });
+}
+
+#[test]
+fn a_flood_from_its_own_address_does_not_keep_out_a_caller_that_the_port_has_never_seen() {
+    play(async |mut scene| {
+        // A few get through by luck. While the flood is held back, nearly all do.
+        for _ in 0..40 {
+            let [came, served] = scene.flood(500).await;
+            if came >= 8 && served > came / 3 * 2 {
+                return;
+            }
+        }
+        panic!("the flood was never held back");
+    });
+}
+
+#[test]
+#[should_panic(expected = "the kernel's queue had no room")]
+fn known_bug_a_flood_from_a_payers_address_that_waits_for_nothing_keeps_out_other_addresses() {
+    play(async |mut scene| {
+        scene.become_familiar().await;
+        scene.flood(200).await;
+        let mut turned_away = 0;
+        for _ in 0..100 {
+            (0..48).for_each(|_| _ = scene.greet(1, 0));
+            turned_away += usize::from(!scene.greet(2, HONEST));
+            yield_now().await;
+        }
+        assert!(turned_away < 50, "the kernel's queue had no room for {turned_away} of 100");
+    });
+}
