@@ -1,7 +1,7 @@
 //! Audits and journals, as a client without our library sees them.
 
 use futures_util::future::join_all;
-use futures_util::{Stream, StreamExt};
+use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, failure_of, pb};
 use meridian_cluster::Role;
@@ -9,7 +9,7 @@ use meridian_model::{Failure, ReadAt};
 use tonic::Status;
 
 use crate::access::{channel, token};
-use crate::harness::{Cluster, small, transfer};
+use crate::harness::{Cluster, eventually, small, transfer};
 
 async fn assert_cut_short<T>(
     parts: impl Stream<Item = Result<T, Status>>,
@@ -57,4 +57,53 @@ fn audits_that_share_a_scan_are_each_later_than_what_came_before_them() {
         }
     };
     meridian_fleet::block_on(join_all((1..=300).map(pay_and_audit)));
+}
+
+#[test]
+fn a_long_answer_shows_life_while_it_waits_for_its_timestamp() {
+    let cluster = Cluster::start();
+    cluster.open(2, 5);
+    let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+    // On a busy machine the timestamp may have passed before the node is asked.
+    eventually("parts without rows come first", || {
+        meridian_fleet::block_on(async {
+            let mut ledger =
+                LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
+            let Ok(now) = ledger.now(pb::NowRequest {}).await else { return false };
+            let ahead = now.get_ref().earliest + 1_900_000_000;
+            let at = Some(ReadAt::Timestamp(meridian_time::Timestamp::from_nanos(ahead)).into());
+            let audit = ledger.audit(pb::AuditRequest { at, every_balance: false }).await;
+            let Ok(parts) = audit else { return false };
+            let parts: Vec<_> = parts.into_inner().collect().await;
+            assert!(parts.iter().flatten().all(|part| part.timestamp == ahead));
+            let ends_well =
+                |part: &pb::AuditPart| part.end.is_some() && part.totals[0].wallets == 2;
+            parts.len() > 3 && parts[parts.len() - 1].as_ref().is_ok_and(ends_well)
+        })
+    });
+}
+
+/// The first audit's signs of life are the clock, so it is the node's time that is judged.
+#[test]
+fn an_audit_that_waits_for_another_ones_scan_shows_life() {
+    let mut layout = small();
+    layout.shape.replicas = 1;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(100, 5);
+    cluster.fleet.kill("node2").unwrap();
+
+    meridian_fleet::block_on(async {
+        let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+        let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
+        let mut stuck = ledger.audit(pb::AuditRequest::default()).await.unwrap().into_inner();
+        loop {
+            if let Ok(next) = ledger.audit(pb::AuditRequest::default()).await {
+                _ = next.into_inner().message().await;
+            }
+            let meanwhile = std::iter::from_fn(|| stuck.next().now_or_never()?);
+            if meanwhile.map(|part| part.expect("every audit was silent for long")).count() <= 2 {
+                break;
+            }
+        }
+    });
 }

@@ -7,7 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::future::{BoxFuture, Shared};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use meridian_api::{journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::{
@@ -31,7 +32,7 @@ use crate::lane::Lanes;
 /// How long one page is retried: an audit of a minute should outlive a change of leader.
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A client's deadline runs from the last part, and adding up totals has no parts of its own.
-const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+pub const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
 
 pub type Parts<T> = stream::BoxStream<'static, Result<T, Status>>;
 
@@ -54,10 +55,11 @@ impl<T> Out<T> {
 
 /// Runs `read` on `thread` until it ends or the client goes away. `empty` makes a part without rows
 /// from the timestamp. Only an answer of one small part may go without a `reader`.
+/// The signs of life are timed from when the call `began`.
 pub fn stream_parts<T, F>(
     thread: &Handle,
     reader: Option<Arc<Reader>>,
-    at: Timestamp,
+    (at, began): (Timestamp, Instant),
     empty: fn(i64) -> T,
     read: impl FnOnce(Out<T>) -> F,
 ) -> Parts<T>
@@ -71,7 +73,9 @@ where
     let read = read(Out { parts: sender.clone(), reader });
     thread.spawn(async move {
         let signs_of_life = async {
-            while tokio::time::timeout(SIGN_OF_LIFE, sender.closed()).await.is_err() {
+            let mut due = began + SIGN_OF_LIFE;
+            while tokio::time::timeout_at(due, sender.closed()).await.is_err() {
+                due = Instant::now() + SIGN_OF_LIFE;
                 // If the channel is full, the client has parts to read anyway.
                 let _ = sender.try_send(Ok(empty(timestamp)));
             }
@@ -156,9 +160,20 @@ impl LongReads {
     /// The scan that audits of the totals share has no caller, and needs no place.
     pub async fn begin(&self, caller: Option<Caller>, at: ReadAt) -> Result<LongRead, Status> {
         let reader = caller.as_ref().map(|it| self.readers[it.role as usize].admit(&it.place));
+        let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
+        let (lanes, asker, began) = (self.lanes.clone(), caller.clone(), Instant::now());
+        let picked =
+            async move { pick_timestamp(&lanes, asker.as_ref(), at).await }.boxed().shared();
+        let at = match (tokio::time::timeout(SIGN_OF_LIFE, picked.clone()).await, at) {
+            // Signs of life can already name it. No page is read until it has been granted.
+            (Err(_), ReadAt::Timestamp(at)) => at,
+            _ => picked.clone().await?,
+        };
         Ok(LongRead {
-            reader: reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?,
-            at: pick_timestamp(&self.lanes, caller.as_ref(), at).await?,
+            reader,
+            at,
+            picked,
+            began,
             caller,
             lanes: self.lanes.clone(),
             sharding: self.sharding,
@@ -175,6 +190,8 @@ pub struct LongRead {
     nodes: usize,
     pages_at_once: usize,
     pub at: Timestamp,
+    picked: Shared<BoxFuture<'static, Result<Timestamp, Status>>>,
+    began: Instant,
     caller: Option<Caller>,
     reader: Option<Arc<Reader>>,
     thread: Handle,
@@ -188,7 +205,13 @@ impl LongRead {
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (thread, reader) = (self.thread.clone(), self.reader.clone());
-        stream_parts(&thread, reader, self.at, empty, |out| read(self, out))
+        stream_parts(&thread, reader, (self.at, self.began), empty, |out| {
+            let (picked, read) = (self.picked.clone(), read(self, out));
+            async move {
+                picked.await?;
+                read.await
+            }
+        })
     }
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {

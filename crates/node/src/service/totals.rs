@@ -9,23 +9,25 @@ use std::time::{Duration, Instant};
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use meridian_api::pb;
-use meridian_model::{ReadAt, Total};
+use meridian_api::{pb, status_of};
+use meridian_model::{ReadAt, Refusal, Total};
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
-use super::long::{LongReads, Parts, empty_audit_part, last_audit_part, stream_parts};
+use super::long::{
+    LongReads, Parts, SIGN_OF_LIFE, empty_audit_part, last_audit_part, stream_parts,
+};
 
 /// After a scan the next waits twice as long as that one took, within these bounds. So audits take
 /// a small share of a node, however many come.
 const REST_MIN: Duration = Duration::from_millis(10);
 const REST_MAX: Duration = Duration::from_millis(250);
-/// Those that gather have no timestamp, and so can be sent no sign of life. After this long they
-/// start a scan although the last has not ended.
-const GATHERING_MAX: Duration = Duration::from_secs(2);
+/// Those that gather have no timestamp, and so can be sent no sign of life. When one is due they
+/// start a scan although the last has not ended. With so many such scans under way they are refused.
+const EXTRA_SCANS: usize = 4;
 
 type Task<T> = Shared<BoxFuture<'static, Result<T, Status>>>;
 type Scan = (Timestamp, Task<Vec<Total>>);
@@ -40,27 +42,38 @@ fn share<T: Clone + Send + 'static>(
 pub struct Totals {
     long_reads: Arc<LongReads>,
     scanner: Arc<Semaphore>,
+    extra_scanners: Arc<Semaphore>,
     gathering: Mutex<Option<Task<Scan>>>,
 }
 
 impl Totals {
     pub fn new(long_reads: Arc<LongReads>) -> Arc<Self> {
-        let scanner = Arc::new(Semaphore::new(1));
-        Arc::new(Self { long_reads, scanner, gathering: Mutex::new(None) })
+        let [scanner, extra_scanners] = [1, EXTRA_SCANS].map(|it| Arc::new(Semaphore::new(it)));
+        Arc::new(Self { long_reads, scanner, extra_scanners, gathering: Mutex::new(None) })
     }
 
     pub async fn audit(self: &Arc<Self>) -> Result<Parts<pb::AuditPart>, Status> {
+        let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
         let (at, totals) = next.await?;
-        Ok(stream_parts(&Handle::current(), None, at, empty_audit_part, move |out| async move {
-            out.send(last_audit_part(at, totals.await?, 0)).await
-        }))
+        Ok(stream_parts(
+            &Handle::current(),
+            None,
+            (at, began),
+            empty_audit_part,
+            move |out| async move { out.send(last_audit_part(at, totals.await?, 0)).await },
+        ))
     }
 
     async fn scan(self: Arc<Self>) -> Result<Scan, Status> {
         let scanner = self.scanner.clone().acquire_owned();
-        let scanner = tokio::time::timeout(GATHERING_MAX, scanner).await;
+        let scanner = tokio::time::timeout(SIGN_OF_LIFE, scanner).await;
         *self.gathering.lock() = None;
+        let scanner = match scanner {
+            Ok(scanner) => scanner.ok(),
+            Err(_) => self.extra_scanners.clone().try_acquire_owned().ok(),
+        };
+        let scanner = scanner.ok_or_else(|| status_of(Refusal::Unavailable))?;
         let read = self.long_reads.begin(None, ReadAt::Strong).await?;
         let at = read.at;
         let totals = share(async move {
