@@ -2,7 +2,7 @@
 
 **How it showed.** A transfer with a deadline of 100 ms was started a second later, when its message came that long after its headers. And a call with `grpc-encoding: gzip` and a plain message was paid if it came in one piece, but refused if it came in two.
 
-**The cause.** A call that is not all there goes the long way, through tonic. There the deadline began when the handler ran, and tonic checked the encoding, which the short way did not.
+**The cause.** A call that was not all there went the long way, through tonic. There the deadline began when the handler ran, and tonic checked the encoding, which the short way did not.
 
 **The fix.** The deadline runs from when the node reads the headers (`crates/node/src/service/deadline.rs`). A call that names an encoding other than `identity` never takes the short way.
 

@@ -15,7 +15,7 @@ The same guess missed several other things. These are from the new tests, before
 
 **The fix.** Nothing waits in HTTP/2 that can be taken from it, and what must stay is counted.
 
-- It is given at most about 256 frames or 256 KiB at a time. After each portion the data is copied into its call's inbox (`crates/node/src/service/incoming.rs`), which is charged by its capacity. Trailers are dropped, and a call gets a copy of its path.
+- It is given at most about 64 frames or 256 KiB at a time. After each portion the data is copied into its call's inbox (`crates/node/src/service/incoming.rs`), which is charged by its capacity. Trailers are dropped, and a call gets a copy of its path.
 - Its tables of streams and frames never shrink, so they are charged at the most that they have held (`crates/node/src/port/usage.rs`).
 - A header such as `:path` keeps its buffer for as long as it is in HPACK's table. `service/frames.rs` follows that table without decoding any text, and those buffers are charged. Headers that would make the two tables differ end the connection.
 - New calls and messages are refused at 112 MiB, and a connection that passes 128 MiB by any way is closed. An `Exchange` now asks for room for each batch's items, and waits while its own answers can make some.

@@ -81,4 +81,3 @@ PostgreSQL had 0.82 to 0.99 ms on the same cores, and once 1.35, over a Unix soc
 ## What is still wrong
 - Nothing admits calls before an API thread has decoded them. Beyond what those threads can do, calls wait in sockets, and callers that give up and connect again add to the load.
 - A connection never leaves its thread, and threads are chosen by counting connections. So a few very busy connections can share one thread while others idle.
-- A call whose message comes in a later read than its headers goes the long way. When 300 began at once on one connection, all did, since the client sent all the headers first.

@@ -26,6 +26,7 @@ mod measuring;
 mod memory;
 mod observe;
 mod old_files;
+mod operators;
 mod raw;
 mod rebuilding;
 mod references;

@@ -17,6 +17,7 @@ use crate::harness::Cluster;
 
 pub const DATA: u8 = 0x0;
 pub const HEADERS: u8 = 0x1;
+pub const RST_STREAM: u8 = 0x3;
 const SETTINGS: u8 = 0x4;
 pub const PING: u8 = 0x6;
 pub const WINDOW_UPDATE: u8 = 0x8;
@@ -24,6 +25,8 @@ pub const WINDOW_UPDATE: u8 = 0x8;
 pub const ACK: u8 = 0x1;
 pub const END_STREAM: u8 = 0x1;
 pub const END_HEADERS: u8 = 0x4;
+
+pub const CANCEL: [u8; 4] = [0, 0, 0, 8];
 
 pub const EXCHANGE: &str = "/meridian.v1.Ledger/Exchange";
 pub const TRANSFER: &str = "/meridian.v1.Ledger/Transfer";

@@ -1,6 +1,7 @@
 //! A payer's ordinary unary calls take a short way through a node. No caller can tell, and the limits hold on it.
 
-use std::io::{Read, Write};
+use std::collections::HashSet;
+use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use http_body_util::{BodyExt, StreamBody};
 use meridian_api::{failure_of, pb};
 use meridian_cluster::Role;
 use meridian_fleet::block_on;
-use meridian_model::limits::{CALL_BYTES, SHORT_CALL_BYTES};
+use meridian_model::limits::{ADMITTED_BYTES, CALL_BYTES, SHORT_CALL_BYTES};
 use meridian_model::{Failure, Invalid};
 use prost::Message;
 use tonic::body::Body;
@@ -22,6 +23,7 @@ use tonic::{Code, Status};
 
 use crate::access::{channel, endpoint, token};
 use crate::harness::{Cluster, eventually, transfer};
+use crate::raw::*;
 
 fn framed(message: impl Message) -> Vec<u8> {
     [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat()
@@ -93,17 +95,30 @@ fn charged(cluster: &Cluster) -> usize {
 
 #[test]
 fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() {
+    assert_charged_as_short(false);
+}
+
+/// Of calls that begin together, a client sends all the headers first.
+#[test]
+fn so_are_short_calls_that_begin_together() {
+    assert_charged_as_short(true);
+}
+
+fn assert_charged_as_short(begin_together: bool) {
     const CALLS: usize = 300;
     let cluster = Cluster::start();
     cluster.open(2, 1_000);
     let payer = token(&cluster, Role::Payer);
-    // On one thread and one after another, so that each call leaves in one piece. Of calls that begin
-    // together, a client sends all the headers first.
+    // All on one thread, so that a lone call leaves in one piece.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (_channel, mut unread) = runtime.block_on(async {
         let channel = endpoint(&cluster).initial_stream_window_size(4).connect().await.unwrap();
         let call = |id| begin(channel.clone(), &payer, vec![payment(id as u128, 2, 1)]);
-        (channel.clone(), stream::iter(0..CALLS).then(call).collect::<Vec<_>>().await)
+        let unread = match begin_together {
+            true => join_all((0..CALLS).map(call)).await,
+            false => stream::iter(0..CALLS).then(call).collect().await,
+        };
+        (channel.clone(), unread)
     });
     let bytes = charged(&cluster);
     assert!((CALLS * SHORT_CALL_BYTES..CALLS * CALL_BYTES / 2).contains(&bytes), "{bytes}");
@@ -111,18 +126,17 @@ fn short_calls_are_charged_less_but_until_their_answers_are_read_or_cancelled() 
     unread.truncate(CALLS / 2);
     let read = runtime.block_on(join_all(unread.into_iter().map(finish)));
     assert!(read.iter().all(|answer| answer.0 == Code::Ok));
-    eventually("the memory is given back", || charged(&cluster) < CALLS * SHORT_CALL_BYTES / 4);
+    // A connection that has been closed is charged nothing.
+    let open_and_idle = 1..CALLS * SHORT_CALL_BYTES / 4;
+    eventually("the memory is given back", || open_and_idle.contains(&charged(&cluster)));
     assert_eq!(cluster.balances(&[2]), [1_000 + CALLS as i64]);
 }
 
 /// Sends a payment in one piece with its headers, or after them and a wait. Returns whether it was
 /// answered with a message, as every outcome is.
 fn pay_by_hand(cluster: &Cluster, id: u128, header: Vec<u8>, wait: Option<Duration>) -> bool {
-    use crate::raw::{
-        DATA, END_HEADERS, END_STREAM, EXCHANGE, HEADERS, Raw, TRANSFER, frame, head,
-    };
     let mut raw = Raw::connect(cluster, 65_535);
-    // A connection's first call never takes the short way.
+    // A stranger's call is begun before its message is read.
     raw.begin(1, &head(cluster, Role::Payer, EXCHANGE)).and_then(|()| raw.settle()).unwrap();
     let head = [head(cluster, Role::Payer, TRANSFER), header].concat();
     let mut unsent = frame(HEADERS, END_HEADERS, 3, &head);
@@ -162,4 +176,78 @@ fn an_encoding_that_the_node_lacks_is_refused_on_both_ways() {
         eventually("one that is not encoded is paid", || pay(id, "identity"));
     }
     assert_eq!(cluster.balances(&[1, 2]), [8, 12]);
+}
+
+#[test]
+fn callers_that_leave_with_calls_under_way_end_no_node_and_leave_no_memory() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let (head, payment) = (head(&cluster, Role::Payer, TRANSFER), payment(1, 2, 1));
+    // Whole calls, unfinished ones and cancelled ones.
+    let call = |stream: u32| {
+        let begin = frame(HEADERS, END_HEADERS, stream, &head);
+        let (whole, cancel) =
+            (frame(DATA, END_STREAM, stream, &payment), frame(RST_STREAM, 0, stream, &CANCEL));
+        match stream / 2 % 50 {
+            0 => [begin, whole, cancel].concat(),
+            1..10 => [begin, frame(DATA, 0, stream, &payment[..9])].concat(),
+            _ => [begin, whole].concat(),
+        }
+    };
+    let calls: Vec<_> = streams(500).flat_map(call).collect();
+    let come_and_go = |callers: u32| {
+        for caller in 0..callers {
+            // Half of them give the answers no room.
+            let mut raw = Raw::connect(&cluster, caller % 2 * 65_535);
+            raw.send(&calls).and_then(|()| raw.settle()).unwrap();
+            if caller % 20 == 1 {
+                cancel_behind_a_full_window(&cluster, &mut raw, 1_001, 2_000).unwrap();
+            }
+        }
+        eventually("their calls have ended", || charged(&cluster) == 0);
+        resident(&cluster)
+    };
+    let (before, after) = (come_and_go(40), come_and_go(200));
+    // A connection that stayed in memory would keep over half a MiB.
+    assert!(after < before + (48 << 20), "{before} bytes became {after}");
+    assert_eq!((cluster.balances(&[1, 2]), cluster.fleet.missing()), (vec![9, 11], vec![]));
+}
+
+/// Makes calls from that stream on, whose answers fill the connection's window, and cancels them.
+fn cancel_behind_a_full_window(
+    cluster: &Cluster,
+    raw: &mut Raw,
+    first: u32,
+    count: u32,
+) -> io::Result<()> {
+    let head = head(cluster, Role::Payer, "/meridian.v1.Ledger/Routes");
+    let streams = || streams(count).map(|stream| first - 1 + stream);
+    let call = |stream| {
+        [frame(HEADERS, END_HEADERS, stream, &head), frame(DATA, END_STREAM, stream, &message(&[]))]
+    };
+    raw.send(&streams().flat_map(call).flatten().collect::<Vec<_>>())?;
+    let mut unanswered: HashSet<_> = streams().collect();
+    raw.wait_for(|it| {
+        it.kind == HEADERS && unanswered.remove(&it.stream) && unanswered.is_empty()
+    })?;
+    raw.send(&streams().flat_map(|it| frame(RST_STREAM, 0, it, &CANCEL)).collect::<Vec<_>>())?;
+    raw.settle().and_then(|()| raw.send(&frame(WINDOW_UPDATE, 0, 0, &1u32.to_be_bytes())))?;
+    raw.settle()
+}
+
+#[test]
+fn a_connection_is_closed_before_its_cancelled_calls_leave_it_no_memory() {
+    let cluster = Cluster::start();
+    let mut raw = Raw::connect(&cluster, 65_535);
+    for round in 0..120 {
+        if cancel_behind_a_full_window(&cluster, &mut raw, 1 + 1_000 * round, 500).is_err() {
+            assert!(metric(&cluster, "over_limit_total{limit=\"connection_memory\"}") > 0);
+            break;
+        }
+        let bytes = charged(&cluster);
+        assert!(bytes < ADMITTED_BYTES / 3 * 2, "an idle connection is charged {bytes} bytes");
+    }
+    drop(raw);
+    eventually("the memory is given back", || charged(&cluster) == 0);
+    assert!(cluster.fleet.missing().is_empty());
 }

@@ -1,20 +1,23 @@
 //! The `Admin` service, which concerns only this node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
 use meridian_engine::{Input, WRITE_OFF, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
+use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
 use super::access::require;
 use crate::Node;
 
-pub struct Admin(pub Arc<Node>);
+/// The lock is for [`Admin::in_turn`].
+pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
@@ -26,6 +29,31 @@ impl Admin {
             || Status::failed_precondition("the cluster file does not set `allow_faults`");
         self.0.cluster.load().settings.allow_faults.then_some(()).ok_or_else(refusal)
     }
+
+    /// Each of them once, since the list is logged and copied.
+    fn nodes(&self, numbers: &[u32]) -> Result<Vec<NodeId>, u32> {
+        let (count, mut nodes) = (self.0.cluster.load().nodes.len(), BTreeSet::new());
+        for &number in numbers {
+            let node = NodeId::try_from(number).ok().filter(|&it| usize::from(it) < count);
+            nodes.insert(node.ok_or(number)?);
+        }
+        Ok(nodes.into_iter().collect())
+    }
+
+    /// For work on a text that a caller sent. It cannot be cancelled once it has begun, and its
+    /// memory is then charged to nobody. So only one is begun at a time.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let turn = self.1.clone().lock_owned().await;
+        let work = tokio::spawn(work.inspect(move |_| drop(turn)));
+        work.await.expect("a panic ends the process")
+    }
+}
+
+fn no_such_node(number: u32) -> Status {
+    Status::invalid_argument(format!("the cluster has no node {number}"))
 }
 
 #[tonic::async_trait]
@@ -49,9 +77,14 @@ impl pb::admin_server::Admin for Admin {
             )));
         }
         let pb::ReleaseRequest { replicas, write_off, epoch } = call.into_inner();
-        let lost = write_off.iter().map(|&node| NodeId::try_from(node));
-        let lost = lost.collect::<Result<Vec<_>, _>>();
-        let lost = lost.map_err(|_| Status::invalid_argument("no node has such a number"))?;
+        let lost = match self.nodes(&write_off) {
+            Ok(lost) => lost,
+            // The caller's file may have nodes that ours lacks, and then we write nothing off.
+            Err(_) if epoch > self.0.cluster.load().epoch => {
+                return Ok(Response::new(pb::ReleaseReply::default()));
+            }
+            Err(number) => return Err(no_such_node(number)),
+        };
         let seconds = self.0.moved.seconds_left();
         if lost.is_empty() && seconds > 0 {
             return Err(Status::permission_denied(format!(
@@ -63,7 +96,7 @@ impl pb::admin_server::Admin for Admin {
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         for group in self.0.survey().await.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
-                tracing::warn!(group, ?write_off, "the operator asks to release a waiting replica");
+                tracing::warn!(group, write_off = ?lost, "the operator asks to release a waiting replica");
                 let word = Word { id, view, lost: lost.clone(), epoch };
                 self.0.lanes.tell(self.0.lanes.of_group(group), Input::Word { group, word });
                 undecided.push(group);
@@ -117,7 +150,8 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::OfferClusterFileRequest>,
     ) -> Result<Response<pb::OfferClusterFileReply>, Status> {
         require(&call, Role::Operator)?;
-        let conflict = match self.0.adopt(call.into_inner().text).await {
+        let (node, text) = (self.0.clone(), call.into_inner().text);
+        let conflict = match self.in_turn(async move { node.adopt(text).await }).await {
             Ok(()) => None,
             Err(parted @ Error::Parted { .. }) => Some(parted.to_string()),
             Err(error) => return Err(Status::failed_precondition(error.to_string())),
@@ -134,10 +168,15 @@ impl pb::admin_server::Admin for Admin {
         if node != u32::from(self.0.id) {
             return Err(Status::failed_precondition("another node has its address"));
         }
-        let change = change.as_deref().map(Change::parse).transpose();
-        let change = change.map_err(Status::invalid_argument)?;
+        let node = self.0.clone();
+        let vote = async move {
+            // A long text would hold up this thread's transfers.
+            let parse = spawn_blocking(move || change.as_deref().map(Change::parse).transpose());
+            let change = parse.await.expect("a panic ends the process")?;
+            Ok::<_, String>(node.vote(base, ballot, change).await)
+        };
         let mut reply = pb::VoteOnChangeReply::default();
-        match self.0.vote(base, ballot, change).await {
+        match self.in_turn(vote).await.map_err(Status::invalid_argument)? {
             Ok(Some(Vote { promised, accepted, change })) => {
                 let change = change.as_ref().map(Change::to_text).transpose();
                 reply.change = change.map_err(Status::internal)?;
@@ -170,13 +209,8 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::CutLinksRequest>,
     ) -> Result<Response<pb::CutLinksReply>, Status> {
         self.allow_fault(&call)?;
-        let cluster = self.0.cluster.load();
-        let known = |&node: &u32| match NodeId::try_from(node) {
-            Ok(id) if usize::from(id) < cluster.nodes.len() => Ok(id),
-            _ => Err(Status::invalid_argument(format!("the cluster has no node {node}"))),
-        };
-        let to: Vec<_> = call.get_ref().drop_to.iter().map(known).collect::<Result<_, _>>()?;
-        let from: Vec<_> = call.get_ref().drop_from.iter().map(known).collect::<Result<_, _>>()?;
+        let to = self.nodes(&call.get_ref().drop_to).map_err(no_such_node)?;
+        let from = self.nodes(&call.get_ref().drop_from).map_err(no_such_node)?;
         let delay = std::time::Duration::from_micros(call.get_ref().delay_micros.into());
         tracing::warn!(?to, ?from, ?delay, "an injected fault of links");
         if call.get_ref().add {

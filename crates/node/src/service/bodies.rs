@@ -5,6 +5,7 @@ use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Instant;
 
 use bytes::Bytes;
 use h2::server::SendResponse;
@@ -70,15 +71,21 @@ pub struct Inbound {
     /// The decoder's buffer keeps the size of the longest message or piece, and the decoded form
     /// grows with that. The call shares this, since it keeps that form after the body has been dropped.
     buffers: Arc<parking_lot::Mutex<Charge>>,
+    began: Instant,
     deadline: Option<Pin<Box<Sleep>>>,
 }
 
 impl Inbound {
-    pub fn new(body: Incoming, place: Arc<Place>, rules: &Rules) -> (Self, impl Send + use<>) {
+    pub fn new(
+        body: Incoming,
+        place: Arc<Place>,
+        rules: &Rules,
+        began: Instant,
+    ) -> (Self, impl Send + use<>) {
         let buffers = Arc::new(parking_lot::Mutex::new(place.charge(0)));
         let (body, framing, kept) = (Some(body), Framing::default(), buffers.clone());
         let &Rules { is_stream, growth, .. } = rules;
-        (Self { body, place, is_stream, growth, framing, buffers, deadline: None }, kept)
+        (Self { body, place, is_stream, growth, framing, buffers, began, deadline: None }, kept)
     }
 
     fn take_in(&mut self, bytes: &[u8]) -> Result<(), Limit> {
@@ -100,7 +107,11 @@ impl Inbound {
 
     fn is_overdue(&mut self, context: &mut Context) -> bool {
         let owes_bytes = !self.is_stream || self.framing.seen > 0;
-        let start = || Box::pin(tokio::time::sleep(MESSAGE_TIME));
+        let (is_stream, began) = (self.is_stream, self.began);
+        let start = || {
+            let since = if is_stream { Instant::now() } else { began };
+            Box::pin(tokio::time::sleep_until((since + MESSAGE_TIME).into()))
+        };
         owes_bytes && self.deadline.get_or_insert_with(start).as_mut().poll(context).is_ready()
     }
 

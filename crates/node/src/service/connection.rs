@@ -17,15 +17,16 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{sleep, timeout};
 
-use super::frames::Frames;
+use super::frames::{Frames, HEAD_BYTES};
 use super::{Api, Calls};
 use crate::port::{self, Accepted, Connection, Place, Socket};
 
 const KEEP_ALIVE: Duration = Duration::from_secs(30);
 /// All the headers of one call.
 const HEADERS_BYTES_MAX: u32 = 16 << 10;
-/// A known caller's portion ends with the read that reaches one of these.
-const PORTION_FRAMES: usize = 256;
+/// A known caller's portion ends with the read that reaches one of these. HTTP/2's table of frames
+/// grows to hold a portion, and never shrinks.
+const PORTION_FRAMES: usize = 64;
 const PORTION_BYTES: usize = 256 << 10;
 
 /// Serves it on this thread while it is a stranger, and then hands it to its own.
@@ -68,7 +69,7 @@ async fn speak(api: Arc<Api>, socket: Socket, place: &Arc<Place>) -> anyhow::Res
     anyhow::bail!(limit)
 }
 
-async fn take_calls(api: &Api, wire: &mut Wire<'_>) -> anyhow::Result<()> {
+async fn take_calls(api: &Arc<Api>, wire: &mut Wire<'_>) -> anyhow::Result<()> {
     let (calls, intake) = (Calls::new(wire.place.clone()), wire.intake);
     let mut http = h2::server::Builder::new()
         .initial_window_size(WINDOW_BYTES as u32)
@@ -96,7 +97,7 @@ async fn take_calls(api: &Api, wire: &mut Wire<'_>) -> anyhow::Result<()> {
 
 /// It is ready when the connection has ended.
 fn take_portion(
-    api: &Api,
+    api: &Arc<Api>,
     calls: &Calls,
     http: &mut h2::server::Connection<&mut Wire, Bytes>,
     intake: &Mutex<Intake>,
@@ -205,7 +206,9 @@ impl AsyncRead for Wire<'_> {
         if intake.portion.is_over || intake.is_spent && is_stranger {
             return Poll::Pending;
         }
-        let most = if is_stranger { intake.frames.left_of_part() } else { usize::MAX };
+        let more_frames =
+            if is_stranger { 0 } else { PORTION_FRAMES.saturating_sub(intake.portion.frames) };
+        let most = intake.frames.left_of_part() + HEAD_BYTES * more_frames;
         let before = out.filled().len();
         if most < out.remaining() {
             let mut part = ReadBuf::new(out.initialize_unfilled_to(most));

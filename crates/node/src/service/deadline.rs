@@ -19,14 +19,18 @@ impl Deadline {
         *call.extensions().get().expect("every call is given one")
     }
 
-    /// `None` if it has passed.
-    pub fn apply(self, submission: Submission) -> Option<Submission> {
+    /// In milliseconds, which are zero if there is none. `None` if it has passed.
+    pub fn left(self) -> Option<u32> {
         if self.millis_left == 0 {
-            return Some(submission);
+            return Some(0);
         }
         let passed = u32::try_from(self.began.elapsed().as_millis()).ok()?;
-        let left = self.millis_left.checked_sub(passed).filter(|&left| left > 0)?;
-        Some(submission.within(vec![left]))
+        self.millis_left.checked_sub(passed).filter(|&left| left > 0)
+    }
+
+    /// `None` if it has passed.
+    pub fn apply(self, submission: Submission) -> Option<Submission> {
+        self.left().map(|left| if left == 0 { submission } else { submission.within(vec![left]) })
     }
 }
 

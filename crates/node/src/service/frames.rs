@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use meridian_model::limits::FRAME_BYTES;
 
 const PREFACE_BYTES: usize = 24;
-const HEAD_BYTES: usize = 9;
+pub const HEAD_BYTES: usize = 9;
 
 const DATA: u8 = 0x0;
 const HEADERS: u8 = 0x1;

@@ -135,6 +135,31 @@ pub struct Incoming {
 }
 
 impl Incoming {
+    /// Shows all of it to `look` once it has all come, unless it is longer than this or fails. It can
+    /// still be read afterwards.
+    pub fn poll_whole<T>(
+        &mut self,
+        context: &mut Context,
+        most: usize,
+        look: impl FnOnce(&[u8]) -> Option<T>,
+    ) -> Poll<Option<T>> {
+        debug_assert!(most <= PIECE_BYTES);
+        let inbox = &mut *self.inbox.lock();
+        inbox.waker.clone_from(context.waker());
+        let after = inbox.gather();
+        inbox.recharge();
+        let all = inbox.pieces.front().map_or(&[][..], Vec::as_slice);
+        if inbox.pieces.len() > 1 || all.len() > most {
+            return Poll::Ready(None);
+        }
+        after.map(|ended| ended.ok().and_then(|()| look(all)))
+    }
+
+    /// The call needs no more than [`Self::poll_whole`] showed.
+    pub fn finish(mut self) {
+        let _ = self.poll_piece(&mut Context::from_waker(Waker::noop()));
+    }
+
     pub fn poll_piece(&mut self, context: &mut Context) -> Poll<Option<Result<Bytes, h2::Error>>> {
         let inbox = &mut *self.inbox.lock();
         inbox.waker.clone_from(context.waker());

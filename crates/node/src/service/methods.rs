@@ -28,8 +28,8 @@ impl Rules {
             "ServerReflectionInfo" => {
                 Self { is_stream: true, growth: LISTS, bytes: REFLECTION_BYTES, ..PLAIN }
             }
-            "OpenWallets" | "Release" | "Resume" | "OfferClusterFile" | "CutLinks"
-            | "SickenDisk" => Self { role: Role::Operator, growth: LISTS, ..PLAIN },
+            "OpenWallets" | "Release" | "Resume" | "OfferClusterFile" | "VoteOnChange"
+            | "CutLinks" | "SickenDisk" => Self { role: Role::Operator, growth: LISTS, ..PLAIN },
             _ => PLAIN,
         }
     }

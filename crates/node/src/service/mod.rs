@@ -24,6 +24,7 @@ mod readers;
 mod totals;
 mod unary;
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -39,7 +40,7 @@ use meridian_api::pb::ledger_server::{self, LedgerServer};
 use meridian_api::{DESCRIPTORS, MESSAGE_BYTES_MAX, status_of};
 use meridian_cluster::Role;
 use meridian_model::Refusal;
-use meridian_model::limits::{CALL_BYTES, Limit, SHORT_CALL_BYTES};
+use meridian_model::limits::{CALL_BYTES, Limit, MESSAGE_TIME, SHORT_CALL_BYTES};
 use rustls::ServerConfig;
 use tokio::runtime::Handle;
 use tonic::Status;
@@ -50,14 +51,14 @@ use tonic_health::server::HealthReporter;
 pub use access::Access;
 use bodies::{Inbound, Outbound};
 use deadline::Deadline;
-use incoming::{Arrived, Inboxes};
+use incoming::{Arrived, Inboxes, Incoming};
 use meters::{Caller, Meters, Queues};
 use methods::Rules;
 use unary::{Desk, Method, Waiting};
 
 use crate::Node;
 use crate::pace::spawn_runtime;
-use crate::port::{self, Place};
+use crate::port::{self, Charge, Place};
 
 /// Decoding a request and encoding its answer is about a third of the work that a lane does for it.
 pub const LANES_PER_API_THREAD: usize = 3;
@@ -88,6 +89,14 @@ impl Calls {
     fn new(place: Arc<Place>) -> Self {
         Self { place, queues: Arc::default(), inboxes: Arc::default() }
     }
+}
+
+/// A call whose message has not been read.
+struct Admitted {
+    caller: Caller,
+    deadline: Deadline,
+    body: Incoming,
+    respond: SendResponse<Bytes>,
 }
 
 pub fn start(
@@ -121,7 +130,7 @@ pub fn start(
     let meters = Meters::new(node.lanes.clone(), node.clock.clone(), 2 * long_reads.pages_at_once);
     let ledger = LedgerServer::new(ledger::Ledger::new(node.clone(), long_reads));
     let routes = Routes::new(ledger.max_decoding_message_size(MESSAGE_BYTES_MAX))
-        .add_service(AdminServer::new(admin::Admin(node.clone())))
+        .add_service(AdminServer::new(admin::Admin(node.clone(), Arc::default())))
         .add_service(health)
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);
@@ -141,7 +150,12 @@ pub fn start(
 
 impl Api {
     /// Every call passes here before its message is read.
-    fn call(&self, calls: &Calls, request: Request<RecvStream>, mut respond: SendResponse<Bytes>) {
+    fn call(
+        self: &Arc<Self>,
+        calls: &Calls,
+        request: Request<RecvStream>,
+        mut respond: SendResponse<Bytes>,
+    ) {
         let (place, rules) = (&calls.place, Rules::at(request.uri().path()));
         let (role, bytes) = match self.admit(place, &request, &rules) {
             Ok(admitted) => admitted,
@@ -149,10 +163,10 @@ impl Api {
         };
         let (head, mut body) = request.map(Arrived::new).into_parts();
         let millis_left = deadline::millis_left(&head.headers);
-        if let Some(method) = Method::at(head.uri.path())
-            && role >= Role::Payer
-            && head.headers.get(ENCODING).is_none_or(|it| it == "identity")
-            && let Some(desk) = self.desk_of(place)
+        let is_plain = head.headers.get(ENCODING).is_none_or(|it| it == "identity");
+        let method = Method::at(head.uri.path()).filter(|_| role >= Role::Payer && is_plain);
+        let short = method.zip(self.desk_of(place));
+        if let Some((method, desk)) = short
             && let Some(request) = body.whole(unary::BYTES_MAX).and_then(|it| method.decode(it))
         {
             body.finish();
@@ -160,13 +174,64 @@ impl Api {
             return desk.leave(request, millis_left, waiting);
         }
 
-        let charge = place.charge(bytes);
-        let body = calls.inboxes.open(body, place.charge(0));
-        let (body, buffers) = Inbound::new(body, place.clone(), &rules);
-        let mut request = slim_request(&head.uri, &head.headers, body);
         let (queues, meters) = (calls.queues.clone(), self.meters.clone());
-        request.extensions_mut().insert(Caller { role, place: place.clone(), queues, meters });
-        request.extensions_mut().insert(Deadline { began: Instant::now(), millis_left });
+        let call = Admitted {
+            caller: Caller { role, place: place.clone(), queues, meters },
+            deadline: Deadline { began: Instant::now(), millis_left },
+            body: calls.inboxes.open(body, place.charge(0)),
+            respond,
+        };
+        match short {
+            Some((method, _)) => {
+                let charge = place.charge(SHORT_CALL_BYTES);
+                let home = place.home().expect("it has been admitted");
+                home.spawn(self.clone().await_message(method, call, charge, bytes));
+            }
+            None => {
+                let head = slim_request(&head.uri, &head.headers);
+                self.go_long(head, &rules, call, place.charge(bytes));
+            }
+        }
+    }
+
+    /// Of calls that begin together, a client sends all the headers first. So one that may yet prove
+    /// short waits for its message, and only if it is not does it take the `bytes` of the long way.
+    async fn await_message(
+        self: Arc<Self>,
+        method: Method,
+        mut call: Admitted,
+        mut charge: Charge,
+        bytes: usize,
+    ) {
+        let place = call.caller.place.clone();
+        let decode = |message: &[u8]| method.decode(message);
+        let whole = poll_fn(|context| call.body.poll_whole(context, unary::BYTES_MAX, decode));
+        let request = tokio::time::timeout(MESSAGE_TIME, whole).await.ok().flatten();
+        if let Some((request, millis_left)) = request.zip(call.deadline.left())
+            && let Some(desk) = self.desk_of(&place)
+        {
+            call.body.finish();
+            return desk.leave(
+                request,
+                millis_left,
+                Waiting { method, respond: call.respond, charge },
+            );
+        }
+        if let Err(status) = check_room(&place, bytes - charge.bytes()) {
+            return drop(call.respond.send_response(status.into_http(), true));
+        }
+        charge.set(bytes);
+        let head = slim_request(&Uri::from_static(method.path()), &HeaderMap::new());
+        self.go_long(head, &Rules::at(method.path()), call, charge);
+    }
+
+    fn go_long(&self, head: Request<()>, rules: &Rules, call: Admitted, charge: Charge) {
+        let Admitted { caller, deadline, body, respond } = call;
+        let place = caller.place.clone();
+        let (body, buffers) = Inbound::new(body, place.clone(), rules, deadline.began);
+        let mut request = head.map(|()| body);
+        request.extensions_mut().insert(caller);
+        request.extensions_mut().insert(deadline);
         let response = self.routes.call(request);
         let is_sick = self.meters.lanes.are_best_avoided();
         let response = async move {
@@ -201,10 +266,7 @@ impl Api {
         access::permit(role, rules.role)?;
         let encoding = request.headers().get(ENCODING).map_or(0, |it| it.len());
         let bytes = CALL_BYTES + rules.bytes + request.uri().path().len() + encoding;
-        if !place.has_room_for(bytes) {
-            place.refuse(Limit::ConnectionMemory, 1);
-            return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
-        }
+        check_room(place, bytes)?;
         Ok((role, bytes))
     }
 
@@ -223,10 +285,18 @@ impl Api {
     }
 }
 
+fn check_room(place: &Place, bytes: usize) -> Result<(), Status> {
+    if !place.has_room_for(bytes) {
+        place.refuse(Limit::ConnectionMemory, 1);
+        return Err(status_of(Refusal::OverLimit(Limit::ConnectionMemory)));
+    }
+    Ok(())
+}
+
 /// Only what tonic needs of a call's head. The path is copied, or it would keep the whole buffer
 /// that HTTP/2 read it into.
-fn slim_request<B>(uri: &Uri, headers: &HeaderMap, body: B) -> Request<B> {
-    let mut request = Request::new(body);
+fn slim_request(uri: &Uri, headers: &HeaderMap) -> Request<()> {
+    let mut request = Request::new(());
     *request.method_mut() = hyper::Method::POST;
     *request.uri_mut() =
         uri.path().parse().ok().filter(|_| uri.path().starts_with('/')).unwrap_or_default();

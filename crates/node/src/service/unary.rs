@@ -2,9 +2,10 @@
 //!
 //! Most callers make no other calls. Such a call gets no task and no buffers: its connection decodes
 //! it and leaves it at its thread's [`Desk`], which deals all that it finds there to the lanes as one
-//! batch, and so gets one wake-up for all the replies of a lane's turn.
+//! batch, and so gets one wake-up for all the replies of a lane's turn. If its message comes after
+//! its headers, a small task waits for that first.
 //!
-//! Anything else, such as a message that is malformed, limited or not all there yet, is left to
+//! Anything else, such as a message that is malformed, limited or long, is left to
 //! [`ledger`](super::ledger), which gives the same answers.
 
 use std::sync::Arc;
@@ -44,10 +45,13 @@ pub enum Method {
 
 impl Method {
     pub fn at(path: &str) -> Option<Self> {
-        match path.strip_prefix("/meridian.v1.Ledger/")? {
-            "Transfer" => Some(Self::Transfer),
-            "Balances" => Some(Self::Balances),
-            _ => None,
+        [Self::Transfer, Self::Balances].into_iter().find(|it| it.path() == path)
+    }
+
+    pub fn path(self) -> &'static str {
+        match self {
+            Self::Transfer => "/meridian.v1.Ledger/Transfer",
+            Self::Balances => "/meridian.v1.Ledger/Balances",
         }
     }
 

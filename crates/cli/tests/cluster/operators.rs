@@ -1,0 +1,68 @@
+//! An operator's mistakes cost a node no more than any other caller's.
+
+use meridian_api::{MESSAGE_BYTES_MAX, pb};
+use meridian_cluster::Role;
+use meridian_model::limits::CONNECTION_BYTES;
+use prost::Message;
+
+use crate::access::{call, token};
+use crate::harness::Cluster;
+use crate::raw::*;
+
+/// For the node's own work meanwhile, and for the allocator's.
+const SLACK: usize = 64 << 20;
+
+/// The most memory that node0 has had.
+fn peak(cluster: &Cluster) -> usize {
+    let status = format!("/proc/{}/status", cluster.fleet.process("node0").unwrap().pid);
+    let status = std::fs::read_to_string(status).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+#[test]
+fn a_list_that_repeats_its_nodes_is_not_logged_whole() {
+    let cluster = Cluster::start();
+    let operator = token(&cluster, Role::Operator);
+    let many = || vec![2; 1 << 20];
+    let replicas = (0..cluster.fleet.cluster().groups)
+        .map(|group| pb::release_request::Replica { group, ..Default::default() })
+        .collect();
+    let release = pb::ReleaseRequest { replicas, write_off: many(), ..Default::default() };
+    call(&cluster, "/meridian.v1.Admin/Release", Some(&operator), release).unwrap();
+    let cut = pb::CutLinksRequest { drop_to: many(), drop_from: many(), ..Default::default() };
+    call(&cluster, "/meridian.v1.Admin/CutLinks", Some(&operator), cut).unwrap();
+    let log = std::fs::read_to_string(cluster.fleet.log_path("node0")).unwrap();
+    let longest = log.lines().map(str::len).max().unwrap();
+    assert!(longest < 2 << 10, "a line of {longest} bytes");
+    assert!(log.contains("write_off=[2]") && log.contains("to=[2] from=[2]"));
+}
+
+#[test]
+fn files_that_are_offered_and_cancelled_do_not_pile_up() {
+    let cluster = Cluster::start();
+    // It takes longer to read than to send.
+    let keys: String = (0..100_000).map(|key| format!("{key:x}=1\n")).collect();
+    let text = keys + "#" + &"x".repeat(MESSAGE_BYTES_MAX - (1 << 20));
+    let offer = message(&pb::OfferClusterFileRequest { text }.encode_to_vec());
+    let head = head(&cluster, Role::Operator, "/meridian.v1.Admin/OfferClusterFile");
+    let (before, mut raw) = (resident(&cluster), Raw::connect(&cluster, 65_535));
+    for stream in streams(150) {
+        raw.begin(stream, &head).and_then(|()| raw.data(stream, &offer)).unwrap();
+        raw.send(&frame(DATA, END_STREAM, stream, &[])).and_then(|()| raw.settle()).unwrap();
+        raw.send(&frame(RST_STREAM, 0, stream, &CANCEL)).unwrap();
+    }
+    let grown = peak(&cluster) - before;
+    assert!(grown < CONNECTION_BYTES + SLACK, "one connection took {} MiB", grown >> 20);
+}
+
+#[test]
+#[should_panic(expected = "reading one file took")]
+fn known_bug_a_file_of_many_tables_takes_more_memory_than_its_connection_may() {
+    let cluster = Cluster::start();
+    let (before, operator) = (resident(&cluster), token(&cluster, Role::Operator));
+    let offer = pb::OfferClusterFileRequest { text: format!("a=[{}]", "{a=1},".repeat(250_000)) };
+    call(&cluster, "/meridian.v1.Admin/OfferClusterFile", Some(&operator), offer).unwrap_err();
+    let grown = peak(&cluster) - before;
+    assert!(grown < CONNECTION_BYTES + SLACK, "reading one file took {} MiB", grown >> 20);
+}
