@@ -6,7 +6,8 @@
  * may be read late, twice or never. A deposed owner's leader goes on acting on what it knew.
  * Every transfer has one leg on the participant's only wallet, which starts at 1.
  *
- * With WRITE_OFF the owner's log once loses a Commit that it had committed, and keeps its Begin.
+ * With WRITE_OFF the owner's log once loses a Commit that it had committed, or an Abort that the
+ * participant has logged, and keeps its Begin.
  *
  * Left out: reads, leases and clocks (every coordinator's stamp is 1, the worst case for ties),
  * and waiting, which here is simply a step that is not enabled yet.
@@ -66,7 +67,13 @@ hidden byte busy;
 #define mine(a) (opened_in[a] == term)
 #define lost(a) (owner[a] == 0 && !mine(a))
 #define over(a) (owner[a] == committed || owner[a] == declined || owner[a] == aborted || lost(a))
-#define forgotten(a) (a < shard[LOG].watermark && shard[LOG].state[a] == 0)
+#ifdef VOTE_OUTLIVES_ABORT
+#define still_votes(a) (shard[LOG].state[a] == aborted)
+#else
+#define still_votes(a) false
+#endif
+#define forgotten(a) \
+    ((a < shard[LOG].watermark && shard[LOG].state[a] == 0) || (shard[LOG].state[a] == aborted && !still_votes(a)))
 #define room (owner_proposed < TAIL)
 
 /* P5: in the order (timestamp, transfer) the wallet never overdraws, and each decline was earned. */
@@ -227,11 +234,13 @@ end:
             participant_proposes(aborted, a, 0) }
 
 #ifdef WRITE_OFF
-    :: d_step { owner[a] == committed && !written_off ->
+    :: d_step { !written_off &&
+                (owner[a] == committed || (owner[a] == aborted && shard[LOG].state[a] == aborted && a == opened - 1)) ->
             written_off = true; term++; drop_all(owner_tail, owner_proposed);
             owner[a] = prepared; vote[a] = 0; vote_stamp[a] = 0; asked[a] = false;
             for (i : 0 .. ATTEMPTS - 1) { ending[i] = false }; skip }
-    :: d_step { asked[a] && vote[a] == 0 && (shard[LOG].state[a] == prepared || shard[LOG].state[a] == committed) ->
+    :: d_step { asked[a] && vote[a] == 0 &&
+                (shard[LOG].state[a] == prepared || shard[LOG].state[a] == committed || still_votes(a)) ->
             vote[a] = prepared; vote_stamp[a] = shard[LOG].stamp[a] }
 #ifndef FORGOTTEN_IS_SILENT
     /* The participant has forgotten the attempt, and looks for its transfer in the wallet's history.

@@ -163,9 +163,13 @@ impl<B: Book> Ledger<B> {
     fn apply_record(&mut self, record: Record) -> Result<(), Flaw> {
         match record {
             Record::Abort { prepare } => {
-                let Prepared { committed, .. } =
+                let &Prepared { attempt, committed, .. } =
                     self.state.prepared.get(prepare).ok_or(NOT_OPEN)?;
                 require(committed.is_none(), "an attempt is both committed and aborted")?;
+                // A write-off may make its owner ask again. Our vote would then commit it there alone.
+                if attempt.owner != self.group {
+                    self.state.visitors.revise(attempt, Memory::Past);
+                }
                 self.forget(prepare);
                 self.state.decided(self.group, prepare, None)?;
             }

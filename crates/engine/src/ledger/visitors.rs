@@ -1,6 +1,6 @@
 //! What a participant remembers of other groups' attempts, so that it never says "not prepared" of
-//! one that it prepared, and never prepares one twice. It forgets only below the owner's watermark,
-//! and refuses everything there.
+//! one that it prepared, and never prepares one twice. It forgets only what has been aborted or is below
+//! the owner's watermark, and refuses all of that.
 //!
 //! Nearly every attempt is above all its owner's earlier ones, and is never asked about again. So
 //! attempts are only noted in a list, and are filed under their owners when a question needs it.
@@ -73,7 +73,7 @@ impl Visitors {
         self.ranges.get(&owner).inspect(|&range| prefetch_whole(range));
     }
 
-    /// Only for a rider, and before its vote has been given.
+    /// Only for a rider before its vote has been given, or for an attempt that has been aborted.
     pub fn revise(&mut self, attempt: AttemptId, memory: Memory) {
         if let Some(kept) = self.find(attempt) {
             *kept = memory;

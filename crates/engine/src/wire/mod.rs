@@ -338,7 +338,7 @@ pub enum Vote {
     Prepared(Timestamp),
     /// Durable: the attempt will never get our vote.
     Fenced,
-    /// The owner's watermark had passed the attempt. Its transfer is posted here at this timestamp or
+    /// The owner had finished with the attempt. Its transfer is posted here at this timestamp or
     /// prepared at this stamp, or it is neither. See `leader::recall`.
     Recalled(Option<Timestamp>),
     /// The rest bind no one, so only the leader that opened the attempt may act on them.

@@ -103,3 +103,29 @@ fn attempts_that_their_participants_have_forgotten_end_as_they_did_before() -> E
     assert!(matches!(again, Reply::Transfer(it) if it.verdict != Verdict::Confirmed), "{again:?}");
     Ok(())
 }
+
+#[test]
+fn an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([alice], [bob]) = (story.open(0, [100]), story.open(1, [0]));
+    let ([a1, a2, a3], [b1, ..], [.., front]) = (story.nodes(0), story.nodes(1), story.nodes(2));
+    story.wait(SECOND)?;
+
+    // Bob's group prepares, and its vote is late. Alice's third replica has the Begin and not the Abort.
+    story.delay(b1, a1, SECOND * 3);
+    let payment = story.send_by(front, &[(alice, -9), (bob, 9)]);
+    story.wait(MOMENT * 4)?;
+    story.stop(&[a3, front]);
+    story.wait(SECOND * 6)?;
+    assert_eq!(story.count("attempts_timed_out"), 1);
+
+    story.stop(&[a1, a2]);
+    story.write_off(&[a1, a2])?;
+    assert_eq!(story.world.unsettled(), None);
+    assert_eq!(story.count("attempts_inherited"), 1);
+    assert_eq!(story.balances(&[alice, bob]), [100, 0]);
+    let again = story.repeat(payment);
+    assert!(matches!(again, Reply::Transfer(it) if it.verdict == Verdict::Confirmed), "{again:?}");
+    assert_eq!(story.balances(&[alice, bob]), [91, 9]);
+    Ok(())
+}
