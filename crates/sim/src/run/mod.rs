@@ -38,8 +38,15 @@ const CALM_MAX: Span = secs(90);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
 /// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
-const ALARMS: [&str; 5] =
-    ["flawed_ledgers", "disputes", "breaches", "wrong_copies", "frames_malformed"];
+const ALARMS: &[&str] = &[
+    "flawed_ledgers",
+    "disputes",
+    "breaches",
+    "wrong_copies",
+    "frames_malformed",
+    "legs_left_out",
+    "legs_posted_late",
+];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
 const TIMEKEEPING_EVERY: u64 = 8;
 /// One seed in so many also runs a second cluster, whose membership is attacked.
