@@ -34,14 +34,12 @@ impl Replica {
                 || !lane.keeps(Safeguard::KeepCopies))
     }
 
-    /// Whether we hold what a write-off gave up, and our node has been added again. We can neither go on
-    /// as that learner nor be erased, so our files must move aside.
+    /// Whether we hold what a write-off gave up. We can neither go on as a learner nor be erased, so our
+    /// files must move aside.
     pub fn is_in_the_way(&self, lane: &Lane) -> bool {
-        self.answers.reports(lane.now).any(|report| {
-            report.members.has_written_off(self.id)
-                && !self.is_outlived_by(report)
-                && report.members.all().any(|it| it.node() == self.id.node())
-        })
+        self.answers
+            .reports(lane.now)
+            .any(|report| report.members.has_written_off(self.id) && !self.is_outlived_by(report))
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the

@@ -70,7 +70,7 @@ fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
     story.end(&gone)
 }
 
-/// Their nodes are still wanted, so what they hold must move aside.
+/// One's node is still wanted, and the other's has been replaced.
 #[test]
 fn those_that_had_more_than_the_survivor_keep_it_in_quarantine_and_are_refilled() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -82,6 +82,7 @@ fn those_that_had_more_than_the_survivor_keep_it_in_quarantine_and_are_refilled(
     story.then(Fault::Mend);
     story.wait(secs(7))?;
     assert!(story.write_off(&[survivor], &gone)?);
+    story.replace(second);
     story.wait(secs(2))?;
     gone.into_iter().for_each(|node| story.start(node));
     assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
