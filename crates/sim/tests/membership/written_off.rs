@@ -47,32 +47,46 @@ fn written_off_nodes_that_prove_their_disks_form_no_second_group() -> Ending {
     written_off_and_started(Options::default(), true)
 }
 
-/// The survivor has taken over, and its log is yet to remove them. A report would let them rejoin.
+/// The survivor has taken over, and is yet to stand. Its report would let them rejoin, even after a reboot.
 #[test]
 fn nor_do_they_while_the_survivor_has_yet_to_remove_them() -> Ending {
-    for keeps_marks in [true, false] {
-        let mut story = Story::begin(3, 3, Options::default())?;
-        let [survivor, second, third] = story.nodes();
-        let gone = [second, third];
-        match keeps_marks {
-            true => kill(&mut story, &gone),
-            false => gone.into_iter().for_each(|node| story.stop(node)),
-        }
-        story.wait(secs(7))?;
-        story.then(Fault::SlowSyncs {
-            node: survivor,
-            by: Span::from_millis(700),
-            length: secs(9),
-        });
-        assert!(story.write_off(&[survivor], &gone)?);
-        gone.into_iter().for_each(|node| story.start(node));
-        while story.replica(survivor).unwrap().voters != [survivor] {
-            story.wait(BRIEFLY)?;
-            assert_no_leader_among(&story, &gone);
-        }
-        assert!(story.pay(survivor, 2, secs(10))?);
-        story.end(&[])?;
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    // Its timers stand still, and it goes on answering.
+    story.then(Fault::Stall { node: survivor, length: secs(1) });
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(Span::from_millis(500))?;
+    assert_eq!(story.replica(survivor).unwrap().leader, None);
+    for node in gone {
+        assert_eq!(story.replica(node).unwrap().waiting_for, [survivor]);
     }
+    story.part(&[survivor], &gone);
+    story.wait(secs(5))?;
+    assert_no_leader_among(&story, &gone);
+    story.end(&gone)
+}
+
+/// Their nodes are still wanted, so what they hold must move aside.
+#[test]
+fn those_that_had_more_than_the_survivor_keep_it_in_quarantine_and_are_refilled() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [first, second, survivor] = story.nodes();
+    let gone = [first, second];
+    story.part(&[survivor], &gone);
+    assert!(story.pay(first, 2, secs(1))?);
+    kill(&mut story, &gone);
+    story.then(Fault::Mend);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(secs(2))?;
+    gone.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    assert_eq!(story.world.coverage()["replicas_damaged"], 2);
+    assert!(story.pay(first, 3, secs(1))?, "the money that was given up can be paid again");
     Ok(())
 }
 
