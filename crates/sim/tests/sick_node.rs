@@ -30,11 +30,21 @@ fn at_a_price(
     mix: Mix,
     faults: impl IntoIterator<Item = Fault>,
 ) -> Report {
+    from_seed(1, message_micros, shape, mix, faults)
+}
+
+fn from_seed(
+    seed: u64,
+    message_micros: i64,
+    shape: Shape,
+    mix: Mix,
+    faults: impl IntoIterator<Item = Fault>,
+) -> Report {
     let costs = Costs { message: Span::from_micros(message_micros), ..Costs::default() };
     let direct_peers = if shape.nodes > 8 { 4 } else { 8 };
     let hardware = Some(Hardware { costs, direct_peers, ..Hardware::default() });
     let config = Config { warmup: Default::default(), ..Config::new(Load::Workload(mix)) };
-    let mut run = LoadRun::new(Shape { hardware, ..shape }, config, 1);
+    let mut run = LoadRun::new(Shape { hardware, ..shape }, config, seed);
     run.faults.extend(faults.into_iter().map(|fault| (SECOND * 2, fault)));
     let report = run.run().unwrap();
     assert_eq!(report.violations, 0, "{report}");
@@ -148,9 +158,23 @@ fn nor_is_it_a_relay() {
 /// Each fault ends within the run, and not all notice that at the same moment.
 #[test]
 fn no_lead_moves_when_all_are_slow_alike() {
-    for sickness in [LATE, Lossy(5), Crowded(2)] {
+    for sickness in [LATE, Crowded(2)] {
         let faults = (0..4).map(|node| sick(node, sickness, 4));
         assert!(!has_moved_a_lead(&under_load(shape(4, 1), peak(12.0), faults)), "{sickness:?}");
+    }
+}
+
+/// The first stall of a leader's links looks just like a pause, which must end in an election. So a
+/// lead may be handed back after that, but none may be handed over for any other reason.
+#[test]
+fn nor_is_one_given_up_when_all_lose_packets_alike() {
+    for seed in 1..=4 {
+        let faults = (0..4).map(|node| sick(node, Lossy(5), 4));
+        let report = from_seed(seed, 10, shape(4, 1), peak(12.0), faults);
+        let count = |name| (report.servers.counters_per_s[name] * 12.0).round() as i64;
+        let won_by_election = count("tenures") - count("handovers");
+        assert_eq!((count("fell_sick"), report.missed), (0, 0), "seed {seed}");
+        assert!(count("handovers") <= won_by_election, "seed {seed}: {report}");
     }
 }
 
