@@ -11,6 +11,7 @@ const RARE_PATHS: &[&str] = &[
     "aimed: at a copy",
     "aimed: at a new book",
     "fault: twin",
+    "fault: a move to be forgotten",
     "fault: retired node brought back",
     "fault: any earlier disk put back",
     "fault: most voters lost",
@@ -30,6 +31,9 @@ const RARE_PATHS: &[&str] = &[
     "late words",
     "starts_proved",
     "machines restored from a snapshot",
+    "running machines put back",
+    "eras_begun",
+    "fault: most voters killed and written off",
     "store: merges",
     "store: unions of filters",
     "store: log files prepared or given up",
@@ -73,7 +77,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // These guard against faults too rare for so few seeds. `membership` has their stories.
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
-    let rare = [&rare[..], &["few-stand-ins", "ask-spares"]].concat();
+    let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers", "future-frames"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();

@@ -210,6 +210,8 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
+    /// From a lane with no reading for the header: by its counter alone, the frame left after this.
+    Reckoning(Timestamp),
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -380,6 +382,7 @@ impl Message {
                     ..
                 }
                 | Self::Digests { .. }
+                | Self::Reckoning(_)
                 | Self::Ping
                 | Self::Alive
         )

@@ -4,6 +4,7 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
+use meridian_time::Interval;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
 use crate::ports::BookSize;
@@ -38,6 +39,8 @@ pub struct Members {
     /// The replicas that were ever written off, and how the group went on without each.
     pub written_off: Vec<(ReplicaId, Takeover)>,
     pub stand_ins: Vec<StandIn>,
+    /// No later change goes by a cluster file that is older than this.
+    pub epoch: u32,
 }
 
 /// A member that was added on a spare, to take the place of a voter that had long been silent.
@@ -65,6 +68,10 @@ impl Takeover {
 impl Members {
     pub fn all(&self) -> impl Iterator<Item = ReplicaId> {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn has_written_off(&self, replica: ReplicaId) -> bool {
+        self.written_off.iter().any(|it| it.0 == replica)
     }
 
     pub fn has_removed(&self, replica: ReplicaId) -> bool {
@@ -115,22 +122,36 @@ pub struct Report {
     pub log: LogEnd,
     pub members: Members,
     pub has_rejoined: bool,
+    pub backing: Backing,
     /// Its sender is out of service. All this is true, but it will never vote or lead again.
     pub is_damaged: bool,
     /// Where its cluster file wants the group.
     pub wanted: Vec<NodeId>,
     /// The nodes that its file lets stand in.
     pub spares: Vec<NodeId>,
+    /// The last epoch of its file that listed other nodes for the group.
+    pub epoch: u32,
     /// The poll's.
     pub round: u64,
     /// Changes whenever the node may have lost some of its copy: it starts, erases it or finds it damaged.
     pub life: u64,
 }
 
+/// Whether a reporter backs a peer that has proved its disk. None does while a takeover may be under way.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Backing {
+    Withheld,
+    /// It has rejoined.
+    Given,
+    /// It waits for backers itself, and its node has had a process at all times outside this span.
+    UnlessAbsentDuring(Interval),
+}
+
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].
-#[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct NoCopy {
     pub wanted: Vec<NodeId>,
+    pub epoch: u32,
     pub round: u64,
     pub life: u64,
 }

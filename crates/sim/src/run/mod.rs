@@ -7,6 +7,7 @@ mod clients;
 mod clock_faults;
 mod damage;
 mod dispatchers;
+mod forgetting;
 mod large;
 mod load;
 mod membership;
@@ -46,6 +47,7 @@ const ALARMS: &[&str] = &[
     "frames_malformed",
     "legs_left_out",
     "legs_posted_late",
+    "messages_refused",
 ];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
 const TIMEKEEPING_EVERY: u64 = 8;
