@@ -39,12 +39,14 @@ const CALM_MAX: Span = secs(90);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
 /// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
-const ALARMS: [&str; 6] = [
+const ALARMS: &[&str] = &[
     "flawed_ledgers",
     "disputes",
     "breaches",
     "wrong_copies",
     "frames_malformed",
+    "legs_left_out",
+    "legs_posted_late",
     "messages_refused",
 ];
 /// One seed in so many also runs the references' world, which costs about as much as the ledger's.
