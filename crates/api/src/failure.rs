@@ -105,6 +105,7 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
         Refusal::Clock(ClockRefusal::Behind { by }) => {
             pb::Refused { behind_nanos: by.as_nanos(), ..plain(Reason::ClockUnsynchronised) }
         }
+        Refusal::Clock(ClockRefusal::NotJoined) => plain(Reason::ClockNotJoined),
         Refusal::NoWitness => plain(Reason::NoWitness),
         Refusal::Overloaded { cause, retry_after } => pb::Refused {
             retry_after_nanos: retry_after.as_nanos(),
@@ -131,6 +132,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
         Reason::ClockTooUncertain => {
             ClockRefusal::TooUncertain { bound: Span::from_nanos(wire.error_bound_nanos) }.into()
         }
+        Reason::ClockNotJoined => ClockRefusal::NotJoined.into(),
         Reason::NoWitness => Refusal::NoWitness,
         Reason::Overloaded if let Some(limit) = Limit::named(&wire.limit) => {
             Refusal::OverLimit(limit)

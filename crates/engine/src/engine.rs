@@ -3,7 +3,7 @@
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -108,6 +108,7 @@ impl<D: Disk> Engine<D> {
             self.bulk.add(&mut self.lane, caller, group, at, query);
         }
         let front_wait = self.front.consult_witnesses(&mut self.lane);
+        let joining_wait = self.lane.ask_to_join();
         self.groups.note_writers(&self.lane);
         self.lane.end_turn(effects);
 
@@ -118,6 +119,7 @@ impl<D: Disk> Engine<D> {
         let timer =
             if self.busy { self.sweep_at.min(self.lane.tick_at) } else { self.lane.tick_at };
         front_wait
+            .min(joining_wait)
             .min(self.lane.batching.wait())
             .min(self.paging.wait())
             .min(self.bulk.wait())
@@ -144,6 +146,13 @@ impl<D: Disk> Engine<D> {
     /// Before the first turn. `counter` is what the counter reads now.
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.lane.past.recall(saved, counter);
+    }
+
+    /// Before each turn: the time of the newest proof that is on the node's disk. One that is
+    /// [`SAVING_LATE`](crate::SAVING_LATE) beyond that is to be saved at once, since stamps wait for it.
+    #[inline]
+    pub fn note_saved_past(&mut self, saved: Timestamp) {
+        self.lane.note_saved_past(saved);
     }
 
     /// As of the last turn.
@@ -180,6 +189,7 @@ impl<D: Disk> Engine<D> {
             requests_under_way: self.front.under_way() + self.next_batch.len(),
             load: self.lane.load.wanted,
             sickness: self.lane.health.sickness,
+            clock_waits_for: self.lane.clock_waits_for(),
             leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
@@ -323,6 +333,8 @@ impl<D: Disk> Engine<D> {
                     Message::Witnessed { round, asker, reading: lane.second_reading() },
                 );
             }
+            Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
+            Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

@@ -155,9 +155,22 @@ const _: () = {
     let since = OUT_OF_TOUCH_MAX.as_nanos() + STEP_NOTICED.as_nanos();
     assert!(saved + since <= UNPROVED_MAX.as_nanos());
 };
+/// So a lane takes no stamp that is further beyond the proof that is saved.
+pub const UNSAVED_MAX: Span = Span::from_nanos(UNPROVED_MAX.as_nanos() - ADVANCE_MAX.as_nanos());
+/// A proof that is this far beyond the saved one is saved at once, and peers are asked for theirs.
+pub const SAVING_LATE: Span = ms(700);
 /// A lane waits out a leap of its counter up to this, whatever others say, since it may have slept
 /// through a step back. That costs at most about as much as the step would.
 pub const SLEEP_MAX: Span = ms(900);
+
+/// Nodes that agree within this were all on one line at one moment, since a clock's pause is longer.
+pub const JOINING_ROUND: Span = ms(350);
+/// For the rules that need no such moment. On slow links no round would be complete.
+pub const ANSWERS_KEPT: Span = ms(2_800);
+/// Between two questions to a node, in a large cluster or once a lane has waited for long.
+pub const ASKING_GAP: Span = ms(150);
+/// An answer within this hides no more of a step than an interval may.
+pub const QUICK_ANSWER: Span = ERROR_BOUND_MAX;
 
 /// Timeouts stretch with a peer's lag and its backlog, each up to this.
 pub const LAG_MAX: Span = ms(2_000);

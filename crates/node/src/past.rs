@@ -1,17 +1,42 @@
 //! Saves the time that the lanes have proved past, so that the node does not answer from below it
-//! after a restart. Peers and the logs tell it too, so the node carries on if this file fails.
+//! after a restart. While this file fails or lags, the node serves only if two other machines save theirs.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 
-use meridian_engine::Proof;
+use meridian_engine::{PROVED_SAVING, Proof, SAVING_LATE};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Lanes;
 use crate::observe::DiskWatch;
+
+/// What the file holds, for the lanes.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct SavedPast {
+    nanos: AtomicI64,
+    saver: OnceLock<Thread>,
+}
+
+impl SavedPast {
+    #[inline]
+    pub fn time(&self) -> Timestamp {
+        Timestamp::from_nanos(self.nanos.load(Relaxed))
+    }
+
+    /// After a start or a step forward, stamps wait for this proof to be saved.
+    #[inline]
+    pub fn hurry_if_behind(&self, proved: Timestamp) {
+        if proved > self.time() + SAVING_LATE {
+            self.saver.get().inspect(|saver| saver.unpark());
+        }
+    }
+}
 
 /// One small record, written in place. Its checksum covers the cluster's id as well.
 pub struct PastFile {
@@ -71,8 +96,11 @@ impl PastFile {
     pub fn keep_saving(self, lanes: Arc<Lanes>, watch: Arc<DiskWatch>) -> io::Result<()> {
         let (mut file, mut saved, mut is_failing) = (None, self.read(), false);
         let save = move || {
+            lanes.saved_past.saver.get_or_init(std::thread::current);
             loop {
-                std::thread::sleep(meridian_engine::PROVED_SAVING.to_duration());
+                lanes.saved_past.nanos.store(saved.time.as_nanos(), Relaxed);
+                let wait = if is_failing { std::thread::sleep } else { std::thread::park_timeout };
+                wait(PROVED_SAVING.to_duration());
                 let proved = lanes.proved_past();
                 if proved.time <= saved.time {
                     continue;

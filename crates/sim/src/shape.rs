@@ -22,7 +22,7 @@ pub enum Safeguard {
     /// Nor on a machine that has lost time.
     MarkTime,
     LiarFilter,
-    /// A clock refuses for a while after its sources step.
+    /// A clock refuses for a while after its sources step, and begins a new run.
     StepPause,
     Reference(reference::Safeguard),
     /// Masters outvote one reference.
@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 18] = [
+    pub const ALL: [(&str, Self); 19] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -40,6 +40,7 @@ impl Safeguard {
         ("liar-filter", Self::LiarFilter),
         ("step-pause", Self::StepPause),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
+        ("joining", Self::Engine(meridian_engine::Safeguard::Joining)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
         ("mark-log", Self::MarkLog),
         ("mark-time", Self::MarkTime),

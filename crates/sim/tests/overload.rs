@@ -160,7 +160,8 @@ fn leaders_are_elected_and_handed_over_when_a_round_trip_outlasts_the_timeouts()
     let shape =
         Shape { regions: 3, nodes: 6, wan_delay: Span::from_millis(600), ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
-    world.run_for(SECOND * 20)?;
+    // No round of joining is complete on such links, so the clocks wait out the holdover first.
+    world.run_for(SECOND * (62 + 20))?;
     let first = world.topology().placement[0].wanted[0];
     assert_eq!(world.leader_of(0), Some(first));
 

@@ -64,15 +64,27 @@ impl Story {
         Ok(self.world.calls()[call].reply().unwrap().clone())
     }
 
+    /// A clock that has been corrected refuses for its pause. So the same node is asked again after that.
+    fn reply_after_pause(&mut self, call: CallId) -> Result<Reply, Violation> {
+        let reply = self.reply(call)?;
+        if !matches!(reply, Reply::Failed(Failure::Refused(Refusal::Clock(_)))) {
+            return Ok(reply);
+        }
+        self.world.run_for(Span::from_millis(500))?;
+        let call = &self.world.calls()[call];
+        let again = self.ask(call.to.node, call.request.clone());
+        self.reply(again)
+    }
+
     fn balance(&mut self, call: CallId) -> Result<i64, Violation> {
-        match self.reply(call)? {
+        match self.reply_after_pause(call)? {
             Reply::Balances { balances, .. } => Ok(balances[0]),
             other => panic!("expected a balance, got {other:?}"),
         }
     }
 
     fn verdict(&mut self, call: CallId) -> Result<Verdict, Violation> {
-        match self.reply(call)? {
+        match self.reply_after_pause(call)? {
             Reply::Transfer(outcome) => Ok(outcome.verdict),
             other => panic!("expected an outcome, got {other:?}"),
         }

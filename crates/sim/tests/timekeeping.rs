@@ -31,7 +31,7 @@ fn each_safeguard_of_the_references_is_missed_within_5000_seeds() {
 
 #[test]
 fn each_safeguard_against_a_step_of_all_sources_is_missed_within_5000_seeds() {
-    for name in ["step-pause", "floor"] {
+    for name in ["step-pause", "floor", "joining"] {
         let options = Options { without: Some(name.parse().unwrap()), ..Options::default() };
         let mut violations =
             (4..5_000).step_by(8).filter_map(|seed| run_seed(seed, options).violation);

@@ -103,10 +103,11 @@ impl Cluster {
         let load = Load { node: 40, requests_per_s: 100_000, ..Load::default() };
         let earliest = Timestamp::from_nanos(1 << 60) + self.elapsed;
         let interval = Ok(Interval { earliest, latest: earliest + Span::from_micros(200) });
-        let reading =
-            Reading { counter: Monotonic::ZERO + self.elapsed, interval, may_witness: true, load };
+        let (counter, run) = (Monotonic::ZERO + self.elapsed, Default::default());
+        let reading = Reading { counter, interval, may_witness: true, run, load };
         for me in 0..self.engines.len() {
             let from = Endpoint { node: me as u16 / self.lanes, lane: me as u16 % self.lanes };
+            self.engines[me].note_saved_past(earliest);
             self.engines[me].turn(reading, self.inputs[me].drain(..), &mut self.effects);
             for effect in self.effects.drain(..) {
                 match effect {

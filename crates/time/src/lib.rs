@@ -159,6 +159,23 @@ impl Interval {
     }
 }
 
+/// A stretch in which a node's clock keeps to one line. Other machines must bear out each anew.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Run {
+    /// It rises at the first agreement, and at the first after a resync, after a step, or after the
+    /// line has become too wide to show one.
+    pub number: u64,
+    /// How far its line is, at the least, from the nearest that the clock has lately left. Zero if
+    /// one of those was too wide to tell, and [`Span::MAX`] if there was no step.
+    pub step: Span,
+    /// Until then the masters have been heard within the last few polls.
+    pub fresh_until: Monotonic,
+    /// This long after a step, every clock that is fresh has followed it.
+    pub apart: Span,
+    /// This long after that, every other clock refuses.
+    pub holdover: Span,
+}
+
 /// Why a clock will not tell the time. A refusal carries no interval, so none can be used by mistake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ClockRefusal {
@@ -168,4 +185,6 @@ pub enum ClockRefusal {
     TooUncertain { bound: Span },
     #[error("the clock must go on for {by} more, to pass a time that has already been used")]
     Behind { by: Span },
+    #[error("too few other machines have borne out the clock since it started or stepped")]
+    NotJoined,
 }

@@ -11,7 +11,8 @@
 //!
 //! A step of all sources together cannot be outvoted, and can look like a jump of the counter. So
 //! the clock remembers its line, and when an agreement leaves that line it can pause
-//! until every other clock has left it too. Nobody then serves the new line beside the old.
+//! until every other clock that hears its masters has left it too. It also begins a new [`Run`],
+//! which the ledger serves only once other machines bear it out.
 //!
 //! Why a node that hears `liars + 1` masters after a step leaves the old line:
 //! 1. One of them is honest, and its answer leaves that line. All samples that were asked for before
@@ -20,15 +21,17 @@
 //! 3. The last agreement is never kept against an answer that has left the line and overlaps the new one.
 //! 4. If step 1 leaves too few samples to agree on, as it does when all are slow, the clock refuses.
 //!
-//! Step 1 misses what a master that steps late says after the first has stepped. See `journal/open-faults.md`.
+//! A master may step late, and go silent just before. So until the pause would be over, one that
+//! misses a round counts for nothing until it answers again.
 //!
 //! Known gap: a counter that breaks is trusted until the next round of answers, and for as long as
 //! it stands still. The ledger's second clock covers that.
 
 mod diagnostics;
+mod runs;
 mod source;
 
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span};
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -37,6 +40,7 @@ use crate::estimate::{gap, overlap};
 use crate::ntp::{Datagram, Dropped, Key, Reject};
 use crate::{Drift, Estimate};
 pub use diagnostics::{Diagnostics, Doubt, SourceDiagnostics};
+use runs::Runs;
 use source::Source;
 
 /// The first gap between rounds while the clock refuses. It doubles up to the poll period, so a
@@ -53,6 +57,12 @@ const UNPROVED_RISE: Span = Span::from_millis(1_400);
 
 /// With the jittered round that notices, this is within the pause. It lets a master lose one answer.
 const SUSPECT_POLLS: i64 = 2;
+
+/// Sources that step further apart than this are liars.
+const APART_MAX: Span = Span::from_secs(5);
+/// For so long after an agreement a clock is fresh. That lets it lose a round.
+const FRESH_POLLS: i64 = 3;
+const FRESH_MIN: Span = Span::from_millis(300);
 
 /// A quicker one leaves most of the error bound to age on.
 const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
@@ -144,6 +154,7 @@ pub struct Client {
     /// All the agreements since the last step, taken together. The newest alone would not do: while
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
+    runs: Runs,
     /// When a source last left that line. It may have been the first to step.
     line_left_at: Option<Monotonic>,
     /// No estimate is given out before the counter reads this.
@@ -178,6 +189,7 @@ impl Client {
             rng: SmallRng::seed_from_u64(options.seed),
             estimate: None,
             line: None,
+            runs: Runs::default(),
             line_left_at: None,
             pause_ends: None,
             witnesses_from: None,
@@ -231,16 +243,40 @@ impl Client {
         self.witnesses_from.is_none()
     }
 
+    /// Only a node's clock tells its runs apart.
+    pub fn run(&self) -> Run {
+        let is_node = self.options.role == Role::Node;
+        Run {
+            number: if is_node { self.runs.number } else { 0 },
+            step: if is_node { self.runs.step } else { Span::MAX },
+            fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            apart: self.apart(),
+            holdover: self.options.drift.holdover(),
+        }
+    }
+
+    fn freshness(&self) -> Span {
+        (self.options.poll * FRESH_POLLS).max(FRESH_MIN)
+    }
+
+    /// A fresh agreement may rest on samples from a whole window before it.
+    fn apart(&self) -> Span {
+        APART_MAX + self.options.window() + self.freshness()
+    }
+
     pub fn next_deadline(&self) -> Monotonic {
         if self.next_source < self.sources.len() {
             return self.counter;
         }
-        self.pause_ends.into_iter().chain(self.witnesses_from).fold(self.next_round, Ord::min)
+        let misses = self.sources.iter().filter_map(|source| self.missed_at(source));
+        let ends = self.pause_ends.into_iter().chain(self.witnesses_from);
+        ends.chain(misses).fold(self.next_round, Ord::min)
     }
 
     /// The next request that is due, and the place of the source to send it to.
     pub fn poll_transmit(&mut self, now: Monotonic) -> Option<(usize, Datagram)> {
         self.observe(now);
+        self.drop_missed_sources(now);
         if self.next_source == self.sources.len() {
             if now < self.next_round {
                 return None;
@@ -275,6 +311,7 @@ impl Client {
     /// For a clock whose own counter is known to be at fault, as when two machines that serve
     /// contradict it. It refuses until its masters answer again, and then skips the pause.
     pub fn resync(&mut self, now: Monotonic) {
+        self.runs.leave(self.line, now, self.apart());
         (self.line, self.line_left_at) = (None, None);
         self.drop_samples(now);
     }
@@ -292,6 +329,8 @@ impl Client {
     fn observe(&mut self, now: Monotonic) {
         if now < self.counter {
             self.pause_ends = None;
+            // Otherwise the last step forward would stay recent until the counter had caught up.
+            self.rise.1 = self.rise.1 - (self.counter - now);
             self.resync(now);
         }
         self.leap = self.leap.max(now - self.counter);
@@ -314,6 +353,25 @@ impl Client {
         self.next_round = now + period + Span::from_nanos(self.rng.random_range(-jitter..=jitter));
         self.last_round = now;
         self.next_source = 0;
+    }
+
+    /// When a source counts as having missed a round, if a step may be under way that it would hide.
+    fn missed_at(&self, source: &Source) -> Option<Monotonic> {
+        let left_at = self.line_left_at.filter(|_| !source.has_left_line)?;
+        let (asked, round_trip) = source.awaited()?;
+        let is_suspect = self.sources.iter().filter(|it| it.has_left_line).count()
+            >= self.options.liars.max(1)
+            && Some(asked) < self.end_of_pause(left_at);
+        is_suspect.then_some(asked + round_trip * 2 + SLOW_ROUND_TRIP)
+    }
+
+    fn drop_missed_sources(&mut self, now: Monotonic) {
+        for place in 0..self.sources.len() {
+            if self.missed_at(&self.sources[place]).is_some_and(|at| at <= now) {
+                self.sources[place].expire(Monotonic::MAX, None);
+                self.agree(now);
+            }
+        }
     }
 
     /// Drops old samples, and sooner those that may be from before a step.
@@ -387,6 +445,13 @@ impl Client {
         let line = self.line.map_or(agreed.interval, |line| line.project(agreed.at));
         let leap = std::mem::take(&mut self.leap);
         let step = gap(line, agreed.interval);
+        let is_wide = |it: Interval| it.error_bound() > ERROR_BOUND_MAX;
+        // Such a line could hide a step, and other nodes take us to have left it by now.
+        let has_aged = is_wide(line) && self.line.is_some_and(|it| !is_wide(it.interval));
+        if step.is_some() || has_aged || self.line.is_none() {
+            self.runs.leave(self.line, agreed.at, self.apart());
+            self.runs.begin(agreed);
+        }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
             let undone = self.undo_rise(by, agreed.at);
@@ -395,7 +460,7 @@ impl Client {
         } else if std::mem::take(&mut self.is_new) {
             // The sources may have stepped just before we started.
             self.pause_ends = self.end_of_pause(agreed.at);
-        } else if step.is_some() || self.line.is_none() {
+        } else if step.is_some() || has_aged || self.line.is_none() {
             self.witnesses_from = self.end_of_pause(agreed.at);
         }
         let interval = overlap(line, agreed.interval).unwrap_or(agreed.interval);

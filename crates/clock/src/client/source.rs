@@ -137,6 +137,13 @@ impl Source {
         })
     }
 
+    /// If it has samples: when we asked the first question since then, and how long answers take.
+    pub fn awaited(&self) -> Option<(Monotonic, Span)> {
+        let &(answered, _) = self.samples.back()?;
+        let mut asked = self.open.iter().flatten().map(|&(_, at)| at);
+        asked.find(|&at| at > answered).zip(self.round_trip)
+    }
+
     pub fn has_told_time_since(&self, since: Monotonic) -> bool {
         self.last_answer.is_some_and(|(at, claim)| at >= since && claim != Claim::Unsynchronised)
     }

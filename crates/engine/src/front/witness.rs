@@ -71,6 +71,7 @@ impl Witnesses {
         self.candidates = Candidates::new(&lane.config.topology, lane.config.me);
         self.favourite = self.candidates.first().unwrap_or(lane.config.me);
         lane.has_other_machines = self.candidates.first().is_some();
+        lane.joining.witnesses = self.candidates.usual().to_vec();
     }
 
     /// A lane with no replica hears nothing while it is idle, and would not know how far time had
@@ -198,7 +199,7 @@ impl Witnesses {
             return None;
         }
         let stamp = asked.latest.max(theirs.latest);
-        if lane.is_used_time(stamp, own) {
+        if lane.is_used_time(stamp, own) || !lane.is_remembered(own) {
             return None;
         }
         if self.waiting.front().is_some_and(|&(first, _)| first <= round) || round == self.round {

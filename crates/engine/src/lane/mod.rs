@@ -4,6 +4,7 @@ mod counters;
 mod gate;
 mod haste;
 mod health;
+mod joining;
 mod lag;
 mod links;
 mod past;
@@ -30,6 +31,7 @@ pub use counters::Counters;
 use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
+use joining::Joining;
 use links::Links;
 use past::Past;
 use routes::Routes;
@@ -93,6 +95,7 @@ pub struct Lane {
     pub routes: Routes,
     pub gate: Gate,
     pub past: Past,
+    pub joining: Joining,
     /// Whether the last reading was below the time that is proved past.
     is_behind: bool,
     /// False if the whole cluster is one machine, which then has one clock.
@@ -146,6 +149,7 @@ impl Lane {
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             past: Past::default(),
+            joining: Joining::default(),
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
@@ -173,6 +177,7 @@ impl Lane {
         if self.keeps_floor() {
             self.clock = self.past.judge(reading.interval, self.now);
         }
+        self.watch_run(reading);
         if !self.has_other_machines && self.second_reading().is_some() {
             self.past.end_wait();
         }
@@ -201,7 +206,7 @@ impl Lane {
             effects.push(Effect::Persist(std::mem::replace(&mut self.batch, next)));
         }
         let time = Time {
-            earliest: self.second_reading().map_or(Timestamp::ZERO, |own| own.earliest),
+            earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
         let (frames, bytes) =
@@ -312,10 +317,16 @@ impl Lane {
         is_low && self.keeps_floor()
     }
 
+    /// Our reading, if it may be another machine's second clock for what has passed.
+    #[inline]
+    fn passed_reading(&self) -> Option<Interval> {
+        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))
+    }
+
     /// Our reading, if it may be the second clock of another machine's stamp.
     #[inline]
     pub fn second_reading(&self) -> Option<Interval> {
-        self.clock.ok().filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))
+        self.passed_reading().filter(|&own| self.is_remembered(own))
     }
 
     /// A time that may go into a log without a witness. See [`Past`].

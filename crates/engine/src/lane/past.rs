@@ -13,8 +13,8 @@
 //! A lane for which either is not sound is *blind*, and a wrong answer takes two blind machines.
 //! Only the proof is passed on, so no counter can hold up another machine.
 //!
-//! Known gap: both bounds can be too low if the sources stepped forward just before they stepped back,
-//! and no proof from the higher line has come. See `journal/open-faults.md`.
+//! Both bounds can be too low for a lane that took no part in the last answers. So a new line serves
+//! only once a machine that did is above its bar too: see `joining`.
 //!
 //! A counter that has jumped leaves a reach that is too high, so others' *votes* can end a wait early.
 //! The voters may be blind. That cannot mislead a lane that has seen its clock below a proof, because:
@@ -292,11 +292,12 @@ impl Past {
 #[test]
 fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
     let (mut past, ms) = (Past::default(), Span::from_millis);
+    let (run, load) = Default::default();
     let at = |millis| Timestamp::ZERO + ms(10_000 + millis);
     for now in (0..3_000).step_by(50) {
         let counter = Monotonic::ZERO + ms(now + if now > 100 { 800 } else { 0 });
         let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
-        past.watch(Reading { counter, interval, may_witness: true, load: Default::default() }, 1);
+        past.watch(Reading { counter, interval, may_witness: true, run, load }, 1);
         if now == 50 {
             past.hear(1, 1, at(now));
         }
@@ -309,12 +310,13 @@ fn a_jump_that_was_taken_for_a_pause_does_not_keep_the_bar_ahead_for_good() {
 #[test]
 fn votes_still_count_after_a_pause_that_votes_cut_short() {
     let (mut past, ms) = (Past::default(), Span::from_millis);
+    let (run, load) = Default::default();
     let at = |millis| Timestamp::ZERO + ms(10_000 + millis);
     for now in (0..6_000).step_by(50) {
         let counter = Monotonic::ZERO + ms(now + if now > 100 { 1_000 } else { 0 });
         let interval = Ok(Interval { earliest: at(now), latest: at(now + 1) });
         let may_witness = !(150..550).contains(&now);
-        past.watch(Reading { counter, interval, may_witness, load: Default::default() }, 1);
+        past.watch(Reading { counter, interval, may_witness, run, load }, 1);
         [1, 2].into_iter().for_each(|machine| past.hear(machine, 1, at(now)));
         past.raise(at(if now == 2_000 { now + 10 } else { now }));
         assert!(now < 5_000 || past.bar() <= at(now + 1), "after {now} ms");

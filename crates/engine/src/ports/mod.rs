@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 pub(crate) use digest::hash_words;
 pub use digest::posting_digest;
@@ -36,8 +36,9 @@ pub struct Reading {
     /// Drives timeouts only. It may jump or stall without harm to any promise.
     pub counter: Monotonic,
     pub interval: Result<Interval, ClockRefusal>,
-    /// False while the clock serves through the pause after a step, which it took for its own fault.
+    /// False while the clock gives readings in the pause of a new run, for which it blames no source.
     pub may_witness: bool,
+    pub run: Run,
     pub load: Load,
 }
 
@@ -213,6 +214,8 @@ pub enum Safeguard {
     FreshReading,
     /// Without it a lane answers from below a time that was proved past.
     Floor,
+    /// Without it a clock that has started or stepped serves after its pause, with any one witness.
+    Joining,
     /// Without it a leader's lease is enough to say that a transfer has no outcome.
     LookupRound,
     Lease,

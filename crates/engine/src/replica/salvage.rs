@@ -108,7 +108,8 @@ impl Replica {
     /// from the time puts us above it, and if our clock is of no use, chance keeps the two apart.
     pub(super) fn skip_lost_terms(&mut self, lane: &mut Lane) {
         let seen = self.answers.reports(lane.now).map(|it| it.term).fold(self.term(), u64::max);
-        let micros = lane.clock.map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
+        let micros =
+            lane.unjoined_clock().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
         let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..TERMS_SKIPPED);
         self.raft.raft.become_follower(term, INVALID_ID);
     }

@@ -11,7 +11,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use crate::ports::{Incarnations, Serial};
 pub use packed::{put, take};
@@ -209,6 +209,33 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
+    ClockQuestion(ClockQuestion),
+    ClockAnswer(Box<ClockAnswer>),
+}
+
+/// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockQuestion {
+    pub run: u64,
+    /// The asker's counter and its reading.
+    pub asked_at: Monotonic,
+    pub asker: Interval,
+    /// The answer goes the same way.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockAnswer {
+    /// It comes back unchanged.
+    pub question: ClockQuestion,
+    /// None in the sender's pause, or below its bar.
+    pub reading: Option<Interval>,
+    pub has_joined: bool,
+    pub is_fresh: bool,
+    /// Of its cluster file.
+    pub epoch: u32,
+    /// The proof that is on its node's disk.
+    pub saved: Timestamp,
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -356,7 +383,8 @@ impl Message {
                 | Self::Digests { .. }
                 | Self::Ping
                 | Self::Alive
-        )
+                | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
+        ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }
 
     /// Whether every group that it names exists.
@@ -384,6 +412,8 @@ impl Message {
             | Self::Ping
             | Self::Hello { .. }
             | Self::Welcome { .. }
+            | Self::ClockQuestion(_)
+            | Self::ClockAnswer(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

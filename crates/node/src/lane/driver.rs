@@ -65,12 +65,14 @@ impl Work for Driver {
             counter: clock.counter,
             interval: clock.interval,
             may_witness: clock.may_witness,
+            run: clock.run,
             load,
         };
         let requests =
             self.mail.submissions.drain(..).flat_map(|batch| self.callers.admit(batch, now));
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
+        self.engine.note_saved_past(lanes.saved_past.time());
         let wait = self.engine.turn(reading, inputs, &mut effects);
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
@@ -79,6 +81,7 @@ impl Work for Driver {
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = self.engine.proved_past().max(*proof);
+            lanes.saved_past.hurry_if_behind(proof.time);
         }
 
         let turned = Instant::now();

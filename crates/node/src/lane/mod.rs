@@ -23,6 +23,7 @@ use tokio::sync::watch;
 
 use crate::crew::Crew;
 use crate::pace::SharedPeriod;
+use crate::past::SavedPast;
 use callers::Callers;
 pub use callers::{Outlet, Submission, Tagged};
 pub use driver::{Driver, Surroundings};
@@ -72,6 +73,7 @@ pub struct Lanes {
     pub shed: AtomicU64,
     pub period: SharedPeriod,
     pub payments: Payments,
+    pub saved_past: SavedPast,
 }
 
 impl Lanes {
@@ -85,6 +87,7 @@ impl Lanes {
             shed: AtomicU64::new(0),
             period,
             payments: Payments::new(Instant::now()),
+            saved_past: SavedPast::default(),
         }
     }
 

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use meridian_api::pb;
+use meridian_cluster::ClusterFile;
 use meridian_engine::{CopyProgress, Damage, GroupStatus, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
@@ -24,6 +25,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const STALE: Duration = Duration::from_secs(2);
 /// Many clients ask for routes, and they share a survey this fresh.
 const RECENT: Duration = Duration::from_millis(100);
+/// How many of the nodes that a clock waits for are named.
+const NAMES_MAX: usize = 12;
 
 /// The last answer to a question that costs the lanes work. Any number of callers share the next.
 pub struct Latest<T>(tokio::sync::Mutex<Option<(Range<Instant>, T)>>);
@@ -93,6 +96,11 @@ impl Survey {
     /// Of the lane that is worst off.
     pub fn sickness(&self) -> Option<Sickness> {
         self.lanes().filter_map(|lane| lane.status.sickness).max_by_key(|it| it.by)
+    }
+
+    /// Of a lane whose clock has yet to be borne out.
+    fn clock_waits_for(&self) -> Option<&[NodeId]> {
+        self.lanes().find_map(|lane| lane.status.clock_waits_for.as_deref())
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.
@@ -222,6 +230,7 @@ impl Node {
         let (survey, serving) = tokio::join!(self.survey(), self.serving());
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
+        let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = survey.counters().into_iter().chain(self.own_counters(&survey));
         let over_limit = self.ports.refusals.totals().filter(|&(_, count)| count > 0);
@@ -261,6 +270,18 @@ impl Node {
             transfer_latency: Some(survey.latencies().transfers.into()),
             read_latency: Some(survey.latencies().reads.into()),
         }
+    }
+}
+
+fn not_joined(cluster: &ClusterFile, missing: &[NodeId]) -> String {
+    let nodes = missing.iter().filter_map(|&node| cluster.nodes.get(usize::from(node)));
+    let mut names: Vec<_> = nodes.take(NAMES_MAX).map(|node| node.name.clone()).collect();
+    if missing.len() > NAMES_MAX {
+        names.push(format!("{} more", missing.len() - NAMES_MAX));
+    }
+    match names.join(", ") {
+        names if names.is_empty() => ClockRefusal::NotJoined.to_string(),
+        names => format!("{}: it waits for {names}", ClockRefusal::NotJoined),
     }
 }
 

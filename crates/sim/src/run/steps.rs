@@ -2,18 +2,23 @@
 //!
 //! Every clock is then wrong, which excuses the checks against true time. What is still promised is
 //! the order of timestamps, which the oracle checks, and a short pause. One machine may suffer anything.
-//! The others hear their masters during the step, and each other until shortly before it.
+//! The others hear their masters during the first steps, and each other until shortly before them.
+//! In the last, masters step in any order and more than once, and any nodes may miss it all.
 
 use meridian_model::{Endpoint, Failure, NodeId, Refusal, Reply, Request};
 use meridian_time::Span;
 
 use super::Run;
 use crate::dice::{Dice, micros, millis, secs};
-use crate::{Check, Cut, Fault, Loss, Violation, Weather};
+use crate::{Check, Cut, Fault, Loss, Shape, Violation, Weather};
 
 /// A step may cost this much beyond its own size, if it is a step back.
 const PAUSE_MAX: Span = secs(1);
-/// Sources that step further apart are not stepping together.
+/// It costs this much more if it hides in the round trip between regions.
+const HIDDEN_PAUSE: Span = millis(6_100);
+/// Sources that stay apart for longer are liars.
+const DISORDER_MAX: Span = secs(5);
+/// Sources that step further apart cost a longer pause.
 const APART_MAX: Span = millis(275);
 /// By then every clock that hears its masters has noticed the step.
 const NOTICED: Span = millis(400);
@@ -42,7 +47,58 @@ impl Run {
         self.step(&mut dice, back * -1, back * -1, Self::take_some_away)?;
         self.step(&mut dice, back, Span::ZERO, |_, _, _, _| false)?;
         self.calm(self.world.now(), true)?;
+        self.world.judge_timing()?;
+        self.step_in_disorder(&mut dice)?;
+        self.calm(self.world.now(), true)?;
         self.world.judge_timing()
+    }
+
+    /// Any masters step at any moment, among three lines, and in the end all are on one of those.
+    /// Meanwhile sets of nodes sleep and wake together, restart, are cut off, or hear no master.
+    fn step_in_disorder(&mut self, dice: &mut Dice) -> Result<(), Violation> {
+        let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
+        // A node that restarts cannot see a step that hides in a round trip.
+        let size = dice.scaled(millis(400), secs(4));
+        let (lines, length) =
+            ([Span::ZERO, size, size * -1], dice.scaled(millis(300), DISORDER_MAX));
+        let all: Vec<_> = (0..2 * self.world.shape.liars + 1).collect();
+        let mut plan = vec![];
+        for _ in 0..dice.between(1, 6) {
+            let (at, offset) = (dice.up_to(length), dice.pick(&lines));
+            let is_everywhere = dice.percent(50);
+            for region in 0..usize::from(self.world.shape.regions) {
+                let count = if is_everywhere { all.len() } else { dice.below(all.len() + 1) };
+                plan.push((
+                    at,
+                    Fault::StepMasters { region, masters: dice.some(&all, count), offset },
+                ));
+            }
+        }
+        let last = dice.pick(&[Span::ZERO, size, size, size * -1, size * -1]);
+        plan.push((length, Fault::StepSources { offset: last, within: Span::ZERO }));
+        for _ in 0..dice.between(1, 4) {
+            let (at, lasts) = (dice.up_to(length), dice.pick(&[millis(100), secs(2), secs(8)]));
+            let lasts = dice.up_to(lasts);
+            plan.extend(absence(dice, &nodes, lasts).into_iter().map(|fault| (at, fault)));
+        }
+        for (after, fault) in plan {
+            self.world.inject(Fault::Later { after, fault: Box::new(fault) });
+        }
+        let (began, whole) = (self.world.now(), length + secs(9));
+        for _ in 0..600 {
+            self.clients.submit(
+                began + dice.up_to(whole),
+                Request::Now,
+                Some(dice.pick(&nodes)),
+                false,
+            );
+        }
+        for _ in 0..12 {
+            self.burst(began + dice.up_to(whole), Some(dice.pick(&nodes)));
+        }
+        self.clients.run_for(&mut self.world, whole + size * 2)?;
+        self.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+        self.clients.run_for(&mut self.world, size + secs(3))
     }
 
     fn step(
@@ -72,6 +128,9 @@ impl Run {
         self.clients.run_for(&mut self.world, pause)?;
         // A small step may be noticed only as old samples expire, so its pause may come later.
         if !is_troubled && self.world.sees_step(by) {
+            if self.hides_between_regions(by) {
+                self.clients.run_for(&mut self.world, HIDDEN_PAUSE)?;
+            }
             self.check_serving(&nodes, by)?;
         }
         self.clients.run_for(&mut self.world, secs(3))
@@ -182,6 +241,12 @@ impl Run {
         }
     }
 
+    fn hides_between_regions(&self, step: Span) -> bool {
+        let Shape { regions, wan_delay, lan_delay, wake_delay, clock_width, .. } = self.world.shape;
+        let round_trip = (wan_delay + lan_delay * 2 + wake_delay) * 2;
+        regions > 1 && step.max(step * -1) < round_trip + (clock_width + lan_delay * 4) * 4
+    }
+
     fn check_serving(&mut self, nodes: &[NodeId], by: Span) -> Result<(), Violation> {
         let ask = |&node| self.world.ask(Endpoint { node, lane: 0 }, Request::Now);
         let calls: Vec<_> = nodes.iter().filter_map(ask).collect();
@@ -190,9 +255,34 @@ impl Run {
             matches!(reply, Reply::Failed(Failure::Refused(Refusal::Clock(_) | Refusal::NoWitness)))
         };
         let mut calls = calls.iter().map(|&call| &self.world.calls()[call]);
-        calls.find(|call| call.reply().is_some_and(blames_time)).map_or(Ok(()), |call| {
+        calls.find(|call| call.reply().is_none_or(blames_time)).map_or(Ok(()), |call| {
             let what = format!("the pause after a step of {by} is too long: {call:?}");
             Err(Violation { check: Check::Progress, what })
         })
     }
+}
+
+/// One way for some nodes to miss what happens in the next `length`.
+fn absence(dice: &mut Dice, nodes: &[NodeId], length: Span) -> Vec<Fault> {
+    let count = dice.pick(&[1, 2, 2, nodes.len() / 2, nodes.len()]);
+    let some = dice.some(nodes, count);
+    let rest: Vec<_> = nodes.iter().copied().filter(|it| !some.contains(it)).collect();
+    let deaf = |node| Fault::SlowTime { node, lag: secs(-20), length: length + millis(300) };
+    let (kind, mut faults) = (dice.below(5), vec![]);
+    for &node in &some {
+        match kind {
+            0 => faults.extend([Fault::Pause { node, length }, deaf(node)]),
+            1 => faults.push(deaf(node)),
+            2 => faults.push(Fault::Crash { node, loss: Loss::Unsynced, length }),
+            3 => faults.push(Fault::SlowDisk { node, length }),
+            _ => {}
+        }
+    }
+    if kind == 4 || dice.percent(50) {
+        for (from, to) in [(some.clone(), rest.clone()), (rest, some)] {
+            let cut = Cut { from, to, delays: dice.percent(25) };
+            faults.push(Fault::Cut { cut, length: length + secs(1) });
+        }
+    }
+    faults
 }

@@ -7,7 +7,7 @@ use meridian_clock::ntp::Datagram;
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
 };
-use meridian_engine::{Load, PROVED_SAVING, Proof, Reading};
+use meridian_engine::{Load, PROVED_SAVING, Proof, Reading, SAVING_LATE};
 use meridian_model::NodeId;
 use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Span, Timestamp};
 
@@ -156,14 +156,28 @@ impl World {
     }
 
     pub(super) fn step_sources(&mut self, offset: Span, within: Span) {
-        let by = offset - self.masters[0][0].step.2;
-        let size = if self.sees_step(by) { Span::ZERO } else { by.max(by * -1) };
-        let (first, unseen) = self.stepped.unwrap_or((self.now, Span::ZERO));
-        self.stepped = Some((first, unseen.max(size)));
-        for master in self.masters.iter_mut().flatten() {
-            master.step = (master.step.2, self.now + self.dice.up_to(within), offset);
+        let (regions, each) = (self.masters.len(), self.masters[0].len());
+        self.step_masters((0..regions * each).map(|it| (it / each, it % each)), offset, within);
+    }
+
+    /// Each is named by its region and its place there.
+    pub(super) fn step_masters(
+        &mut self,
+        masters: impl Iterator<Item = (usize, usize)>,
+        offset: Span,
+        within: Span,
+    ) {
+        let (first, mut unseen) = self.stepped.unwrap_or((self.now, Span::ZERO));
+        for (region, place) in masters {
+            let before = self.masters[region][place].step.2;
+            if !self.sees_step(offset - before) {
+                unseen = unseen.max(offset - before).max(before - offset);
+            }
+            self.masters[region][place].step = (before, self.now + self.dice.up_to(within), offset);
         }
-        let until = if offset == Span::ZERO { self.now + within } else { Timestamp::MAX };
+        self.stepped = Some((first, unseen));
+        let are_right = self.masters.iter().flatten().all(|it| it.step.2 == Span::ZERO);
+        let until = if are_right { self.now + within } else { Timestamp::MAX };
         for node in self.node_ids() {
             self.break_oscillator(node, Span::ZERO);
         }
@@ -239,8 +253,8 @@ impl World {
             }
             Err(_) => self.count("turns with a refusing clock"),
         }
-        let may_witness = self.process(node).clock.client.may_witness();
-        Reading { counter, interval, may_witness, load }
+        let client = &self.process(node).clock.client;
+        Reading { counter, interval, may_witness: client.may_witness(), run: client.run(), load }
     }
 
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: Proof) {
@@ -252,7 +266,8 @@ impl World {
             );
         }
         let node = &mut self.nodes[usize::from(id)];
-        if self.now >= node.saved_past.1.max(node.disk_stalled_until) {
+        let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
+        if is_due && self.now >= node.disk_stalled_until {
             node.saved_past = (node.saved_past.0.max(proof), self.now + PROVED_SAVING);
         }
     }

@@ -224,6 +224,12 @@ pub enum Fault {
         offset: Span,
         within: Span,
     },
+    /// The same for these masters of one region, at once. It begins or goes on with a step of all.
+    StepMasters {
+        region: usize,
+        masters: Vec<usize>,
+        offset: Span,
+    },
     AddNode {
         region: u16,
     },
@@ -378,6 +384,9 @@ impl World {
                 master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), raw(now));
             }
             Fault::StepSources { offset, within } => self.step_sources(offset, within),
+            Fault::StepMasters { region, masters, offset } => {
+                self.step_masters(masters.into_iter().map(|it| (region, it)), offset, Span::ZERO);
+            }
             Fault::AddNode { region } => self.add_node(region),
             Fault::Retire { node } => {
                 self.file.nodes[usize::from(node)].retired = Some(self.file.epoch + 1);

@@ -215,7 +215,9 @@ impl World {
         };
         let reading = self.read_clock(me.node, load);
         let words = self.status_before_words(me);
+        let saved_past = self.nodes[usize::from(me.node)].saved_past.0.time;
         let (lane, mut effects) = (self.lane(me), Vec::new());
+        lane.engine.note_saved_past(saved_past);
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);

@@ -6,11 +6,11 @@
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering, fence};
 
 use meridian_clock::{Drift, Estimate, Oscillator};
-use meridian_time::{Interval, Monotonic, Timestamp};
+use meridian_time::{Interval, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 8;
+const WORDS: usize = 13;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -25,13 +25,23 @@ pub struct View {
     pub raw: Monotonic,
     pub oscillator: Oscillator,
     pub estimate: Option<Estimate>,
+    pub standing: Standing,
+}
+
+/// What a node's lanes need to know of its clock, beside the time.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
     pub may_witness: bool,
+    pub run: Run,
 }
 
 impl Latch {
     /// Callers must take turns.
-    pub fn publish(&self, oscillator: Oscillator, estimate: Option<Estimate>, may_witness: bool) {
-        let ([a, b, c], d) = (oscillator.to_words(), may_witness.into());
+    pub fn publish(&self, oscillator: Oscillator, estimate: Option<Estimate>, standing: Standing) {
+        let ([a, b, c], d) = (oscillator.to_words(), standing.may_witness.into());
+        let Run { number, step, fresh_until, apart, holdover } = standing.run;
+        let [step, apart, holdover] = [step, apart, holdover].map(Span::as_nanos);
+        let run = [number as i64, fresh_until.as_nanos(), step, apart, holdover];
         let words = match estimate {
             Some(Estimate { at, interval: Interval { earliest, latest }, drift }) => {
                 [a, b, c, d, drift.to_word(), at.as_nanos(), earliest.as_nanos(), latest.as_nanos()]
@@ -42,7 +52,8 @@ impl Latch {
         // A slow reader may still be in this copy. If it sees a new word, it must see that the
         // version has moved on.
         fence(Ordering::Release);
-        for (slot, word) in self.copies[next as usize % 2].iter().zip(words) {
+        for (slot, word) in self.copies[next as usize % 2].iter().zip(words.into_iter().chain(run))
+        {
             slot.store(word, Ordering::Relaxed);
         }
         self.version.store(next, Ordering::Release);
@@ -55,8 +66,8 @@ impl Latch {
         loop {
             let version = self.version.load(Ordering::Acquire);
             let copy = &self.copies[version as usize % 2];
-            let [a, b, c, may_witness, drift, at, earliest, latest] =
-                std::array::from_fn(|word| copy[word].load(Ordering::Relaxed));
+            let [a, b, c, may_witness, drift, at, earliest, latest, number, fresh, spans @ ..] =
+                std::array::from_fn::<_, WORDS, _>(|word| copy[word].load(Ordering::Relaxed));
             let raw = raw_counter();
             fence(Ordering::Acquire);
             if self.version.load(Ordering::Relaxed) != version {
@@ -66,7 +77,11 @@ impl Latch {
             let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
             let estimate = Drift::from_word(drift).map(|drift| Estimate { at, interval, drift });
             let oscillator = Oscillator::from_words([a, b, c]);
-            return View { raw, oscillator, estimate, may_witness: may_witness != 0 };
+            let [step, apart, holdover] = spans.map(Span::from_nanos);
+            let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
+            let run = Run { number, step, fresh_until, apart, holdover };
+            let standing = Standing { may_witness: may_witness != 0, run };
+            return View { raw, oscillator, estimate, standing };
         }
     }
 }
@@ -87,7 +102,9 @@ mod tests {
         };
         let latch = Latch::default();
         std::thread::scope(|scope| {
-            scope.spawn(|| (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b, true)));
+            scope.spawn(|| {
+                (1..=WRITES).map(state).for_each(|(a, b)| latch.publish(a, b, Standing::default()))
+            });
             let mut seen = 0;
             while seen < WRITES {
                 let view = latch.view();

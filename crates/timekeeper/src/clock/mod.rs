@@ -17,15 +17,15 @@ use meridian_clock::{
     Client, ClientOptions, Diagnostics, Drift, Fault, Oscillator, Role, SourceOptions,
 };
 use meridian_cluster::Address;
-use meridian_time::{ClockRefusal, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Worker;
 use crate::os::{self, freeze, precise};
-use latch::Latch;
 pub(crate) use latch::View;
+use latch::{Latch, Standing};
 
 /// A master, or any other NTP server.
 #[derive(Clone, Debug)]
@@ -53,6 +53,7 @@ pub struct Reading {
     pub interval: Result<Interval, ClockRefusal>,
     /// See [`Client::may_witness`].
     pub may_witness: bool,
+    pub run: Run,
 }
 
 /// A cheap handle. The clock stops when the last clone is dropped.
@@ -166,10 +167,10 @@ impl Clock {
     /// Takes no lock and makes no system call. Never keep the result across a wait.
     #[inline]
     pub fn read(&self) -> Reading {
-        let View { raw, oscillator, estimate, may_witness } = self.view();
+        let View { raw, oscillator, estimate, standing } = self.view();
         let counter = oscillator.read(raw);
         let interval = estimate.ok_or(ClockRefusal::Unsynchronised).and_then(|it| it.read(counter));
-        Reading { counter, interval, may_witness }
+        Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
     }
 
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
@@ -224,9 +225,9 @@ impl FaultTarget for Clock {
     /// Holding the lock throughout a freeze keeps the sync thread from seeing it stand still.
     fn inject(&self, fault: Fault) {
         let mut state = self.shared.lock();
-        let (estimate, may_witness) = (state.client.estimate(), state.client.may_witness());
+        let (estimate, standing) = (state.client.estimate(), state.standing());
         break_oscillator(&mut state.oscillator, fault, |it| {
-            self.shared.latch.publish(it, estimate, may_witness)
+            self.shared.latch.publish(it, estimate, standing)
         });
     }
 }
@@ -269,11 +270,15 @@ impl Shared {
 
     /// Having `state` proves that the lock is held, so writers take turns.
     fn publish(&self, state: &State) {
-        self.latch.publish(state.oscillator, state.client.estimate(), state.client.may_witness());
+        self.latch.publish(state.oscillator, state.client.estimate(), state.standing());
     }
 }
 
 impl State {
+    fn standing(&self) -> Standing {
+        Standing { may_witness: self.client.may_witness(), run: self.client.run() }
+    }
+
     /// Read under the lock, so the client sees it go back only if the oscillator did.
     fn counter(&self) -> Monotonic {
         self.oscillator.read(raw_counter())

@@ -1,354 +1,18 @@
-//! What a lane may keep of the clocks, whom it finds to witness, and how far ahead it stamps.
+//! After a step back no node answers from below what was said, however little it knows of that.
+//!
+//! With joining, the nodes that are cut off must refuse. The cuts are then mended, and the order is checked.
 
-use meridian_engine::Load;
-use meridian_engine::Safeguard::{Floor, FreshReading};
 use meridian_model::*;
-use meridian_sim::{Check, Cut, Fault, Loss, Options, Safeguard, Shape, Violation, World};
-use meridian_time::{Span, Timestamp};
+use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
+use meridian_time::Span;
 
-fn ms(millis: i64) -> Span {
-    Span::from_millis(millis)
-}
-
-struct Bank {
-    world: World,
-}
-
-impl Bank {
-    fn open(shape: Shape, without: Option<meridian_engine::Safeguard>) -> Result<Self, Violation> {
-        let trace = std::env::var("TRACE").map_or(0, |level| level.parse().unwrap());
-        let options = Options { without: without.map(Safeguard::Engine), trace };
-        let mut bank = Self { world: World::new(shape, 1, options) };
-        bank.world.run_for(ms(5_000))?;
-        let terms =
-            Terms { currency: Currency(*b"EUR"), opening_balance: 10_000, overdraft_limit: 0 };
-        for wallet in 1..=30 {
-            bank.ask(0, Request::Open { terms, wallets: vec![wallet] })?;
-        }
-        Ok(bank)
-    }
-
-    /// Nodes 3 and 4 hold no replica, and are each other's first witness.
-    fn with_two_spare_nodes(
-        without: Option<meridian_engine::Safeguard>,
-    ) -> Result<Self, Violation> {
-        Self::open(Shape { nodes: 5, groups: 1, ..Shape::default() }, without)
-    }
-
-    fn part(&mut self, these: &[NodeId], those: &[NodeId], length: Span) {
-        for (from, to) in [(these, those), (those, these)] {
-            let cut = Cut { from: from.to_vec(), to: to.to_vec(), delays: false };
-            self.world.inject(Fault::Cut { cut, length });
-        }
-    }
-
-    /// Node 0 tells the time and all sources step. How far above that is node 3's, asked after `wait`?
-    fn rise_across_step(&mut self, offset: Span, wait: Span) -> Result<Span, Violation> {
-        let said = self.insist(0, &Request::Now)?;
-        self.world.inject(Fault::StepSources { offset, within: Span::ZERO });
-        self.world.run_for(wait)?;
-        let told = self.insist(3, &Request::Now)?;
-        self.world.judge_timing()?;
-        Ok(told - said)
-    }
-
-    /// A wallet whose group `node` leads.
-    fn wallet_at(&self, node: NodeId) -> WalletId {
-        let sharding = self.world.topology().sharding;
-        (1..=30).find(|&it| self.world.leader_of(sharding.group_of(it)) == Some(node)).unwrap()
-    }
-
-    fn send(&mut self, node: NodeId, request: Request) -> usize {
-        self.world.ask(Endpoint { node, lane: 0 }, request).expect("the node is up")
-    }
-
-    fn ask(&mut self, node: NodeId, request: Request) -> Result<Reply, Violation> {
-        let call = self.send(node, request);
-        while self.world.calls()[call].end.is_none() {
-            self.world.run_for(Span::from_micros(100))?;
-        }
-        Ok(self.world.calls()[call].reply().unwrap().clone())
-    }
-
-    fn payment(&self, from: WalletId, to: WalletId) -> Request {
-        let legs = [Leg { wallet: from, change: -1 }, Leg { wallet: to, change: 1 }];
-        let id = self.world.calls().len() as u128;
-        Request::Transfer(
-            Transfer::new(id, None, legs.into_iter().collect(), None, "".into()).unwrap(),
-        )
-    }
-
-    fn tells_the_time(&mut self, node: NodeId) -> Result<bool, Violation> {
-        Ok(matches!(self.ask(node, Request::Now)?, Reply::Now(_)))
-    }
-
-    /// Asks until it is answered, and gives the timestamp of that.
-    fn insist(&mut self, node: NodeId, request: &Request) -> Result<Timestamp, Violation> {
-        for _ in 0..1_000 {
-            match self.ask(node, request.clone())? {
-                Reply::Now(now) => return Ok(now.earliest),
-                Reply::Balances { timestamp, .. } => return Ok(timestamp),
-                Reply::Transfer(outcome) => return Ok(outcome.timestamp),
-                _ => self.world.run_for(ms(20))?,
-            }
-        }
-        panic!("node {node} never answered {request:?}")
-    }
-
-    /// As the nodes see a step of all their sources.
-    fn step_all_back(&mut self, by: Span) {
-        for node in self.world.node_ids() {
-            self.world.inject(Fault::Delusion { node, by: by * -1, length: ms(600_000) });
-        }
-    }
-
-    fn restart(&mut self, nodes: impl IntoIterator<Item = NodeId>) -> Result<(), Violation> {
-        for node in nodes {
-            self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(1) });
-        }
-        self.world.run_for(ms(2))
-    }
-
-    fn kill(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        for node in nodes {
-            self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
-        }
-    }
-
-    /// Node 0 is 40 s ahead for a moment. What it sent then reaches node 1 when it is right again,
-    /// and node 1 is 40 s ahead in its turn.
-    fn go_wrong_in_turn(&mut self) -> Result<(), Violation> {
-        let by = ms(40_000);
-        let cut = Cut { from: vec![0], to: vec![1], delays: true };
-        self.world.inject(Fault::Cut { cut, length: ms(200) });
-        self.world.inject(Fault::Delusion { node: 0, by, length: ms(150) });
-        self.world.run_for(ms(190))?;
-        self.world.inject(Fault::Delusion { node: 1, by, length: ms(100) });
-        self.world.run_for(ms(11))
-    }
-}
-
-fn read(wallet: WalletId) -> Request {
-    Request::Balances { wallets: [wallet].into_iter().collect(), at: ReadAt::Strong }
-}
-
-#[test]
-fn a_reading_from_an_earlier_fault_is_no_second_clock_in_the_next() {
-    let tell = |without| {
-        let mut bank = Bank::open(Shape::default(), without)?;
-        bank.go_wrong_in_turn()?;
-        bank.world.run_for(ms(3_000))?;
-        let payment = bank.payment(bank.wallet_at(1), bank.wallet_at(2));
-        bank.world.inject(Fault::Delusion { node: 1, by: ms(60), length: ms(100) });
-        bank.ask(1, payment)?;
-        bank.world.judge_timing()
-    };
-    assert_eq!(tell(None), Ok(()));
-    assert_eq!(tell(Some(FreshReading)).unwrap_err().check, Check::Ordered);
-}
-
-#[test]
-fn two_clocks_that_are_wrong_in_turn_put_no_future_time_in_a_log() {
-    let pays_afterwards = |without| {
-        let mut bank = Bank::open(Shape::default(), without)?;
-        let (payer, payee) = (bank.wallet_at(1), bank.wallet_at(2));
-        bank.go_wrong_in_turn()?;
-        bank.send(2, read(payer));
-        bank.send(1, bank.payment(payer, payee));
-        bank.world.run_for(ms(3_000))?;
-        Ok::<_, Violation>(matches!(bank.ask(2, bank.payment(payer, payee))?, Reply::Transfer(_)))
-    };
-    assert_eq!(pays_afterwards(None), Ok(true));
-    assert_eq!(pays_afterwards(Some(FreshReading)), Ok(false));
-}
-
-/// The read meets two wrong clocks, so nothing is promised to it. Others must not pay for that.
-#[test]
-fn two_clocks_that_are_wrong_in_turn_start_no_read_before_its_time() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
-    let (payer, payee, at) = (bank.wallet_at(1), bank.wallet_at(2), bank.world.now() + ms(1_900));
-    let wallets = [payer].into_iter().collect();
-    let read = bank.send(1, Request::Balances { wallets, at: ReadAt::Timestamp(at) });
-    bank.world.run_for(ms(150))?;
-    for node in [0, 1] {
-        bank.world.inject(Fault::Delusion { node, by: ms(3_000), length: ms(150) });
-        bank.world.run_for(ms(160))?;
-    }
-    bank.insist(2, &bank.payment(payer, payee))?;
-    assert!(bank.world.now() < at, "the payment waited for the time of the read");
-    assert_eq!(bank.world.coverage()["clock_behind"], 0);
-    bank.world.run_for(ms(2_000))?;
-    assert!(matches!(bank.world.calls()[read].reply(), Some(Reply::Balances { .. })));
-    Ok(())
-}
-
-#[test]
-fn a_node_finds_a_witness_although_its_next_four_are_on_one_dead_machine() -> Result<(), Violation>
-{
-    let shape = Shape { nodes: 7, on_one_machine: 4, ..Shape::default() };
-    let mut bank = Bank::open(shape, None)?;
-    bank.kill(0..4);
-    assert!(bank.tells_the_time(6)?);
-    Ok(())
-}
-
-#[test]
-fn nodes_find_a_witness_while_they_move_to_hosts_that_are_not_started() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
-    (0..4).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
-    let cut = Cut { from: (3..7).collect(), to: (0..3).collect(), delays: false };
-    bank.world.inject(Fault::Cut { cut, length: ms(60_000) });
-    for retired in [0..0, 0..3] {
-        retired.for_each(|node| bank.world.inject(Fault::Retire { node }));
-        bank.world.run_for(ms(5_000))?;
-        for node in 0..3 {
-            assert!(matches!(bank.ask(node, read(1))?, Reply::Balances { .. }), "node {node}");
-        }
-    }
-    Ok(())
-}
-
-/// They share no group, and are as far apart in the ring as can be.
-#[test]
-fn the_last_two_machines_of_many_find_each_other() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 24, groups: 1, ..Shape::default() }, None)?;
-    bank.kill((0..24).filter(|node| ![8, 20].contains(node)));
-    for node in [8, 20] {
-        assert!(bank.tells_the_time(node)? || bank.tells_the_time(node)?);
-    }
-    Ok(())
-}
-
-/// A participant relies on this to tell whether a Prepare may be from before its tenure.
-#[test]
-fn slow_commits_put_no_stamp_further_ahead_than_the_limit() -> Result<(), Violation> {
-    let load = Load { node: 100, withheld: 90, ..Load::default() };
-    let shape = Shape { load, groups: 1, sync_delay: ms(60), ..Shape::default() };
-    let mut bank = Bank::open(shape, None)?;
-    let leader = bank.world.leader_of(0).unwrap();
-    for _ in 0..2_000 {
-        bank.send(leader, bank.payment(1, 2));
-        bank.world.run_for(ms(5))?;
-    }
-    // A batch is stamped when it starts, and one of each was sent less than 7 ms before that.
-    let period = meridian_engine::Period::of(load).0.as_nanos();
-    let until_batch = |sent: Timestamp| Span::from_nanos(period - sent.as_nanos() % period);
-    let calls = bank.world.calls().iter();
-    let leads =
-        calls.filter(|call| (ms(2)..ms(7)).contains(&until_batch(call.start))).filter_map(|call| {
-            match call.reply()? {
-                Reply::Transfer(outcome) => Some(outcome.timestamp - call.start),
-                _ => None,
-            }
-        });
-    let (most, limit) = (leads.max().unwrap(), meridian_engine::STAMP_AHEAD_MAX);
-    // Its clocks are right, so a stamp has the share of a wrong one to spare.
-    assert!(ms(20) < most && most <= limit - meridian_time::ERROR_BOUND_MAX * 3, "{most}");
-    Ok(())
-}
-
-/// Nodes 3 and 4 hold no replica, have been idle, and are each other's first witness.
-#[test]
-fn after_all_clocks_step_back_nothing_is_answered_from_below_what_was_said() {
-    let is_in_order = |step: Span, restarts: bool, kind: usize, without| {
-        let mut bank = Bank::with_two_spare_nodes(without)?;
-        bank.world.run_for(ms(3_000))?;
-        let said = bank.insist(0, &Request::Now)?;
-        let stepped = bank.world.now();
-        bank.step_all_back(step);
-        if restarts {
-            bank.restart(0..5)?;
-        }
-        let request = [Request::Now, read(1), bank.payment(1, 2)][kind].clone();
-        let timestamp = bank.insist(3, &request)?;
-        let pause = bank.world.now() - stepped;
-        assert!(pause < step + ms(1_000) || (restarts && kind > 0), "it took {pause}");
-        Ok::<_, Violation>(timestamp > said)
-    };
-    for step in [ms(300), ms(2_000), ms(15_000)] {
-        for (restarts, kind) in [false, true].into_iter().flat_map(|it| [(it, 0), (it, 1), (it, 2)])
-        {
-            let case = format!("{step}, {restarts}, {kind}");
-            assert_eq!(is_in_order(step, restarts, kind, None), Ok(true), "{case}");
-            if step == ms(2_000) {
-                assert_eq!(is_in_order(step, restarts, kind, Some(Floor)), Ok(false), "{case}");
-            }
-        }
-    }
-}
-
-/// Two nodes that were down know of no step. They stamp a read, which reaches the leader only when
-/// time has caught up.
-#[test]
-fn a_leader_moves_up_a_read_that_was_stamped_in_ignorance_of_a_step() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
-    for node in [3, 4] {
-        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(5_000) });
-    }
-    bank.world.run_for(ms(4_900))?;
-    let paid = bank.insist(0, &bank.payment(1, 2))?;
-    bank.step_all_back(ms(1_000));
-    bank.part(&[0, 1, 2], &[3, 4], ms(2_000));
-    bank.world.run_for(ms(300))?;
-    assert!(bank.insist(3, &read(1))? > paid);
-    assert_eq!(bank.world.coverage()["reads_moved_up"], 1);
-    Ok(())
-}
-
-#[test]
-fn one_clock_that_is_far_ahead_holds_nobody_up_afterwards() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
-    bank.world.inject(Fault::Delusion { node: 1, by: ms(3_600_000), length: ms(2_000) });
-    bank.world.run_for(ms(2_000))?;
-    for node in 0..3 {
-        assert!(bank.tells_the_time(node)?, "node {node}");
-    }
-    assert_eq!(bank.world.coverage()["clock_behind"], 0);
-    Ok(())
-}
-
-/// To nodes 3 and 4, which hold no replica, it looks as if their own counters had jumped.
-#[test]
-fn two_nodes_that_sleep_through_a_step_back_do_not_vouch_for_each_other() -> Result<(), Violation> {
-    for phase in (0..100).step_by(10) {
-        let mut bank = Bank::with_two_spare_nodes(None)?;
-        bank.world.run_for(ms(3_000 + phase))?;
-        for node in [3, 4] {
-            bank.world.inject(Fault::Pause { node, length: ms(2_000) });
-        }
-        bank.world.run_for(ms(1_980))?;
-        let paid = bank.insist(0, &bank.payment(1, 2))?;
-        bank.world.inject(Fault::StepSources { offset: ms(-1_950), within: Span::ZERO });
-        bank.world.run_for(ms(40))?;
-        assert!(bank.insist(3, &read(1))? > paid, "phase {phase}");
-    }
-    Ok(())
-}
-
-/// Node 0 asks and hears while it is far ahead. In between it is right, and its witness is ahead alike.
-#[test]
-fn a_clock_that_is_wrong_before_and_after_its_witness_puts_no_future_time_in_a_log()
--> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
-    let (payer, payee, by) = (bank.wallet_at(0), bank.wallet_at(1), ms(40_000));
-    for (from, to, length) in [(vec![0], vec![1, 2], ms(100)), (vec![1, 2], vec![0], ms(200))] {
-        bank.world.inject(Fault::Cut { cut: Cut { from, to, delays: true }, length });
-    }
-    bank.world.inject(Fault::Delusion { node: 0, by, length: ms(20) });
-    bank.send(0, bank.payment(payer, payee));
-    for (wait, node) in [(ms(90), 1), (ms(100), 0)] {
-        bank.world.run_for(wait)?;
-        bank.world.inject(Fault::Delusion { node, by, length: ms(20) });
-    }
-    bank.world.run_for(ms(3_000))?;
-    assert!(matches!(bank.ask(2, bank.payment(payer, payee))?, Reply::Transfer(_)));
-    Ok(())
-}
+use super::WITHOUT;
+use crate::bank::{Bank, ms, read};
 
 /// Nodes 3 and 4 read old history. Their answers come ever later, but each has a newer time.
 #[test]
 fn nodes_behind_a_growing_queue_do_not_take_its_time_for_the_newest() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     let at = ReadAt::Timestamp(bank.insist(0, &read(1))?);
     bank.world.run_for(ms(1_000))?;
     for lag in 1..=1_500 {
@@ -383,7 +47,7 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
         |node| Fault::Crash { node, loss: Loss::Unsynced, length: ms(1_500) },
     ];
     for (trouble, phase) in troubles.into_iter().flat_map(|it| [(it, 0), (it, 70), (it, 140)]) {
-        let mut bank = Bank::with_two_spare_nodes(None)?;
+        let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
         bank.world.run_for(ms(3_000 + phase))?;
         bank.part(&[0, 1, 2], &[3, 4], ms(10_000));
         [3, 4].into_iter().for_each(|node| bank.world.inject(trouble(node)));
@@ -397,7 +61,7 @@ fn nodes_that_lose_touch_just_before_a_step_back_wait_for_all_that_others_may_ha
 /// Nodes 3 and 4 have long been down. They hear only from node 2, which lost touch before the step.
 #[test]
 fn an_old_proof_from_a_peer_is_not_taken_for_a_new_one() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
@@ -412,7 +76,7 @@ fn an_old_proof_from_a_peer_is_not_taken_for_a_new_one() -> Result<(), Violation
 /// As above, but the counters of nodes 3 and 4 cannot say how old node 2's proof is.
 fn hear_only_a_peer_that_lost_touch(away: fn(NodeId) -> Fault, step: Span, alone_for: Span) {
     let tell = || {
-        let mut bank = Bank::with_two_spare_nodes(None)?;
+        let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
         bank.part(&[3, 4], &[0, 1, 2], alone_for);
         [3, 4].into_iter().for_each(|node| bank.world.inject(away(node)));
         bank.world.run_for(ms(4_500))?;
@@ -445,7 +109,7 @@ fn nodes_that_already_wait_for_an_older_proof_learn_how_old_a_newer_one_is() {
 /// Nodes 3 and 4 hear the others just before the step, but only while their own clocks are starting.
 #[test]
 fn a_node_whose_clock_refuses_still_learns_how_far_time_has_come() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(6_000) });
     }
@@ -461,22 +125,17 @@ fn a_node_whose_clock_refuses_still_learns_how_far_time_has_come() -> Result<(),
 #[test]
 fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Result<(), Violation> {
     for (phase, within) in (0..200).step_by(20).flat_map(|it| [(it, 0), (it, 250)]) {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
         bank.world.run_for(ms(3_000 + phase))?;
-        let sharding = bank.world.topology().sharding;
-        let payment_in = |bank: &Bank, group| {
-            let mut wallets = (1..=30).filter(|&it| sharding.group_of(it) == group);
-            bank.payment(wallets.next().unwrap(), wallets.next().unwrap())
-        };
         bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));
         for node in [4, 5] {
             bank.world.inject(Fault::Pause { node, length: ms(2_000) });
         }
         bank.world.run_for(ms(480))?;
-        let mut said = bank.insist(0, &payment_in(&bank, 0))?;
+        let mut said = bank.insist(0, &bank.payment_in(0))?;
         bank.world.inject(Fault::StepSources { offset: ms(-3_000), within: ms(within) });
         for _ in 0..40 {
-            bank.send(0, payment_in(&bank, 0));
+            bank.send(0, bank.payment_in(0));
             bank.world.run_for(ms(10))?;
         }
         for call in bank.world.calls() {
@@ -485,7 +144,7 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
             }
         }
         bank.world.run_for(ms(2_000))?;
-        let told = bank.insist(4, &payment_in(&bank, 4))?;
+        let told = bank.insist_across_cut(4, &bank.payment_in(4))?;
         assert!(told > said, "{phase}, {within}: {} below", said - told);
         bank.world.judge_timing()?;
     }
@@ -495,7 +154,7 @@ fn nodes_that_sleep_for_long_confirm_no_transfer_below_an_earlier_one() -> Resul
 /// Node 0 has no good time and a fast counter. Node 1 pauses briefly, and node 2 has no fault at all.
 #[test]
 fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 3, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::open(Shape { nodes: 3, groups: 1, ..Shape::default() }, WITHOUT)?;
     bank.world.inject(Fault::SlowTime { node: 0, lag: ms(500), length: ms(600_000) });
     bank.world.run_for(ms(2_000))?;
     bank.world.inject(Fault::Drift { node: 0, ppb: 900_000_000, length: ms(600_000) });
@@ -513,7 +172,7 @@ fn one_wrong_counter_does_not_prolong_a_short_pause_of_another_node() -> Result<
 /// Nodes 3 and 4 have lost their disks. They hear only from node 2, which slept through the step.
 #[test]
 fn a_peer_that_slept_for_long_says_how_old_its_proof_may_be() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(5_500) });
     }
@@ -526,18 +185,11 @@ fn a_peer_that_slept_for_long_says_how_old_its_proof_may_be() -> Result<(), Viol
     Ok(())
 }
 
-#[test]
-fn the_oracle_sees_a_wrong_order_although_every_clock_is_wrong() {
-    let rise =
-        Bank::with_two_spare_nodes(Some(Floor)).unwrap().rise_across_step(ms(-3_000), ms(600));
-    assert_eq!(rise.unwrap_err().check, Check::Ordered);
-}
-
 /// To node 3 it looks as if its own counter had jumped, and node 4 sees nothing at all.
 #[test]
 fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_the_step()
 -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     bank.world.run_for(ms(3_000))?;
     bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
     bank.world.inject(Fault::Pause { node: 3, length: ms(2_000) });
@@ -551,7 +203,7 @@ fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_
 /// Node 3 sees its time step back. Node 4, the payee's leader, stood still for as long and sees nothing.
 #[test]
 fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
     let payment = bank.payment(bank.wallet_at(3), bank.wallet_at(4));
     let cut = Cut { from: vec![0, 1, 2], to: vec![3, 4, 5], delays: true };
     bank.world.inject(Fault::Cut { cut, length: ms(30) });
@@ -566,10 +218,10 @@ fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Viol
     Ok(())
 }
 
-/// Its masters take up to 125 ms to correct it. It needs no more, since two others outvote its counter.
+/// Its masters take up to 125 ms to correct it, and two others outvote its counter. Joining adds the pause.
 #[test]
-fn a_far_jump_of_one_counter_costs_less_than_the_pause_after_a_step() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
+fn a_far_jump_of_one_counter_costs_no_wait_for_the_bar() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), WITHOUT)?;
     for by in [1_000, 5_000, 40_000, 3_600_000, -1_000, -3_600_000] {
         bank.world.run_for(ms(3_000))?;
         let jumped = bank.world.now();
@@ -578,7 +230,8 @@ fn a_far_jump_of_one_counter_costs_less_than_the_pause_after_a_step() -> Result<
         for node in [0, 2, 1] {
             bank.insist(node, &bank.payment(1, 2))?;
         }
-        let waited = bank.world.now() - jumped;
+        let pause = if WITHOUT.is_none() { ms(400) } else { Span::ZERO };
+        let waited = bank.world.now() - jumped - pause;
         assert!(waited < ms(300), "{by}: {waited}");
     }
     bank.world.judge_timing()
@@ -588,7 +241,7 @@ fn a_far_jump_of_one_counter_costs_less_than_the_pause_after_a_step() -> Result<
 fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serves()
 -> Result<(), Violation> {
     for lag in [19, 30, -30, 300, 1_000] {
-        let mut bank = Bank::open(Shape::default(), None)?;
+        let mut bank = Bank::open(Shape::default(), WITHOUT)?;
         let refusing = bank.world.coverage()["turns with a refusing clock"];
         for node in 0..3 {
             bank.world.inject(Fault::SlowTime { node, lag: ms(lag), length: ms(20_000) });
@@ -604,11 +257,15 @@ fn masters_that_are_slow_to_reach_cause_no_refusal_while_the_last_agreement_serv
 /// Node 0's second vote needs a link that is late for as long as a detour takes to find.
 #[test]
 fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape::default(), None)?;
+    let mut bank = Bank::open(Shape::default(), WITHOUT)?;
     let cut = Cut { from: vec![0], to: vec![1], delays: true };
     bank.world.inject(Fault::Cut { cut, length: ms(550) });
     bank.world.inject(Fault::Jump { node: 0, by: ms(40_000) });
     bank.world.run_for(ms(200))?;
+    if WITHOUT.is_none() {
+        assert!(!bank.tells_the_time(0)?, "it is in its pause");
+        bank.world.run_for(ms(400))?;
+    }
     assert!(bank.tells_the_time(0)?);
     bank.world.judge_timing()
 }
@@ -618,7 +275,7 @@ fn a_request_waits_for_the_second_vote_on_a_counter_that_has_jumped() -> Result<
 #[test]
 fn blind_machines_do_not_outvote_one_that_has_seen_the_step() {
     let rise = |away: Fault, after: Span| {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
         for node in [4, 5] {
             bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
         }
@@ -643,7 +300,7 @@ fn blind_machines_do_not_outvote_one_that_has_seen_the_step() {
 #[test]
 fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
     let rise = |away: Fault| {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
         for node in [4, 5] {
             bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
         }
@@ -672,7 +329,7 @@ fn a_node_that_was_outvoted_and_then_sees_the_step_is_not_outvoted_again() {
 /// Node 3 sees the step. Blind node 4 stops its wait at an old proof, and node 2 then brings a newer one.
 #[test]
 fn a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -692,7 +349,7 @@ fn a_newer_proof_prolongs_a_wait_that_a_blind_vote_has_stopped() -> Result<(), V
 /// Node 3 is cut off while all sources step forward and then back. It sees its clock below node 2's proof.
 #[test]
 fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<(), Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -712,7 +369,7 @@ fn a_node_that_missed_the_proofs_of_a_higher_line_is_not_outvoted() -> Result<()
 
 /// Nodes 4 and 5 have long been down, and never meet the three that hold the replicas.
 fn with_two_blind_nodes() -> Result<Bank, Violation> {
-    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, WITHOUT)?;
     for node in [4, 5] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(7_500) });
     }
@@ -731,7 +388,7 @@ fn rise_beside_blind_nodes(bank: &mut Bank, wait: Span) -> Result<Span, Violatio
     bank.world.run_for(ms(600))?;
     bank.send(3, Request::Now);
     bank.world.run_for(wait - ms(3_750))?;
-    Ok(bank.insist(3, &Request::Now)? - said)
+    Ok(bank.insist_across_cut(3, &Request::Now)? - said)
 }
 
 /// Blind nodes cut node 3's wait down to the bound for its saved proof. Node 2 then shows it a recent one, just below that.
@@ -820,7 +477,7 @@ fn rise_after_a_brief_step_forward(
     [length, asked]: [Span; 2],
     phase: Span,
 ) -> Result<Option<Span>, Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     bank.world.run_for(phase)?;
     for node in [3, 4] {
         bank.insist(node, &Request::Now)?;
@@ -834,14 +491,15 @@ fn rise_after_a_brief_step_forward(
     let call = bank.send(0, Request::Now);
     bank.world.run_for(ms(300))?;
     let said = bank.world.calls()[call].reply().cloned();
-    let told = bank.insist(3, &Request::Now)?;
+    let told = bank.insist_across_cut(3, &Request::Now)?;
     Ok(if let Some(Reply::Now(said)) = said { Some(told - said.earliest) } else { None })
 }
 
 fn assert_order_after_a_brief_step_forward(by: Span, times: [Span; 2], phases: i64) {
     let rise = |phase| rise_after_a_brief_step_forward(by, times, ms(phase * 37)).unwrap();
     let rises: Vec<Span> = (0..phases).filter_map(rise).collect();
-    assert!(!rises.is_empty() && rises.iter().all(|&it| it > Span::ZERO), "{rises:?}");
+    assert_eq!(rises.is_empty(), WITHOUT.is_none(), "whether three of five refuse the higher line");
+    assert!(rises.iter().all(|&it| it > Span::ZERO), "{rises:?}");
 }
 
 #[test]
@@ -859,33 +517,12 @@ fn a_recent_time_from_before_a_far_step_forward_is_no_bound() {
     assert_order_after_a_brief_step_forward(ms(4_000), [ms(490), ms(485)], 20);
 }
 
-/// As above, but nodes 3 and 4 restart while their clocks wait for the higher line.
-#[test]
-#[ignore = "an open fault: see journal/open-faults.md"]
-fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
-    for node in [3, 4] {
-        bank.insist(node, &Request::Now)?;
-    }
-    bank.part(&[0, 1, 2], &[3, 4], ms(60_000));
-    bank.part(&[3], &[4], ms(700));
-    bank.world.inject(Fault::StepSources { offset: ms(800), within: Span::ZERO });
-    bank.world.run_for(ms(485))?;
-    let said = bank.insist(0, &Request::Now)?;
-    bank.world.inject(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-    bank.world.run_for(ms(130))?;
-    bank.restart([3, 4])?;
-    let told = bank.insist(3, &Request::Now)?;
-    assert!(told > said, "{} below", said - told);
-    Ok(())
-}
-
-/// The same, but the sleeper leads the payer's group, and the frozen machine the payee's.
+/// A sleeper leads the payer's group, and a machine that was frozen for as long as the step the payee's.
 #[test]
 fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> Result<(), Violation>
 {
     for asked_after in (0..200).step_by(20) {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, None)?;
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
         bank.world.run_for(ms(3_000))?;
         let (payer, payee) = (bank.wallet_at(3), bank.wallet_at(4));
         bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));
@@ -897,7 +534,7 @@ fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> R
         let said = bank.insist(0, &Request::Now)?;
         bank.world.inject(Fault::StepSources { offset: ms(-2_000), within: Span::ZERO });
         bank.world.run_for(ms(1_512 + asked_after))?;
-        let told = bank.insist(3, &bank.payment(payer, payee))?;
+        let told = bank.insist_across_cut(3, &bank.payment(payer, payee))?;
         assert!(told > said + ms(400), "{asked_after}: {}", told - said);
     }
     Ok(())
@@ -906,7 +543,7 @@ fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> R
 /// Nodes 3 and 4 have long been down. The newest proof that they hear is a second on its way.
 #[test]
 fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
     for node in [3, 4] {
         bank.world.inject(Fault::Crash { node, loss: Loss::Everything, length: ms(3_000) });
     }
@@ -920,5 +557,23 @@ fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
     bank.world.run_for(ms(300))?;
     let above = bank.rise_across_step(ms(-3_000), ms(1_500))?;
     assert!(above > ms(400), "{above}");
+    Ok(())
+}
+
+/// Two nodes that were down know of no step. They stamp a read, which reaches the leader only when
+/// time has caught up.
+#[test]
+fn a_leader_moves_up_a_read_that_was_stamped_in_ignorance_of_a_step() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(WITHOUT)?;
+    for node in [3, 4] {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(5_000) });
+    }
+    bank.world.run_for(ms(4_900))?;
+    let paid = bank.insist(0, &bank.payment(1, 2))?;
+    bank.step_all_back(ms(1_000));
+    bank.part(&[0, 1, 2], &[3, 4], ms(2_000));
+    bank.world.run_for(ms(300))?;
+    assert!(bank.insist(3, &read(1))? > paid);
+    assert_eq!(bank.world.coverage()["reads_moved_up"], u64::from(WITHOUT.is_some()));
     Ok(())
 }
