@@ -242,11 +242,14 @@ impl Survey<'_> {
     /// The first thing that stands between the cluster and `goal`, in words.
     pub fn shortfall(&self, goal: Goal) -> Option<String> {
         let digest = self.cluster.history_digest();
-        let node_trouble = self.cluster.active_nodes().find_map(|(id, node)| {
+        // Hung disks come first, since they can keep a healthy node from serving.
+        let mut nodes: Vec<_> = self.cluster.active_nodes().collect();
+        nodes.sort_by_key(|it| !self.has_hung_disk(it.0.into()));
+        let node_trouble = nodes.into_iter().find_map(|(id, node)| {
             let why = match &self.nodes[usize::from(id)] {
                 Err(why) => format!("does not answer: {why}"),
-                Ok(it) if !it.serving => format!("is not serving: {}", it.not_serving_because),
                 Ok(it) if goal >= Goal::Whole && it.disk_hung => it.disk_trouble.clone(),
+                Ok(it) if !it.serving => format!("is not serving: {}", it.not_serving_because),
                 Ok(it) if goal >= Goal::Whole && it.epoch < self.cluster.epoch => {
                     format!("still has epoch {} of the cluster file", it.epoch)
                 }
