@@ -1,6 +1,5 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
-use meridian_model::*;
 use meridian_sim::{Fault, Shape};
 use meridian_time::Span;
 
