@@ -1,0 +1,90 @@
+//! What a participant says of an attempt that it has forgotten.
+//!
+//! It forgets an attempt once the owner's committed log has ended it. A write-off can take that
+//! ending away and leave the Begin, and the owner then asks. To say "never prepared" would abort a
+//! transfer that was confirmed and is posted here. **So the answer comes from the wallet's history.**
+//!
+//! A wallet may have a long one, and an attempt that aborted is nowhere in it. So it is read a few
+//! pages in each sweep.
+
+use meridian_model::{Endpoint, Position};
+use meridian_time::{Span, Timestamp};
+
+use super::{Guest, Leader};
+use crate::ledger::{PrepareNumber, Standing};
+use crate::ports::{Book, Slot};
+use crate::wire::{AttemptId, Trace, Vote};
+
+const PAGE_ROWS: usize = 256;
+const PAGES_PER_SWEEP: usize = 8;
+/// An owner repeats its question until it is answered, so the others lose only time.
+const SEARCHES_MAX: usize = 1_024;
+
+pub struct Search {
+    to: Endpoint,
+    attempt: AttemptId,
+    trace: Trace,
+    slot: Slot,
+    after: Position,
+    /// The floor when it began, and the attempt's Prepare if that was open. None is made again.
+    until: Timestamp,
+    open: Option<PrepareNumber>,
+}
+
+impl<B: Book> Leader<'_, B> {
+    pub(super) fn recall(&mut self, to: Endpoint, attempt: AttemptId, trace: Trace) {
+        self.unpark_guest(attempt);
+        let Some(slot) = self.ledger.book.find(trace.leg.wallet) else {
+            return self.vote(to, attempt, Vote::Recalled(None));
+        };
+        let open = self.tenure.guests.get(&attempt).and_then(Guest::prepare);
+        let (searches, until) = (&mut self.tenure.searches, self.tenure.floor);
+        if let Some(search) = searches.iter_mut().find(|it| it.attempt == attempt) {
+            search.to = to;
+        } else if searches.len() < SEARCHES_MAX {
+            let after = Position::end_of(trace.stamp - Span::NANOSECOND);
+            searches.push_back(Search { to, attempt, trace, slot, after, until, open });
+        }
+    }
+
+    pub(super) fn search_history(&mut self) {
+        for _ in 0..PAGES_PER_SWEEP {
+            let Some(search) = self.tenure.searches.pop_front() else { return };
+            let Search { trace, slot, after, until, .. } = search;
+            // If not, the tenure is about to end, and the owner asks the next leader.
+            let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
+                return;
+            };
+            let found = page.iter().find(|line| {
+                line.position.identity == trace.identity && line.change == trace.leg.change
+            });
+            match (found, page.get(PAGE_ROWS - 1)) {
+                (None, Some(last)) => {
+                    self.tenure.searches.push_back(Search { after: last.position, ..search });
+                }
+                _ => self.end_search(search, found.map(|it| it.position.timestamp)),
+            }
+        }
+    }
+
+    fn end_search(&mut self, Search { to, attempt, open, .. }: Search, posted: Option<Timestamp>) {
+        let found = match (posted, open) {
+            (_, None) => posted,
+            // A later attempt has posted the transfer, so this one was aborted, and we missed that.
+            (Some(_), Some(_)) => {
+                self.resolve(attempt, None);
+                posted
+            }
+            (None, Some(prepare)) => {
+                let is_open = self.tenure.guests.contains_key(&attempt)
+                    && self.ledger.state.prepared.get(prepare).is_some();
+                // The owner will ask again.
+                if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {
+                    return;
+                }
+                self.ledger.earliest_commit(prepare)
+            }
+        };
+        self.vote(to, attempt, Vote::Recalled(found));
+    }
+}
