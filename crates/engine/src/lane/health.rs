@@ -398,8 +398,11 @@ impl Lane {
         let was_flat_out = health.flat_out.trailing_zeros() as usize <= LATE_WINDOWS;
         let of_turns = if_late(Symptom::Turns, &health.turns, |it| it.turns)
             .filter(|it| !was_flat_out && health.is_starved(it.by, self.load.node));
-        let peers_load = middle(told.iter().map(|it| it.load).collect(), true).unwrap_or(u8::MAX);
-        let is_busier = health.is_far_busier_than(peers_load);
+        let loads = Vec::from_iter(told.iter().map(|it| it.load));
+        // Of two followers, one with room is enough to lend to.
+        let is_busier =
+            middle(loads.clone(), false).is_some_and(|it| health.is_far_busier_than(it));
+        let peers_load = middle(loads, true).unwrap_or(u8::MAX);
         let is_worth_it = !health.has_hot_group
             || 100 * u32::from(peers_load) > SPARE * u32::from(health.vitals.load);
         let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)

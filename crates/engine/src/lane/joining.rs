@@ -193,8 +193,8 @@ impl Lane {
         };
         for node in nodes.into_iter().filter(|&node| node != me.node) {
             let to = Endpoint { node, lane: me.lane % topology.nodes[usize::from(node)].lanes };
-            // The others are reached by the relays, since each direct link is a connection.
-            let is_urgent = !is_large || self.joining.witnesses.contains(&to);
+            // An urgent frame makes its link a direct one for seconds, which costs packets.
+            let is_urgent = self.joining.witnesses.contains(&to);
             self.send(to, Message::ClockQuestion(ClockQuestion { is_urgent, ..question }));
         }
     }
