@@ -8,6 +8,7 @@ mod joining;
 mod lag;
 mod links;
 mod past;
+mod reckoning;
 mod roll;
 mod routes;
 mod unsynced;
@@ -34,6 +35,7 @@ pub use health::{Examination, Trips};
 use joining::Joining;
 use links::Links;
 use past::Past;
+use reckoning::Reckoning;
 use routes::Routes;
 pub use routes::Sent;
 use unsynced::Unsynced;
@@ -69,6 +71,9 @@ pub struct Lane {
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
+    pub reckoning: Reckoning,
+    /// See [`Engine::recall_absence`](crate::Engine::recall_absence).
+    pub absence: Option<Interval>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
@@ -130,6 +135,8 @@ impl Lane {
             profile,
             now: Monotonic::ZERO,
             last_counter: None,
+            reckoning: Reckoning::default(),
+            absence: None,
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
             may_witness: false,
@@ -171,6 +178,7 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
+        self.reckoning.watch(reading);
         self.links.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -227,8 +235,8 @@ impl Lane {
 
     pub fn no_copy(&self, group: GroupId, round: u64) -> crate::wire::NoCopy {
         let placement = self.config.topology.placement.get(group as usize);
-        let wanted = placement.map_or(vec![], |it| it.wanted.clone());
-        crate::wire::NoCopy { wanted, round, life: self.life_of(group) }
+        let (wanted, epoch) = placement.map_or((vec![], 0), |it| (it.wanted.clone(), it.epoch));
+        crate::wire::NoCopy { wanted, epoch, round, life: self.life_of(group) }
     }
 
     #[cfg(feature = "sabotage")]
@@ -395,6 +403,7 @@ impl Lane {
         match self.endpoint(node, group) {
             Some(to) if to == self.config.me => {}
             Some(to) if self.links.knows_boot(to) => {
+                self.date_frame(to);
                 self.send(to, Message::Replica { group, message, incarnations })
             }
             Some(to) => self.links.greet(to, self.now),

@@ -107,6 +107,8 @@ pub struct GroupStatus {
     pub leader: Option<NodeId>,
     pub term: u64,
     pub last_index: u64,
+    /// The term of that entry.
+    pub last_term: u64,
     pub applied_index: u64,
     /// How far its log is on its own disk. It may have applied more.
     pub saved_index: u64,
@@ -118,6 +120,8 @@ pub struct GroupStatus {
     pub written_off: Vec<NodeId>,
     /// Known to a leader: a voter that is overdue for a stand-in.
     pub lost_voter: Option<NodeId>,
+    /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.
+    pub logged_epoch: u32,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some
     /// seconds with no leader, also every other node that a write-off would have to name.
     pub waiting_for: Vec<NodeId>,

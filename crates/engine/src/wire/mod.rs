@@ -210,6 +210,8 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
+    /// From a lane with no reading for the header: by its counter alone, the frame left after this.
+    Reckoning(Timestamp),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
 }
@@ -407,6 +409,7 @@ impl Message {
                     ..
                 }
                 | Self::Digests { .. }
+                | Self::Reckoning(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })

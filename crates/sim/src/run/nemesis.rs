@@ -13,6 +13,7 @@ use meridian_time::Span;
 use super::aim::{OPENINGS, Opening, Pursuit};
 use super::clock_faults::ClockFaults;
 use super::damage::Damaged;
+use super::forgetting::OldVoters;
 use super::membership;
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::Queue;
@@ -91,12 +92,19 @@ pub enum Later {
     },
     SwapTwins(NodeId),
     KillTwin(NodeId),
+    Revert(NodeId),
+    WriteOffIfDown {
+        node: NodeId,
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
     RestartUnheard(GroupId),
     Operate,
     /// The node, which is down, comes back on any disk or is replaced.
     EndAbsence(NodeId),
     /// Strikes a group in which a stand-in has relieved this node, if there is one by then.
     StrikeHealed(NodeId),
+    ForgetMove(OldVoters),
 }
 
 /// What was done: to whom, and for how long.
@@ -175,9 +183,18 @@ impl Nemesis {
                 Later::Damage { node, loss, length } => self.damage(world, node, loss, length),
                 Later::EndAbsence(node) => self.end_absence(world, node),
                 Later::StrikeHealed(node) => self.strike_healed(world, node),
+                Later::ForgetMove(old) => self.forget_move(world, old),
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
+                Later::Revert(node) => {
+                    self.damaged.add(world, node);
+                    vec![Fault::Revert { node }, Fault::KillTwin { node }]
+                }
+                Later::WriteOffIfDown { node, group, lost } => {
+                    let is_true = lost.iter().all(|&it| !world.is_up(it));
+                    Vec::from_iter(is_true.then_some(Fault::WriteOff { node, group, lost }))
+                }
                 Later::KillTwin(node) => {
                     self.damaged.add(world, node);
                     vec![Fault::KillTwin { node }]
