@@ -1,7 +1,7 @@
 //! A clock that has started or stepped serves only once other machines bear it out.
 
 use meridian_model::*;
-use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
+use meridian_sim::{Cut, Fault, Loss, Shape, Violation, play_the_operator};
 use meridian_time::Span;
 
 use crate::bank::{Bank, ms, read, timestamp_of};
@@ -24,10 +24,14 @@ fn what_two_sleepers_say_on_waking_is_below_every_later_answer() -> Result<(), V
     bank.step(ms(-2_700));
     bank.world.run_for(ms(2_600))?;
     let said = bank.insist(4, &Request::Now)?;
-    for request in [Request::Now, read(3)] {
-        let told = bank.insist(1, &request)?;
-        assert!(told > said, "{} below", said - told);
+    let told = bank.insist(1, &Request::Now)?;
+    assert!(told > said, "{} below", said - told);
+    // The step has made every replica recover, and beside a lost disk that takes an operator's word.
+    for _ in 0..10 {
+        bank.world.run_for(ms(1_000))?;
+        play_the_operator(&mut bank.world, &|_, _| false);
     }
+    assert!(bank.insist(1, &read(3))? > told);
     bank.world.judge_timing()
 }
 
