@@ -31,6 +31,8 @@ impl Message {
             | Self::Reckoning(_)
             | Self::Hello { .. }
             | Self::Welcome { .. }
+            | Self::ClockQuestion(_)
+            | Self::ClockAnswer(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }
