@@ -402,7 +402,8 @@ impl Client {
                 count += 1;
             }
         }
-        let expected = self.estimate.map(|estimate| estimate.project(now));
+        // An agreement that is too wide to serve may span a jump, and contradict neither side of it.
+        let expected = self.estimate.and_then(|it| it.read(now).ok().or(self.line_at(now)));
         let since = now - self.options.window();
         let answering = self.sources.iter().filter(|it| it.has_told_time_since(since)).count();
         let is_master = self.options.role == Role::Master;
@@ -427,6 +428,10 @@ impl Client {
             // Two sound intervals would both hold true time, so an assumption has failed.
             Agreement::Within(_) | Agreement::Impossible => self.drop_samples(now),
         }
+    }
+
+    fn line_at(&self, now: Monotonic) -> Option<Interval> {
+        self.line.map(|line| line.project(now))
     }
 
     /// Whether slow paths have made this agreement wider than the last, which still serves. Such

@@ -2,5 +2,6 @@
 
 mod cold_start;
 mod hostile;
+mod jumps;
 mod promises;
 mod world;
