@@ -119,3 +119,28 @@ async fn a_write_is_unknown_once_it_has_left_and_refused_if_it_never_did() {
     assert!(matches!(sent, Err(Error::Unknown(_))), "{sent:?}");
     assert!(matches!(unsent, Err(Error::Refused(_))), "{unsent:?}");
 }
+
+/// Lookups run on the runtime's only blocking thread, so to keep that busy makes them slow.
+#[test]
+#[should_panic(expected = "a slow lookup was given up")]
+fn known_bug_a_command_waits_for_a_slow_lookup_and_the_next_does_not() {
+    let mut runtime = tokio::runtime::Builder::new_current_thread();
+    runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
+        let mut cluster = StandIn::default().serve();
+        cluster.nodes.iter_mut().for_each(|node| node.api.host = "localhost".into());
+        let deadline = Duration::from_millis(200);
+        let client = Client::new(&cluster, Options { deadline, ..patient() }).unwrap();
+        let (release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        let early = tokio::time::timeout(5 * deadline, client.now_on(0)).await;
+        assert!(early.is_err(), "a slow lookup was given up");
+
+        // That lookup ends after its caller has left, and no other ever does.
+        let (_release, held) = std::sync::mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        drop(release);
+        // The stand-in's answer is that it does not know the call.
+        let is_answered = async { while !format!("{:?}", client.now_on(0).await).contains("Now") {} };
+        tokio::time::timeout(patient().deadline, is_answered).await.unwrap();
+    });
+}

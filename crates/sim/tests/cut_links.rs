@@ -14,14 +14,18 @@ fn cluster(nodes: u16, regions: u16, direct_peers: usize) -> Shape {
 }
 
 /// The links are cut one way each, after 2 s and for 5 s. If they `stall`, what was sent comes when they heal.
-fn under_load(shape: Shape, links: &[(NodeId, NodeId)], stall: bool) -> Report {
+fn run(shape: Shape, links: &[(NodeId, NodeId)], stall: bool, seed: u64) -> Report {
     let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 10_000, 3_000.0, 8.0)));
-    let mut run = LoadRun::new(shape, config, 1);
+    let mut run = LoadRun::new(shape, config, seed);
     for &(from, to) in links {
         let cut = Cut { from: vec![from], to: vec![to], delays: stall };
         run.faults.push((SECOND * 2, Fault::Cut { cut, length: SECOND * 5 }));
     }
-    let report = run.run().unwrap();
+    run.run().unwrap()
+}
+
+fn under_load(shape: Shape, links: &[(NodeId, NodeId)], stall: bool) -> Report {
+    let report = run(shape, links, stall, 1);
     let abroad = if shape.regions > 1 { 3.0 * 60.0 } else { 0.0 };
     assert_eq!((report.violations, report.missed), (0, 0), "{report}");
     assert!(report.longest_gap_ms < 1_000.0 + abroad, "{links:?}: {report}");
@@ -52,20 +56,27 @@ fn nor_does_a_link_of_the_grid() {
     under_load(cluster(12, 3, 2), &[(0, 1)], true);
 }
 
-fn in_a_ring(nodes: NodeId, regions: u16) {
+/// The links that are cut so that each node reaches only two.
+fn all_but_a_ring(nodes: NodeId) -> Vec<(NodeId, NodeId)> {
     let pairs = (0..nodes).flat_map(|a| (0..nodes).map(move |b| (a, b)));
-    let apart = pairs.filter(|&(a, b)| ![0, 1, nodes - 1].contains(&a.abs_diff(b)));
-    under_load(cluster(nodes, regions, 63), &Vec::from_iter(apart), true);
+    pairs.filter(|&(a, b)| ![0, 1, nodes - 1].contains(&a.abs_diff(b))).collect()
 }
 
 #[test]
 fn nor_a_ring_in_which_each_node_reaches_only_two() {
-    in_a_ring(5, 1);
-    in_a_ring(6, 1);
+    for nodes in [5, 6] {
+        under_load(cluster(nodes, 1, 63), &all_but_a_ring(nodes), true);
+    }
 }
 
+/// In several seeds, so that it does not hang on the luck of one.
 #[test]
-#[ignore = "a known miss: see journal/open-faults.md"]
-fn nor_a_ring_in_which_every_link_crosses_between_regions() {
-    in_a_ring(6, 3);
+#[should_panic(expected = "a ring across regions costs over 1.18 s")]
+fn known_bug_nor_a_ring_in_which_every_link_crosses_between_regions() {
+    let (shape, links) = (cluster(6, 3, 63), all_but_a_ring(6));
+    for seed in 1..=4 {
+        let wait = run(shape, &links, true, seed).longest_gap_ms;
+        assert!(wait < 1_180.0, "a ring across regions costs over 1.18 s: {wait} ms");
+    }
+    under_load(shape, &links, true);
 }

@@ -2,6 +2,7 @@
 
 mod failed_writes;
 mod reads;
+mod upkeep;
 mod watched;
 
 use rand::rngs::SmallRng;

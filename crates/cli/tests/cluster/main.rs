@@ -23,6 +23,7 @@ mod links;
 mod long_reads;
 mod measuring;
 mod memory;
+mod misleading;
 mod observe;
 mod old_files;
 mod raw;

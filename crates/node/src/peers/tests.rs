@@ -11,6 +11,7 @@ use tempfile::TempDir;
 use super::*;
 
 mod editions;
+mod names;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 

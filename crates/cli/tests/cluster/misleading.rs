@@ -1,0 +1,63 @@
+//! An operator acts on `status`, so it must not say that all is well when it is not.
+
+use meridian_cluster::LocalLayout;
+use meridian_fleet::Goal;
+
+use crate::harness::*;
+use crate::raw::metric;
+
+/// The fourth node is the cut-off voter's witness, so every node serves.
+#[test]
+#[should_panic(expected = "a group with a voter that is cut off was called whole")]
+fn known_bug_a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {
+    let mut layout = LocalLayout { nodes: 4, lanes: 1, ..small() };
+    (layout.shape.shards, layout.shape.groups) = (1, Some(1));
+    let cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    assert_eq!(cluster.fleet.cluster().topology().placement[0].wanted, [0, 1, 2]);
+    for (near, far) in [(0, 2), (0, 3), (1, 2), (1, 3)] {
+        cluster.run(&format!("fault node{near} cut node{far}")).succeeds();
+    }
+    let surveyor = cluster.surveyor();
+    eventually("only node2 has no leader, and all serve", || {
+        let survey = surveyor.survey();
+        let is_so = survey.replica(2, 0).is_some_and(|it| it.stalled) && survey.shortfall(Goal::Serving).is_none();
+        let is_whole = survey.group_reached(0, Goal::Healed) || survey.group_reached(0, Goal::Whole);
+        assert!(!(is_so && is_whole), "a group with a voter that is cut off was called whole");
+        is_so
+    });
+    cluster.run("status --wait whole --timeout-s 1").fails(1, "after 1 s");
+    (0..2).for_each(|node| _ = cluster.run(&format!("fault node{node} heal")).succeeds());
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "shards with no witness were counted as able to commit")]
+fn known_bug_shards_whose_leader_has_no_witness_count_as_stopped() {
+    let mut layout = LocalLayout { lanes: 1, ..small() };
+    layout.shape.regions = 3;
+    let cluster = Cluster::start_with(&layout);
+    cluster.open(2, 10);
+    let fault = |fault| {
+        for master in cluster.fleet.cluster().masters.iter().filter(|it| it.region > 0) {
+            cluster.run(&format!("fault {} {fault}", master.name)).succeeds();
+        }
+    };
+    fault("lose-reference 30ms");
+    let surveyor = cluster.surveyor();
+    eventually("no node serves, and node0 leads every group", || {
+        let survey = surveyor.survey();
+        let groups = 0..survey.cluster.groups;
+        let is_so = survey.nodes.iter().all(|it| it.as_ref().is_ok_and(|it| !it.serving))
+            && groups.clone().all(|group| survey.leader(group).is_some_and(|it| it.0 == 0));
+        let are_stopped = survey.stopped_groups().len() == groups.len();
+        assert!(!is_so || are_stopped, "shards with no witness were counted as able to commit");
+        is_so
+    });
+    cluster.run("status").fails(1, "12 shards cannot commit");
+    assert_eq!(metric(&cluster, "shards_led"), 0);
+    eventually("the metrics count them", || metric(&cluster, "groups_stopped") > 0);
+    fault("heal");
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    cluster.pay(1, &[(1, -1), (2, 1)]);
+}

@@ -1,0 +1,161 @@
+//! Replicas that are new or damaged must be filled in the end, and only where they fit.
+
+use meridian_engine::{Damage, Limits, Role};
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
+use meridian_time::Span;
+
+use crate::story::*;
+
+const TERMS: Terms =
+    Terms { currency: Currency(*b"EUR"), opening_balance: 1_000, overdraft_limit: 0 };
+
+fn open(story: &mut Story, node: NodeId, wallets: impl Iterator<Item = WalletId>) -> Ending {
+    for wallet in wallets {
+        story.world.ask(Endpoint { node, lane: 0 }, Request::Open { terms: TERMS, wallets: vec![wallet] });
+        story.wait(Span::from_millis(20))?;
+    }
+    story.wait(secs(1))
+}
+
+/// The learner's id names an entry that only the lost had, so the survivor adds it under a lower one.
+#[test]
+#[should_panic(expected = "the learner ignores its leader")]
+fn known_bug_a_half_filled_learner_is_added_again_after_a_write_off() {
+    for is_restarted in [false, true] {
+        half_filled_learner(is_restarted).unwrap();
+    }
+}
+
+fn half_filled_learner(is_restarted: bool) -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, second, survivor] = story.nodes();
+    // The refill makes the leader save the checkpoint that the learner will copy.
+    story.restart(survivor, Loss::Everything);
+    story.wait(secs(5))?;
+    assert!(story.pay(leader, 2, secs(1))?);
+    open(&mut story, leader, 10..20)?;
+    story.stop(survivor);
+    open(&mut story, leader, 20..40)?;
+    let learner = story.replace(second);
+    assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
+    while story.replica(learner).is_none_or(|it| it.wallets == 0) {
+        assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
+    }
+    story.stop(leader);
+    story.stop(second);
+    story.start(survivor);
+    story.wait(secs(9))?;
+    let last_index = |node| story.replica(node).unwrap().last_index;
+    assert!(last_index(learner) < last_index(survivor), "the survivor must have the best log");
+    story.write_off(&[survivor, learner], &[leader, second])?;
+    story.then(Fault::Start { node: leader, loss: Loss::Everything });
+    if is_restarted {
+        story.restart(learner, Loss::Unsynced);
+    }
+    let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
+    assert!(story.wait_until(secs(30), votes)?, "the learner ignores its leader");
+    story.end(&[second])
+}
+
+fn is_filled(story: &Story, node: NodeId) -> bool {
+    let replicas = story.world.replicas_on(node);
+    replicas.len() == story.world.topology().placement.len()
+        && replicas.iter().all(|it| matches!(it.role, Role::Follower | Role::Leader))
+        && story.world.lanes_of(node).all(|lane| lane.quarantined.is_empty())
+}
+
+/// Frames go round the cut, but a copy has a connection of its own. The third replica has either no
+/// checkpoint, or one from an earlier term.
+#[test]
+#[should_panic(expected = "the repair waits for the cut link")]
+fn known_bug_a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
+    for has_old_checkpoint in [false, true] {
+        repair_beside_a_cut_link(has_old_checkpoint).unwrap();
+    }
+}
+
+fn repair_beside_a_cut_link(has_old_checkpoint: bool) -> Ending {
+    let hardware = Some(meridian_sim::Hardware::default());
+    let shape = Shape { groups: 1, hardware, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, damaged, third] = story.nodes();
+    if has_old_checkpoint {
+        story.restart(third, Loss::Everything);
+        story.wait(secs(5))?;
+        story.restart(leader, Loss::Unsynced);
+        story.wait(secs(15))?;
+    }
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.part(&[leader], &[damaged]);
+    story.restart(damaged, Loss::Log);
+    let is_repaired = story.wait_until(secs(20), |it| is_filled(it, damaged))?;
+    assert_eq!(story.world.leader_of(0), Some(leader));
+    assert!(is_repaired, "the repair waits for the cut link");
+    story.end(&[])
+}
+
+/// While any group takes entries, the lane always has a write that is older than a quick disk allows.
+#[test]
+#[should_panic(expected = "a busy group keeps another from being repaired")]
+fn known_bug_every_replica_is_repaired_on_a_disk_that_stays_slow_under_load() {
+    for millis in [600, 1_000] {
+        repair_on_a_slow_disk(Span::from_millis(millis)).unwrap();
+    }
+}
+
+fn repair_on_a_slow_disk(by: Span) -> Ending {
+    let shape = Shape { groups: 6, lanes: 1, real_store: false, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    open(&mut story, 0, 4..=60)?;
+    let pay_for = |story: &mut Story, millis: u64| -> Ending {
+        for _ in 0..millis / 20 {
+            let id = story.world.calls().len() as u64;
+            let legs = [(id, -1), (id + 1, 1)].map(|(n, change)| Leg { wallet: 1 + n % 60, change });
+            let transfer = Transfer::new(id.into(), None, legs.into_iter().collect(), None, "".into());
+            story.world.ask(Endpoint { node: 0, lane: 0 }, Request::Transfer(transfer.unwrap()));
+            story.wait(Span::from_millis(20))?;
+        }
+        Ok(())
+    };
+    story.then(Fault::SlowSyncs { node: 2, by, length: secs(60) });
+    pay_for(&mut story, 5_000)?;
+    (0..5).for_each(|group| story.then(Fault::Rot { node: 2, group, damage: Damage::Book, ticks: 0 }));
+    pay_for(&mut story, 1_000)?;
+    assert!(!is_filled(&story, 2));
+    for _ in 0..45 {
+        if !is_filled(&story, 2) {
+            pay_for(&mut story, 1_000)?;
+        }
+    }
+    assert!(is_filled(&story, 2), "a busy group keeps another from being repaired");
+    // A node that was sick is slow to be trusted with the lead again.
+    story.wait(secs(300))?;
+    story.end(&[])
+}
+
+/// Six nodes are nearly full, and three of them are drained. The moves go on when others are added.
+#[test]
+#[should_panic(expected = "a node holds more wallets than it has memory for")]
+fn known_bug_no_replica_moves_to_a_node_that_has_no_room_for_it() {
+    drain_without_room().unwrap();
+}
+
+fn drain_without_room() -> Result<(), Violation> {
+    const ROOM: u32 = 90;
+    let limits = Limits { wallets: ROOM.into(), ..Limits::default() };
+    let shape = Shape { nodes: 6, groups: 6, lanes: 1, limits, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let sharding = story.world.topology().sharding;
+    for group in 0..6 {
+        open(&mut story, 0, (4..).filter(|&it| sharding.group_of(it) == group).take(24))?;
+    }
+    let held = |story: &Story, node| story.world.replicas_on(node).iter().map(|it| it.wallets).sum::<u32>();
+    assert!((0..6).all(|node| held(&story, node) >= 72), "the nodes must be nearly full");
+    (3..6).for_each(|node| story.then(Fault::Retire { node }));
+    story.wait(secs(20))?;
+    assert!((0..3).all(|node| held(&story, node) <= ROOM), "a node holds more wallets than it has memory for");
+    assert!(story.pay(0, 2, secs(1))?);
+    (0..3).for_each(|_| story.then(Fault::AddNode { region: 0 }));
+    story.end(&[])
+}

@@ -1,0 +1,61 @@
+//! What the store finds by itself, and what it makes a lane wait for.
+
+use std::fs;
+use std::path::PathBuf;
+
+use meridian_engine::{Book as _, Damage, Disk as _, Entry, LogBatch, LogWrite, ReplicaState};
+
+use super::watched::{GROUP, Watched, founded};
+use crate::{Chore, Options};
+
+/// The rot is in a record that a later one has replaced, so no read would ever meet it.
+#[test]
+#[should_panic(expected = "rot in the log was left for the next start to find")]
+fn known_bug_rot_in_the_log_is_found_and_put_away_while_the_node_runs() {
+    for is_in_newest_file in [false, true] {
+        let (folder, host) = (founded(), Watched::new());
+        let (store, book) = host.start(folder.path(), Options::default()).unwrap();
+        let entry = Entry { index: 1, term: 1, data: b"kept".to_vec().into(), ..Entry::default() };
+        let state = || LogWrite::State(ReplicaState::default());
+        for write in [state(), LogWrite::Append(vec![entry.clone()]), state()] {
+            store.log(drop).persist(LogBatch { number: 1, writes: vec![(GROUP, write)], sync: true });
+            assert!(store.step_log());
+        }
+        let files = fs::read_dir(folder.path().join("log")).unwrap();
+        let mut files: Vec<PathBuf> = files.map(|it| it.unwrap().path()).collect();
+        files.sort();
+        let scrub = || {
+            for _ in 0..10 {
+                Chore::ALL.into_iter().for_each(|chore| _ = store.step_chore(chore));
+                store.step_log();
+            }
+        };
+        scrub();
+        assert!(files.iter().all(|it| it.exists()), "a sound file was given up");
+
+        let file = &files[usize::from(is_in_newest_file)];
+        let mut bytes = fs::read(file).unwrap();
+        bytes[17] ^= 1;
+        fs::write(file, bytes).unwrap();
+        scrub();
+        assert!(!file.exists(), "rot in the log was left for the next start to find");
+        drop((store, book));
+
+        let (store, book) = host.start(folder.path(), Options::default()).unwrap();
+        assert_eq!((book.damage(), store.disk().entries(GROUP, 1, 2, u64::MAX)), (None, Ok(vec![entry])));
+    }
+}
+
+/// The store has no threads here, so whatever it does to the disk is done on the caller's, which is a lane.
+#[test]
+#[should_panic(expected = "a lane waits for the disk")]
+fn known_bug_a_lane_does_not_wait_for_the_disk_to_quarantine_or_replace_a_replica() {
+    let (folder, host) = (founded(), Watched::new());
+    let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+    let untouched = Some((u32::MAX, libc::EIO));
+    host.watch.lock().failure = untouched;
+    book.quarantine(Damage::Book);
+    // An install replaces the book in the same way.
+    store.disk().reset(GROUP);
+    assert_eq!(host.watch.lock().failure, untouched, "a lane waits for the disk");
+}
