@@ -12,6 +12,7 @@ mod propose;
 mod publish;
 mod survey;
 mod traffic;
+mod waits;
 
 pub use chaos::{ChaosReport, chaos};
 pub use demo::demo;

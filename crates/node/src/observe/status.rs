@@ -307,6 +307,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         leader: group.leader.map(Into::into),
         term: group.term,
         last_index: group.last_index,
+        last_term: group.last_term,
         applied_index: group.applied_index,
         saved_index: group.saved_index,
         voters: widen(&group.voters),
@@ -326,6 +327,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         stand_ins: widen(&group.stand_ins),
         written_off: widen(&group.written_off),
         lost_voter: group.lost_voter.map(Into::into),
+        logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }
