@@ -140,7 +140,8 @@ fn known_bug_a_command_waits_for_a_slow_lookup_and_the_next_does_not() {
         tokio::task::spawn_blocking(move || held.recv());
         drop(release);
         // The stand-in's answer is that it does not know the call.
-        let is_answered = async { while !format!("{:?}", client.now_on(0).await).contains("Now") {} };
+        let is_answered =
+            async { while !format!("{:?}", client.now_on(0).await).contains("Now") {} };
         tokio::time::timeout(patient().deadline, is_answered).await.unwrap();
     });
 }

@@ -14,7 +14,9 @@ fn on_machine(cluster: &ClusterFile, machine: &str) -> ClusterFile {
 /// How many groups have two replicas on one machine.
 fn crowded(cluster: &ClusterFile) -> usize {
     let topology = cluster.topology();
-    let machines = |nodes: &[u16]| BTreeSet::from_iter(nodes.iter().map(|&it| topology.nodes[usize::from(it)].machine));
+    let machines = |nodes: &[u16]| {
+        BTreeSet::from_iter(nodes.iter().map(|&it| topology.nodes[usize::from(it)].machine))
+    };
     topology.placement.iter().filter(|it| machines(&it.wanted).len() < it.wanted.len()).count()
 }
 
@@ -22,7 +24,8 @@ fn crowded(cluster: &ClusterFile) -> usize {
 #[should_panic(expected = "groups keep a majority on one machine")]
 fn known_bug_a_new_machine_takes_a_replica_of_every_group_that_has_two_on_one() {
     let shape = Shape { shards: 18, groups: Some(18), ..Shape::default() };
-    let mut cluster = LocalLayout { shape, nodes: 6, masters: 5, lanes: 1 }.found(Path::new("."), 1000);
+    let mut cluster =
+        LocalLayout { shape, nodes: 6, masters: 5, lanes: 1 }.found(Path::new("."), 1000);
     for (index, node) in cluster.nodes.iter_mut().enumerate() {
         node.machine = format!("host{}", index % 3);
     }

@@ -14,9 +14,23 @@ fn killed(length: Span, node: u16) -> Fault {
 }
 
 /// Six nodes under `peak`.
-fn six(regions: u16, (rate, seconds): (f64, f64), seed: u64, faults: Vec<(Span, Fault)>) -> meridian_bench::Report {
+fn six(
+    regions: u16,
+    (rate, seconds): (f64, f64),
+    seed: u64,
+    faults: Vec<(Span, Fault)>,
+) -> meridian_bench::Report {
     let (hardware, clock_width) = (Some(Hardware::default()), Span::from_micros(250));
-    let shape = Shape { regions, nodes: 6, groups: 18, lanes: 1, clock_width, real_store: false, hardware, ..Shape::default() };
+    let shape = Shape {
+        regions,
+        nodes: 6,
+        groups: 18,
+        lanes: 1,
+        clock_width,
+        real_store: false,
+        hardware,
+        ..Shape::default()
+    };
     let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 20_000, rate, seconds)));
     let report = LoadRun { faults, ..LoadRun::new(shape, config, seed) }.run().unwrap();
     assert_eq!(report.violations, 0, "{report}");
@@ -33,16 +47,28 @@ fn known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_secon
         ];
         let report = six(1, (2_000.0, 8.0), seed, faults);
         let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
-        assert!(longest <= 250.0, "a kill after a pause costs over 250 ms: {longest}, after {after}");
+        assert!(
+            longest <= 250.0,
+            "a kill after a pause costs over 250 ms: {longest}, after {after}"
+        );
     }
 }
 
 #[test]
 #[should_panic(expected = "the client's backlog outlasts the restart")]
 fn known_bug_a_restart_beside_a_dead_node_costs_two_seconds() {
-    for seed in 1..=2 {
-        let faults = vec![(ms(1_000), killed(Span::MAX, 0)), (ms(4_000), killed(ms(500), 1))];
-        let report = six(3, (30_000.0, 12.0), seed, faults);
-        eprintln!("BACK {} {}", report.longest_gap_ms, report.missed);
+    let down = ms(500);
+    // And three round trips between regions.
+    let promised = 500.0 + 2_000.0 + 180.0;
+    for (seed, rate, restart_s) in
+        [(1, 35_000.0, 2), (1, 30_000.0, 4), (2, 35_000.0, 4), (3, 40_000.0, 4)]
+    {
+        let at = Span::from_secs(restart_s);
+        let faults = vec![(ms(250 * restart_s), killed(Span::MAX, 0)), (at, killed(down, 1))];
+        let wait = six(3, (rate, 3.0 * restart_s as f64), seed, faults).longest_gap_ms;
+        assert!(
+            wait <= promised,
+            "the client's backlog outlasts the restart: {wait} ms at {rate}/s"
+        );
     }
 }

@@ -21,8 +21,10 @@ fn known_bug_a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {
     let surveyor = cluster.surveyor();
     eventually("only node2 has no leader, and all serve", || {
         let survey = surveyor.survey();
-        let is_so = survey.replica(2, 0).is_some_and(|it| it.stalled) && survey.shortfall(Goal::Serving).is_none();
-        let is_whole = survey.group_reached(0, Goal::Healed) || survey.group_reached(0, Goal::Whole);
+        let is_so = survey.replica(2, 0).is_some_and(|it| it.stalled)
+            && survey.shortfall(Goal::Serving).is_none();
+        let is_whole =
+            survey.group_reached(0, Goal::Healed) || survey.group_reached(0, Goal::Whole);
         assert!(!(is_so && is_whole), "a group with a voter that is cut off was called whole");
         is_so
     });

@@ -12,7 +12,9 @@ const TERMS: Terms =
 
 fn open(story: &mut Story, node: NodeId, wallets: impl Iterator<Item = WalletId>) -> Ending {
     for wallet in wallets {
-        story.world.ask(Endpoint { node, lane: 0 }, Request::Open { terms: TERMS, wallets: vec![wallet] });
+        story
+            .world
+            .ask(Endpoint { node, lane: 0 }, Request::Open { terms: TERMS, wallets: vec![wallet] });
         story.wait(Span::from_millis(20))?;
     }
     story.wait(secs(1))
@@ -111,8 +113,10 @@ fn repair_on_a_slow_disk(by: Span) -> Ending {
     let pay_for = |story: &mut Story, millis: u64| -> Ending {
         for _ in 0..millis / 20 {
             let id = story.world.calls().len() as u64;
-            let legs = [(id, -1), (id + 1, 1)].map(|(n, change)| Leg { wallet: 1 + n % 60, change });
-            let transfer = Transfer::new(id.into(), None, legs.into_iter().collect(), None, "".into());
+            let legs =
+                [(id, -1), (id + 1, 1)].map(|(n, change)| Leg { wallet: 1 + n % 60, change });
+            let transfer =
+                Transfer::new(id.into(), None, legs.into_iter().collect(), None, "".into());
             story.world.ask(Endpoint { node: 0, lane: 0 }, Request::Transfer(transfer.unwrap()));
             story.wait(Span::from_millis(20))?;
         }
@@ -120,7 +124,9 @@ fn repair_on_a_slow_disk(by: Span) -> Ending {
     };
     story.then(Fault::SlowSyncs { node: 2, by, length: secs(60) });
     pay_for(&mut story, 5_000)?;
-    (0..5).for_each(|group| story.then(Fault::Rot { node: 2, group, damage: Damage::Book, ticks: 0 }));
+    (0..5).for_each(|group| {
+        story.then(Fault::Rot { node: 2, group, damage: Damage::Book, ticks: 0 })
+    });
     pay_for(&mut story, 1_000)?;
     assert!(!is_filled(&story, 2));
     for _ in 0..45 {
@@ -150,11 +156,16 @@ fn drain_without_room() -> Result<(), Violation> {
     for group in 0..6 {
         open(&mut story, 0, (4..).filter(|&it| sharding.group_of(it) == group).take(24))?;
     }
-    let held = |story: &Story, node| story.world.replicas_on(node).iter().map(|it| it.wallets).sum::<u32>();
+    let held = |story: &Story, node| {
+        story.world.replicas_on(node).iter().map(|it| it.wallets).sum::<u32>()
+    };
     assert!((0..6).all(|node| held(&story, node) >= 72), "the nodes must be nearly full");
     (3..6).for_each(|node| story.then(Fault::Retire { node }));
     story.wait(secs(20))?;
-    assert!((0..3).all(|node| held(&story, node) <= ROOM), "a node holds more wallets than it has memory for");
+    assert!(
+        (0..3).all(|node| held(&story, node) <= ROOM),
+        "a node holds more wallets than it has memory for"
+    );
     assert!(story.pay(0, 2, secs(1))?);
     (0..3).for_each(|_| story.then(Fault::AddNode { region: 0 }));
     story.end(&[])

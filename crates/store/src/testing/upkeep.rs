@@ -18,7 +18,11 @@ fn known_bug_rot_in_the_log_is_found_and_put_away_while_the_node_runs() {
         let entry = Entry { index: 1, term: 1, data: b"kept".to_vec().into(), ..Entry::default() };
         let state = || LogWrite::State(ReplicaState::default());
         for write in [state(), LogWrite::Append(vec![entry.clone()]), state()] {
-            store.log(drop).persist(LogBatch { number: 1, writes: vec![(GROUP, write)], sync: true });
+            store.log(drop).persist(LogBatch {
+                number: 1,
+                writes: vec![(GROUP, write)],
+                sync: true,
+            });
             assert!(store.step_log());
         }
         let files = fs::read_dir(folder.path().join("log")).unwrap();
@@ -42,7 +46,10 @@ fn known_bug_rot_in_the_log_is_found_and_put_away_while_the_node_runs() {
         drop((store, book));
 
         let (store, book) = host.start(folder.path(), Options::default()).unwrap();
-        assert_eq!((book.damage(), store.disk().entries(GROUP, 1, 2, u64::MAX)), (None, Ok(vec![entry])));
+        assert_eq!(
+            (book.damage(), store.disk().entries(GROUP, 1, 2, u64::MAX)),
+            (None, Ok(vec![entry]))
+        );
     }
 }
 
