@@ -12,7 +12,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use crate::ports::{Incarnations, Serial};
 pub use packed::{put, take};
@@ -212,6 +212,33 @@ pub enum Message {
     },
     /// From a lane with no reading for the header: by its counter alone, the frame left after this.
     Reckoning(Timestamp),
+    ClockQuestion(ClockQuestion),
+    ClockAnswer(Box<ClockAnswer>),
+}
+
+/// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockQuestion {
+    pub run: u64,
+    /// The asker's counter and its reading.
+    pub asked_at: Monotonic,
+    pub asker: Interval,
+    /// The answer goes the same way.
+    pub is_urgent: bool,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ClockAnswer {
+    /// It comes back unchanged.
+    pub question: ClockQuestion,
+    /// None in the sender's pause, or below its bar.
+    pub reading: Option<Interval>,
+    pub has_joined: bool,
+    pub is_fresh: bool,
+    /// Of its cluster file.
+    pub epoch: u32,
+    /// The proof that is on its node's disk.
+    pub saved: Timestamp,
 }
 
 /// For a group's leader, though any replica may answer a read at or below its safe time.
@@ -340,7 +367,7 @@ pub enum Vote {
     Prepared(Timestamp),
     /// Durable: the attempt will never get our vote.
     Fenced,
-    /// The owner's watermark had passed the attempt. Its transfer is posted here at this timestamp or
+    /// The owner had finished with the attempt. Its transfer is posted here at this timestamp or
     /// prepared at this stamp, or it is neither. See `leader::recall`.
     Recalled(Option<Timestamp>),
     /// The rest bind no one, so only the leader that opened the attempt may act on them.
@@ -385,6 +412,7 @@ impl Message {
                 | Self::Reckoning(_)
                 | Self::Ping
                 | Self::Alive
-        )
+                | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
+        ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }
 }
