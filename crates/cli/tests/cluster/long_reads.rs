@@ -101,7 +101,8 @@ fn an_audit_that_waits_for_another_ones_scan_shows_life() {
                 _ = next.into_inner().message().await;
             }
             let meanwhile = std::iter::from_fn(|| stuck.next().now_or_never()?);
-            if meanwhile.map(|part| part.expect("every audit was silent for long")).count() <= 2 {
+            let meanwhile: Result<Vec<_>, _> = meanwhile.collect();
+            if meanwhile.expect("every audit was silent for long").len() <= 2 {
                 break;
             }
         }
