@@ -20,8 +20,10 @@ pub struct Search {
     lives: Vec<((NodeId, u64), Monotonic)>,
     /// The nodes that have answered a poll made since the newest of those.
     searched: Vec<NodeId>,
+    /// No poll of the present round is older.
+    round_began: Monotonic,
     /// The process ran on, and only its clock casts doubt on it. A step of all sources does that to every
-    /// replica at once, and must cost no more than a pause.
+    /// replica at once, and must not add the time for a newer file to its pause.
     pub has_run_on: bool,
 }
 
@@ -46,9 +48,7 @@ impl Replica {
     pub(super) fn unsearched(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let members = self.known_members();
-        // The other voters have saved a stand-in's arrival before it votes, so only a write-off can hide one.
-        let asks_spares = lane.keeps(Safeguard::AskSpares)
-            && !(rejoin.search.has_run_on && self.is_in_place(lane));
+        let asks_spares = lane.keeps(Safeguard::AskSpares);
         let listed = self.placement(lane).listed_since(members.epoch);
         let is_asked = |node: &NodeId| {
             let was_wanted = self.placement(lane).homes().any(|it| it == *node);
@@ -101,22 +101,24 @@ impl Replica {
         // A file that lists other nodes than ours ever has may have sent the group to them.
         let has_no_news = epoch <= lane.config.topology.epoch && self.expects(lane, wanted);
         let least_time = self.time_for_a_newer_file();
-        let Some(Search { lives, searched, .. }) = self.rejoin.as_mut().map(|it| &mut it.search)
-        else {
-            return;
-        };
+        let Some(rejoin) = &mut self.rejoin else { return };
+        let Search { lives, searched, round_began, .. } = &mut rejoin.search;
         let node = from.0;
         let Some(&(_, first_heard)) = lives.iter().find(|it| it.0 == from) else {
             lives.retain(|it| it.0.0 != node);
             lives.push((from, lane.now));
             searched.clear();
-            self.round += 1;
+            (self.round, *round_began) = (self.round + 1, lane.now);
             return;
         };
-        let has_had_time = lane.now - first_heard >= least_time;
         if !has_no_news {
             searched.retain(|&it| it != node);
-        } else if round == self.round && has_had_time && !searched.contains(&node) {
+        } else if *round_began - first_heard < least_time {
+            // An answer may have been long on its way. Only one to a later poll was surely given later.
+            if lane.now - first_heard >= least_time {
+                (self.round, *round_began) = (self.round + 1, lane.now);
+            }
+        } else if round == self.round && !searched.contains(&node) {
             searched.push(node);
         }
     }

@@ -34,7 +34,11 @@ impl Story {
     }
 
     pub fn begin_in(shape: Shape, options: Options) -> Result<Self, Violation> {
-        let mut story = Self { world: World::new(shape, 1, options) };
+        Self::open(World::new(shape, 1, options))
+    }
+
+    pub fn open(world: World) -> Result<Self, Violation> {
+        let mut story = Self { world };
         story.wait(secs(3))?;
         let currency = Currency(*b"EUR");
         let terms = Terms { currency, opening_balance: 1_000, overdraft_limit: 0 };
