@@ -24,6 +24,7 @@ mod long_reads;
 mod marks;
 mod measuring;
 mod memory;
+mod misleading;
 mod observe;
 mod old_files;
 mod raw;
