@@ -555,6 +555,9 @@ fn a_late_frame_is_not_taken_for_a_new_one() -> Result<(), Violation> {
     let cut = Cut { from: vec![3, 4], to: vec![0, 1, 2], delays: false };
     bank.world.inject(Fault::Cut { cut, length: ms(60_000) });
     bank.world.run_for(ms(300))?;
+    // After the step the voters poll their spares, and that must not bring a newer proof.
+    let cut = Cut { from: vec![0, 1, 2], to: vec![3, 4], delays: false };
+    bank.world.inject(Fault::Cut { cut, length: ms(59_700) });
     let above = bank.rise_across_step(ms(-3_000), ms(1_500))?;
     assert!(above > ms(400), "{above}");
     Ok(())

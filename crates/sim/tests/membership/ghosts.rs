@@ -136,7 +136,7 @@ fn known_bug_hosts_restored_from_before_their_first_start_do_not_listen_for_a_ne
 #[should_panic(expected = "the written-off voters formed a second group")]
 fn known_bug_written_off_voters_do_not_wait_for_a_survivor_on_a_retired_node() {
     let play = || -> Result<bool, Violation> {
-        let mut story = Story::begin(5, 3, Options::default())?;
+        let mut story = Story::begin(6, 3, Options::default())?;
         let [_, _, retired] = story.nodes();
         story.stop(retired);
         story.then(Fault::Retire { node: retired });
@@ -181,4 +181,21 @@ fn known_bug_restored_hosts_do_not_wait_for_a_node_that_is_not_listed_for_their_
         Ok(are_held(&mut story, &founders))
     };
     assert!(play().unwrap(), "the restored hosts formed a second group");
+}
+
+/// The group has logged an epoch of the file that is given up. The runbook raises the chosen one's for that.
+#[test]
+fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an_epoch() -> Ending {
+    let mut story = Story::begin(4, 3, Options::default())?;
+    let [first, second, retire] = story.nodes();
+    story.then(Fault::PartFiles { nodes: vec![0, 1, 2, 3], retire });
+    await_voters(&mut story, &[first, second, 3])?;
+    assert!(story.pay(first, 2, secs(1))?);
+    (0..4).for_each(|node| story.then(Fault::CopyFile { node }));
+    assert!(!story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+
+    // An epoch that changes nothing.
+    story.then(Fault::Pin { group: 0, node: first });
+    await_voters(&mut story, &[first, second, retire])?;
+    story.end(&[])
 }
