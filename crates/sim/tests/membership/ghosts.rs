@@ -191,8 +191,14 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
     story.then(Fault::PartFiles { nodes: vec![0, 1, 2, 3], retire });
     await_voters(&mut story, &[first, second, 3])?;
     assert!(story.pay(first, 2, secs(1))?);
-    (0..4).for_each(|node| story.then(Fault::CopyFile { node }));
+    for node in 0..4 {
+        story.stop(node);
+        story.then(Fault::CopyFile { node });
+        story.start(node);
+        story.wait(secs(3))?;
+    }
     assert!(!story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    assert!(story.world.leader_of(0).is_some());
 
     // An epoch that changes nothing.
     story.then(Fault::Pin { group: 0, node: first });
