@@ -325,6 +325,8 @@ impl Reference {
             outvoted: self.outvoted,
             can_draw_line: self.can_draw_line(now),
             under_way: self.is_under_way(),
+            steady: self.steady_links(now),
+            links: self.count_links(now),
             turn: self.turn,
             offers: self.offer.map(|offer| offer.first),
             era: self.state.era,

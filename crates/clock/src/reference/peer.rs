@@ -11,6 +11,8 @@ use crate::Estimate;
 /// An answer counts for this many ticks, and is awaited for as long.
 pub(super) const FRESH_TICKS: u32 = 10;
 const FRESH: Span = Span::from_nanos(TICK.as_nanos() * FRESH_TICKS as i64);
+/// A second's worth.
+const STEADY_ANSWERS: u32 = 50;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Heard {
@@ -32,6 +34,8 @@ pub(super) struct Peer {
     last: Option<Heard>,
     /// How many answers in a row took too long for the two to keep time together.
     slow_in_a_row: u32,
+    /// How many have come since the last long silence, or run of slow ones.
+    steady_in_a_row: u32,
 }
 
 impl Peer {
@@ -55,12 +59,18 @@ impl Peer {
         let is_slow = received - asked > DOUBT_MAX;
         self.slow_in_a_row = if is_slow { self.slow_in_a_row.saturating_add(1) } else { 0 };
         let in_a_row = self.fresh(received).map_or(1, |last| last.in_a_row.saturating_add(1));
+        let goes_on = in_a_row > 1 && self.is_near();
+        self.steady_in_a_row = if goes_on { self.steady_in_a_row.saturating_add(1) } else { 0 };
         self.last = Some(Heard { status, asked, tick, received, sample, in_a_row });
         self.last
     }
 
     pub fn is_near(&self) -> bool {
         self.slow_in_a_row < FRESH_TICKS
+    }
+
+    pub fn is_steady(&self, now: Monotonic) -> bool {
+        self.fresh(now).is_some() && self.steady_in_a_row >= STEADY_ANSWERS
     }
 
     /// Its place in the queue of candidates, when it was last heard.

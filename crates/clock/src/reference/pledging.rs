@@ -2,8 +2,9 @@
 //!
 //! No choice here can make two pairs, so a bad one costs only width. But two sound references must
 //! not go on backing one that cannot lead. So a candidate's time counts only while another bears it
-//! out, and one that fails goes to the back of a queue. Waits are counted in ticks, which a jump of
-//! the counter does not shorten.
+//! out, and one that fails goes to the back of a queue. And masters may need both standbys, so one that
+//! has steady links to both others goes first, even before the active one. Waits are counted in ticks,
+//! which a jump of the counter does not shorten.
 
 use std::cmp::Reverse;
 
@@ -13,11 +14,14 @@ use rand::Rng;
 use super::founding::exactly;
 use super::knowing::{DOUBT_MAX, IN_TOUCH};
 use super::opinions::is_narrow;
+use super::peer::Heard;
 use super::{COUNT, Pledge, Reference, Safeguard, Status, origin_of};
 use crate::estimate::overlap;
 
 /// Half a second without an active reference costs about 0.5 ms of width.
 pub(super) const PATIENCE_TICKS: u32 = 25;
+/// One that leads is replaced only if its links stay worse for longer than they take to become steady.
+const PATIENCE_WITH_LEADER_TICKS: u32 = 150;
 /// After a long stop the old pair can resume its line at once, which no other pair can. So it gets
 /// longer to start.
 const PATIENCE_WITHOUT_TIME_TICKS: u32 = 250;
@@ -60,6 +64,20 @@ impl Reference {
         self.backs(self.place) && (has_waited || self.offer.is_some())
     }
 
+    /// Good links are of no use to one whose disk has kept it from leading.
+    pub(super) fn steady_links(&self, now: Monotonic) -> [bool; COUNT] {
+        self.peers.each_ref().map(|it| it.is_steady(now) && self.disk_patience == PATIENCE_TICKS)
+    }
+
+    /// Each counts its own, so that all rank alike although not all hear each other.
+    pub(super) fn count_links(&self, now: Monotonic) -> u8 {
+        let steady = self.steady_links(now);
+        let agrees = |it: Heard| it.status.steady[self.place];
+        let is_mutual =
+            |&peer: &usize| steady[peer] && self.peers[peer].fresh(now).is_some_and(agrees);
+        self.others().into_iter().filter(is_mutual).count() as u8
+    }
+
     /// Goes to the back of the queue of candidates.
     pub(super) fn give_way(&mut self) {
         let last = self.others().map(|peer| self.peers[peer].turn()).into_iter().max();
@@ -100,8 +118,15 @@ impl Reference {
                 peer => self.peers[peer].is_near(),
             };
             let queue = Reverse((it.turn, it.place));
-            (it.active && has_time, has_time, it.under_way, is_near, queue)
+            // A host that was frozen does not know that it went silent.
+            let is_lost =
+                it.steady[self.place] && !self.peers[usize::from(it.place)].is_steady(now);
+            let links = has_time.then_some(if is_lost { 0 } else { it.links });
+            (links, it.active && has_time, it.under_way, is_near, queue)
         };
+        let is_followed =
+            |(it, has_time): (Status, bool)| it.active && has_time && self.backs(it.place.into());
+        let has_leader = peers.clone().chain([(me, me.can_draw_line)]).any(is_followed);
         let Some(best_peer) = peers.max_by_key(rank).filter(|_| me.has_joined) else { return };
         let (best, has_time) = std::cmp::max_by_key(best_peer, (me, me.can_draw_line), rank);
         let (place, leads) = (usize::from(best.place), best.active && has_time);
@@ -111,6 +136,7 @@ impl Reference {
         }
         let patience = match own {
             _ if leads || self.state.pledge.is_none() => 0,
+            _ if has_leader => PATIENCE_WITH_LEADER_TICKS,
             Some(_) if is_usable(own) => PATIENCE_TICKS,
             Some(_) => PATIENCE_WITHOUT_TIME_TICKS,
             None => 0,

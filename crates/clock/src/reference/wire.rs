@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Interval, Timestamp};
 
+use super::COUNT;
 use crate::ntp::{Key, TRAILER_LEN};
 
 /// No NTP packet begins with this, as it would be of version 0.
@@ -40,6 +41,10 @@ pub struct Status {
     pub can_draw_line: bool,
     /// Whether the cold start that it waits for has been backed for a while.
     pub under_way: bool,
+    /// By place: whether that one's answers have long been coming quickly, and with no gap.
+    pub steady: [bool; COUNT],
+    /// How many of those say the same of it.
+    pub links: u8,
     /// Its place in the queue of candidates. The lowest is tried first.
     pub turn: u32,
     /// The time at which its new line began, while its backers may still copy that line.

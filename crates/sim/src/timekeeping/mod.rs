@@ -10,6 +10,8 @@
 mod episodes;
 mod hosts;
 #[cfg(test)]
+mod links;
+#[cfg(test)]
 mod stories;
 mod storms;
 

@@ -10,12 +10,12 @@ use super::{LOOK, Run};
 use crate::dice::{micros, millis, secs};
 use crate::{Options, Violation};
 
-type Story = Result<(), Violation>;
+pub(super) type Story = Result<(), Violation>;
 
 const YEAR: Span = secs(365 * 86_400);
 
 /// Who is asked first is a race, so each story is told with several seeds.
-fn tell(seeds: u64, story: impl Fn(&mut Run) -> Story) {
+pub(super) fn tell(seeds: u64, story: impl Fn(&mut Run) -> Story) {
     for seed in 0..seeds {
         let mut run = Run::new(seed, Options::default());
         let told = run.recover().and_then(|()| story(&mut run)).and_then(|()| run.recover());
@@ -29,7 +29,7 @@ impl Run {
     }
 
     /// The active reference first.
-    fn cast(&self) -> [usize; REFERENCES] {
+    pub(super) fn cast(&self) -> [usize; REFERENCES] {
         std::array::from_fn(|role| (self.hosts.active()[0] + role) % REFERENCES)
     }
 

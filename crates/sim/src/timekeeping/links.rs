@@ -1,0 +1,111 @@
+//! One host that keeps some of its links, or comes and goes. Nodes on the others must go on serving.
+
+use meridian_clock::reference::State;
+use meridian_time::Span;
+
+use super::Run;
+use super::stories::{Story, tell};
+use crate::dice::{millis, secs};
+
+/// Longer than any holdover.
+const LONG: Span = secs(30);
+
+impl Run {
+    fn repeat(&mut self, round: impl Fn(&mut Self) -> Story) -> Story {
+        let end = self.hosts.now + LONG;
+        while self.hosts.now < end {
+            round(self)?;
+        }
+        Ok(())
+    }
+}
+
+/// The masters do not hear it, so they need the standby that does not hear it either.
+#[test]
+fn an_active_reference_that_reaches_only_one_other_host_is_replaced() {
+    for side in [1, 2] {
+        tell(3, |run| {
+            let cast = run.cast();
+            run.only_victim = Some(cast[0]);
+            run.hosts.machines[cast[0]].cut_from = !(1 << cast[0] | 1 << cast[side]);
+            run.run_for(LONG)
+        });
+    }
+}
+
+#[test]
+fn an_active_reference_with_a_dead_disk_and_one_slow_path_is_replaced() {
+    tell(3, |run| {
+        let [active, _, far] = run.cast();
+        run.only_victim = Some(active);
+        run.hosts.machines[active].disk_is_dead = true;
+        run.hosts.machines[active].lag_to[far] = millis(40);
+        run.run_for(LONG)
+    });
+}
+
+/// Each start puts it at the head of the queue again, just as the other two are pairing up.
+#[test]
+fn a_reference_that_keeps_starting_anew_is_passed_over() {
+    for up in (80..=500).step_by(20) {
+        tell(1, |run| {
+            (run.only_victim, run.hosts.machines[0].disk_is_dead) = (Some(0), true);
+            run.repeat(|run| {
+                run.hosts.crash(0);
+                run.hosts.machines[0].disk = State::default();
+                run.run_for(millis(28))?;
+                run.hosts.start(0);
+                run.run_for(millis(up))
+            })
+        });
+    }
+}
+
+/// The one with the most links is tried once, and then left alone.
+#[test]
+fn a_dead_disk_does_not_lead_for_having_the_best_links() {
+    tell(3, |run| {
+        let [active, middle, far] = run.cast();
+        run.only_victim = Some(middle);
+        run.hosts.machines[middle].disk_is_dead = true;
+        run.repeat(|run| {
+            run.hosts.machines[active].cut_from = 1 << far;
+            run.run_for(millis(300))?;
+            run.hosts.machines[active].cut_from = 0;
+            run.run_for(millis(500))
+        })
+    });
+}
+
+#[test]
+fn a_short_pause_or_a_restart_of_a_standby_moves_no_lead() {
+    tell(5, |run| {
+        let [active, standby, _] = run.cast();
+        let pledge = |run: &Run| run.hosts.statuses()[active].and_then(|it| it.pledge);
+        let before = pledge(run);
+        run.hosts.machines[active].paused_until = run.hosts.now + millis(400);
+        run.run_for(secs(5))?;
+        run.hosts.restart_reference(standby);
+        run.run_for(secs(5))?;
+        assert_eq!((run.hosts.active(), pledge(run)), (vec![active], before));
+        Ok(())
+    });
+}
+
+/// One standby follows the drift. The other, which hears only that one, cannot tell which is right.
+#[test]
+#[should_panic(expected = "one host stopped the others")]
+fn known_bug_an_unseen_drift_behind_a_cut_link_stops_no_node() {
+    let mut run = Run::new(0, crate::Options::default());
+    run.recover().expect("time begins");
+    let ([active, near, far], raw) = (run.cast(), run.hosts.raw());
+    run.only_victim = Some(active);
+    run.break_clock(active, None);
+    run.hosts.machines[active].cut_from = !(1 << active | 1 << near);
+    for (machine, ppm) in [(active, -650), (near, -200), (far, 200)] {
+        run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+    }
+    let failed = run.run_for(LONG).err().map(|it| it.check);
+    assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
+    assert_eq!(failed, None);
+}
