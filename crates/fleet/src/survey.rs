@@ -155,19 +155,12 @@ impl Survey<'_> {
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.
     /// But a candidate whose disk hangs has not saved its term, and so has told nobody of it.
-    /// Nor does the term of a retired node that the leader does without, which a write-off may have raised.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
         let is_heard = |(node, it): &(NodeId, &GroupStatus)| {
             it.role() == Role::Leader || !self.has_hung_disk((*node).into())
         };
-        let leaders = self.replicas(group).filter(|(_, it)| it.role() == Role::Leader);
-        let (leader, status) = leaders.max_by_key(|(_, it)| it.term)?;
-        let has_a_say = |node: NodeId| {
-            self.cluster.nodes[usize::from(node)].retired.is_none()
-                || status.voters.contains(&node.into())
-        };
-        let mut heard = self.replicas(group).filter(is_heard).filter(|it| has_a_say(it.0));
-        heard.all(|(_, it)| it.term <= status.term).then_some((leader, status))
+        let newest = self.replicas(group).filter(is_heard).map(|(_, it)| it.term).max()?;
+        self.replicas(group).find(|(_, it)| it.role() == Role::Leader && it.term == newest)
     }
 
     fn has_hung_disk(&self, node: u32) -> bool {

@@ -108,25 +108,3 @@ fn known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger() {
     };
     assert!(balances == [90, 110], "a strong read missed a confirmed transfer");
 }
-
-/// A write-off can end so, since each replica that acts on it skips to a term of their own.
-#[test]
-fn a_retired_nodes_higher_term_does_not_hide_a_leader_that_does_without_it() {
-    use meridian_api::pb::group_status::Role;
-    use meridian_api::pb::{GroupStatus, NodeStatus};
-
-    let mut file = crate::harness::Cluster::create(&layout(1)).fleet.cluster().clone();
-    let topology = file.topology();
-    let mut leader = |is_retired: bool, voters: Vec<u32>| {
-        file.nodes[2].retired = is_retired.then_some(1);
-        let node = |role: Role, term| {
-            let (role, voters) = (role.into(), voters.clone());
-            let groups = vec![GroupStatus { role, term, voters, ..Default::default() }];
-            Ok(NodeStatus { groups, ..Default::default() })
-        };
-        let nodes = vec![node(Role::Leader, 5), Err("gone".into()), node(Role::Follower, 9)];
-        meridian_fleet::Survey { cluster: &file, topology: &topology, nodes }.leader(0).is_some()
-    };
-    assert!(leader(true, vec![0]));
-    assert!(!leader(true, vec![0, 1, 2]) && !leader(false, vec![0]));
-}
