@@ -184,6 +184,8 @@ impl Survey<'_> {
         // A replica that has not yet heard of a removal would, after a restart, wait for that node.
         let votes = |replica: &GroupStatus| {
             matches!(replica.role(), Role::Follower | Role::Leader)
+                && !replica.stalled
+                && replica.unheard_voters.is_empty()
                 && !replica.disputed
                 && replica.breach.is_empty()
                 && replica.term == status.term

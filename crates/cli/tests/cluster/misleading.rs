@@ -1,15 +1,15 @@
 //! An operator acts on `status`, so it must not say that all is well when it is not.
 
+use meridian_api::pb::CutLinksRequest;
 use meridian_cluster::LocalLayout;
-use meridian_fleet::Goal;
+use meridian_fleet::{Goal, block_on};
 
 use crate::harness::*;
 use crate::raw::metric;
 
 /// The fourth node is the cut-off voter's witness, so every node serves.
 #[test]
-#[should_panic(expected = "a group with a voter that is cut off was called whole")]
-fn known_bug_a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {
+fn a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {
     let mut layout = LocalLayout { nodes: 4, lanes: 1, ..small() };
     (layout.shape.shards, layout.shape.groups) = (1, Some(1));
     let cluster = Cluster::start_with(&layout);
@@ -31,11 +31,20 @@ fn known_bug_a_voter_that_is_cut_off_keeps_its_group_from_being_whole() {
     cluster.run("status --wait whole --timeout-s 1").fails(1, "after 1 s");
     (0..2).for_each(|node| _ = cluster.run(&format!("fault node{node} heal")).succeeds());
     cluster.fleet.wait_for(Goal::Whole).unwrap();
+
+    // Now it hears its leader, and so has no complaint, but nobody hears it.
+    let mute = CutLinksRequest { drop_to: vec![0, 1, 3], ..CutLinksRequest::default() };
+    block_on(cluster.client.cut_links(2, mute)).unwrap();
+    eventually("the leader misses node2", || {
+        let survey = surveyor.survey();
+        let is_so = survey.leader(0).is_some_and(|it| it.1.unheard_voters == [2]);
+        assert!(!(is_so && survey.group_reached(0, Goal::Healed)));
+        is_so
+    });
 }
 
 #[test]
-#[should_panic(expected = "shards with no witness were counted as able to commit")]
-fn known_bug_shards_whose_leader_has_no_witness_count_as_stopped() {
+fn shards_whose_leader_has_no_witness_count_as_stopped() {
     let mut layout = LocalLayout { lanes: 1, ..small() };
     layout.shape.regions = 3;
     let cluster = Cluster::start_with(&layout);

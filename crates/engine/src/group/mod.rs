@@ -429,6 +429,7 @@ impl<B: Book> Group<B> {
             learners: nodes(&replica.members.learners),
             stand_ins: replica.stand_ins(lane).map(|it| it.replica.node()).collect(),
             written_off: replica.members.written_off.iter().map(|it| it.0.node()).collect(),
+            unheard_voters: replica.unheard_voters(lane),
             lost_voter: replica.lost_voter(lane).map(ReplicaId::node),
             logged_epoch: replica.members.epoch,
             waiting_for: replica.waiting_for(lane),

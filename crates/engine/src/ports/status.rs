@@ -118,6 +118,8 @@ pub struct GroupStatus {
     pub stand_ins: Vec<NodeId>,
     /// Where a write-off has ever given up a replica.
     pub written_off: Vec<NodeId>,
+    /// Known to a leader: the voters that have long not answered it. They may still hear it.
+    pub unheard_voters: Vec<NodeId>,
     /// Known to a leader: a voter that is overdue for a stand-in.
     pub lost_voter: Option<NodeId>,
     /// The epoch of the cluster file that its log follows. A start asks every node that was listed since.

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 
 use meridian_model::Few;
+use meridian_model::NodeId;
 use meridian_time::Span;
 use raft::eraftpb::{ConfChange, ConfChangeType, Message, MessageType};
 use raft::{INVALID_ID, Progress, ProgressState, SnapshotStatus, StateRole};
@@ -251,6 +252,13 @@ impl Replica {
 
     pub(super) fn is_live(&self, lane: &Lane, peer: ReplicaId) -> bool {
         self.heard_within(lane, peer, timing::LOYALTY)
+    }
+
+    /// Empty unless we lead.
+    pub fn unheard_voters(&self, lane: &Lane) -> Vec<NodeId> {
+        let is_unheard =
+            |it: &&ReplicaId| self.leads() && !self.heard_within(lane, **it, timing::ORPHANED);
+        self.members.voters.iter().filter(is_unheard).map(|it| it.node()).collect()
     }
 
     fn place_in_line(&self, lane: &Lane) -> i64 {

@@ -24,7 +24,7 @@ const ROLES: [(&str, Role); 7] = [
 ];
 
 pub async fn render(node: &Node) -> String {
-    let (survey, serving) = tokio::join!(node.survey(), node.serving());
+    let (survey, serving) = node.survey_and_serving().await;
     let mut page = Page::default();
     page.gauge(
         "serving",

@@ -52,6 +52,8 @@ impl<T: Clone> Latest<T> {
 #[derive(Clone)]
 pub struct Survey {
     pub reports: Vec<Option<Arc<Report>>>,
+    /// No other machine vouches for its clock, so nothing that it leads gets a timestamp.
+    lacks_witness: bool,
 }
 
 impl Survey {
@@ -65,9 +67,12 @@ impl Survey {
 
     /// Each replica, and whether its group is stalled as far as this node can tell.
     fn groups_and_stalls(&self) -> impl Iterator<Item = (&GroupStatus, bool)> {
-        self.lanes().flat_map(|lane| {
+        self.lanes().flat_map(move |lane| {
             let is_stuck = lane.made_at.elapsed() > STALE;
-            lane.status.groups.iter().map(move |group| (group, group.is_stalled || is_stuck))
+            lane.status.groups.iter().map(move |group| {
+                let is_unwitnessed = self.lacks_witness && group.role == Role::Leader;
+                (group, group.is_stalled || is_stuck || is_unwitnessed)
+            })
         })
     }
 
@@ -136,7 +141,14 @@ impl Node {
     }
 
     async fn take_survey(&self) -> Survey {
-        Survey { reports: self.lanes.reports(PATIENCE).await }
+        Survey { reports: self.lanes.reports(PATIENCE).await, lacks_witness: false }
+    }
+
+    /// With whether the node serves, since only to ask for a timestamp shows that its leaders get none.
+    pub(super) async fn survey_and_serving(&self) -> (Survey, Result<(), String>) {
+        let (survey, serving) = tokio::join!(self.survey(), self.serving());
+        let lacks_witness = serving == Err(Refusal::NoWitness.to_string());
+        (Survey { lacks_witness, ..survey }, serving)
     }
 
     /// What the node can tell without asking another.
@@ -184,9 +196,11 @@ impl Node {
     async fn ask_for_a_timestamp(&self) -> Result<(), String> {
         match tokio::time::timeout(PATIENCE, self.lanes.ask(Request::Now)).await {
             Ok(Reply::Failed(Failure::Refused(Refusal::Overloaded { .. }))) => Ok(()),
+            Ok(Reply::Failed(Failure::Refused(Refusal::NoWitness))) | Err(_) => {
+                Err(Refusal::NoWitness.to_string())
+            }
             Ok(Reply::Failed(failure)) => Err(failure.to_string()),
             Ok(_) => Ok(()),
-            Err(_) => Err(Refusal::NoWitness.to_string()),
         }
     }
 
@@ -224,7 +238,7 @@ impl Node {
     }
 
     pub(crate) async fn status(&self, with_groups: bool) -> pb::NodeStatus {
-        let (survey, serving) = tokio::join!(self.survey(), self.serving());
+        let (survey, serving) = self.survey_and_serving().await;
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
@@ -326,6 +340,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         stalled,
         stand_ins: widen(&group.stand_ins),
         written_off: widen(&group.written_off),
+        unheard_voters: widen(&group.unheard_voters),
         lost_voter: group.lost_voter.map(Into::into),
         logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
