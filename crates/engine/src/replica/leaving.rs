@@ -44,12 +44,28 @@ impl Replica {
         })
     }
 
+    /// The replica that our node was given after a write-off which gave up the entry that added us.
+    /// Its id may be below ours, and nothing will ever say that we were removed.
+    ///
+    /// All that we hold is from before that write-off, so under an id from after it we have never counted.
+    fn id_since_write_off(&self, lane: &Lane) -> Option<ReplicaId> {
+        let reported = self.answers.reports(lane.now).map(|report| &report.members);
+        let members = reported.max_by_key(|it| (it.changed_in, it.changed_at))?;
+        let new = members.all().find(|it| it.node() == self.id.node() && *it < self.id)?;
+        let (mut takeovers, ours) = (members.written_off.iter().map(|it| it.1), self.log_end());
+        let is_ours = self.is_orphaned(lane)
+            && takeovers.clone().all(|it| !it.gave_up(ours))
+            && takeovers.any(|it| ours <= it.kept && it.kept.index < new.added_at());
+        is_ours.then_some(new)
+    }
+
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
     /// same log, so it is kept, and under the new id it counts for no more than an old disk does.
     pub(super) fn take_new_id(&mut self, lane: &mut Lane) {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
         let reports = self.answers.reports(lane.now).filter(|it| self.is_outlived_by(it));
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
+        let new = new.or_else(|| self.id_since_write_off(lane));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
             lane.counters.replicas_reused += 1;
             lane.note(self.group, self.term(), "going on as a new learner, with the same files");

@@ -22,8 +22,7 @@ fn open(story: &mut Story, node: NodeId, wallets: impl Iterator<Item = WalletId>
 
 /// The learner's id names an entry that only the lost had, so the survivor adds it under a lower one.
 #[test]
-#[should_panic(expected = "the learner ignores its leader")]
-fn known_bug_a_half_filled_learner_is_added_again_after_a_write_off() {
+fn a_half_filled_learner_is_added_again_after_a_write_off() {
     for is_restarted in [false, true] {
         half_filled_learner(is_restarted).unwrap();
     }
@@ -37,8 +36,13 @@ fn half_filled_learner(is_restarted: bool) -> Ending {
     story.wait(secs(5))?;
     assert!(story.pay(leader, 2, secs(1))?);
     open(&mut story, leader, 10..20)?;
+    let kept = story.replica(survivor).unwrap().last_index;
     story.stop(survivor);
-    open(&mut story, leader, 20..40)?;
+    // Reads renew the lease, so the log grows by entries whose loss breaks no promise.
+    while story.replica(leader).unwrap().last_index < kept + 20 {
+        story.read(leader);
+        story.wait(Span::from_millis(100))?;
+    }
     let learner = story.replace(second);
     assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
     while story.replica(learner).is_none_or(|it| it.wallets == 0) {

@@ -1,0 +1,12 @@
+# A learner ignored its leader for ever after a write-off
+
+**How it showed.** A learner had installed a checkpoint and little of the log when two voters were lost. The survivor took over and added that node again. The group never got its third replica, even after restarts.
+
+**The cause.** A replica's id holds the index of the entry that added it. Only the lost had that entry, so the new id was lower than the old. A replica went on under a new id only if that was higher, and only a blank one was dropped.
+
+**The fix.** A replica with no leader also takes a lower id, if the newest report shows that its node was given that id after a write-off, and all its own log is within what the write-off kept. It keeps its files, and recovers as an old disk does.
+If that report was out of date, nothing is lost: an id from after the write-off has never counted on a log from before it. The fix costs nothing. The models do not have this rule.
+
+**What is left.** A replica that holds more than the write-off kept still keeps its files and its id, since they may be the only record of what was given up. Its node needs a new data folder.
+
+**The test** is `a_half_filled_learner_is_added_again_after_a_write_off` in `crates/sim/tests/membership/filling.rs`.
