@@ -12,7 +12,7 @@ use crate::lane::Lane;
 use crate::ledger::{Ledger, State, check_saved_history};
 use crate::ports::{Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored};
 use crate::replica::{Base, EntryReader, FOUNDING, Replica};
-use crate::wire::{Members, ReplicaId};
+use crate::wire::{Members, ReplicaId, ReplicaMessage};
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -146,6 +146,19 @@ impl<B: Book> Group<B> {
             lane.counters.fetches += 1;
             lane.note(self.id(), self.replica.term(), "copying a checkpoint from a peer");
             lane.effects.push(Effect::Fetch { group: self.id(), from });
+            if from == leader && self.copying.has_stalled(lane.now) {
+                self.replica.seek_copy(lane, leader);
+            }
+        }
+    }
+
+    /// Like a leader, a follower keeps back a book that is in dispute: a copy would pass for a second opinion.
+    pub(super) fn offer_copy(&mut self, lane: &mut Lane, to: NodeId) {
+        let is_sound = self.damage.is_none() && self.is_trusted() && self.replica.has_rejoined();
+        if is_sound && self.replica.log().has_checkpoint {
+            lane.send_to_replica(to, self.id(), ReplicaMessage::HasCopy, Default::default());
+        } else if is_sound {
+            self.replica.log().checkpoint_wanted.set(true);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Each replica cuts its history into runs of its own, so what has come from one source is of no
 //! use with another. A copy therefore stays with its source when the lead moves, and goes to the
-//! leader only once that source has stalled, or keeps sending checkpoints that are too old.
+//! leader only once that source has stalled, or keeps sending checkpoints that are too old. If the
+//! leader sends nothing either, its link to us may be cut, and a follower that offers is tried in turn with it.
 
 use meridian_model::NodeId;
 use meridian_time::{Monotonic, Span};
@@ -25,6 +26,8 @@ pub struct Copying {
     progress: Option<CopyProgress>,
     /// Since when no round has brought anything.
     stalled_since: Option<Monotonic>,
+    /// A follower that has offered its checkpoint since the last round began.
+    pub other_source: Option<NodeId>,
     /// The whole checkpoints of no use that this source has sent while it did not lead.
     rounds_from_follower: u8,
 }
@@ -43,12 +46,17 @@ impl Copying {
             return None;
         }
         self.log_start_at_first = log_start;
-        let is_worth_asking = |staged: &CopyProgress| {
-            self.rounds_from_follower < ROUNDS_FROM_FOLLOWER_MAX
-                && self.stalled_since.is_none_or(|since| now - since < patience(staged.bytes))
-        };
-        self.asked = Some(self.progress.filter(is_worth_asking).map_or(leader, |it| it.from));
+        let other = self.other_source.take();
+        let staged = self.progress.filter(|_| self.rounds_from_follower < ROUNDS_FROM_FOLLOWER_MAX);
+        let source = if self.has_stalled(now) { other } else { staged.map(|it| it.from) };
+        self.asked = source.or(Some(leader));
         self.asked
+    }
+
+    /// Whether no round has brought anything for longer than what is staged is worth.
+    pub fn has_stalled(&self, now: Monotonic) -> bool {
+        let patience = patience(self.progress.map_or(0, |staged| staged.bytes));
+        self.stalled_since.is_some_and(|since| now - since >= patience)
     }
 
     /// Whether the log reaches this checkpoint, and would still after another such round. A replica

@@ -250,6 +250,8 @@ impl<D: Disk> Groups<D> {
             }
             ReplicaMessage::Vacant(member) => replica.vacant(lane, member),
             ReplicaMessage::HasRoom => replica.has_room(lane, from.node),
+            ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
+            ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
             ReplicaMessage::Raft(_)
             | ReplicaMessage::SeekRoom(_)
             | ReplicaMessage::Saved { .. }

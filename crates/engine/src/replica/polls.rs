@@ -125,6 +125,17 @@ impl Replica {
         self.weigh_answers(lane);
     }
 
+    /// A blank replica may have heard of no voter, so the nodes that its file wants are asked too.
+    pub fn seek_copy(&self, lane: &mut Lane, leader: NodeId) {
+        let mut nodes = self.line(lane).to_vec();
+        nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
+        nodes.sort_unstable();
+        nodes.dedup();
+        for node in nodes.into_iter().filter(|&it| it != leader && it != self.id.node()) {
+            self.tell(lane, node, ReplicaMessage::SeekCopy);
+        }
+    }
+
     pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
         // An answer could let it rejoin beside us. Once the log has removed it, our report says so.
         if self.salvage.written_off.contains(&from) {

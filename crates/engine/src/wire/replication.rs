@@ -181,6 +181,9 @@ pub enum ReplicaMessage {
     /// Asks a spare whether it takes a stand-in of this size now. Only a yes is answered.
     SeekRoom(BookSize),
     HasRoom,
+    /// Asks a follower whether it has a checkpoint to give, since none comes from the leader. Only a yes is answered.
+    SeekCopy,
+    HasCopy,
 }
 
 /// Encoded by hand, because protobuf walks every message twice and copies its entries.

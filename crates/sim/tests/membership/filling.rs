@@ -74,8 +74,7 @@ fn is_filled(story: &Story, node: NodeId) -> bool {
 /// Frames go round the cut, but a copy has a connection of its own. The third replica has either no
 /// checkpoint, or one from an earlier term.
 #[test]
-#[should_panic(expected = "the repair waits for the cut link")]
-fn known_bug_a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
+fn a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
     for has_old_checkpoint in [false, true] {
         repair_beside_a_cut_link(has_old_checkpoint).unwrap();
     }
