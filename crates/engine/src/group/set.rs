@@ -74,7 +74,7 @@ impl<D: Disk> Groups<D> {
 
     fn drop_replica(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
         // This waits for the disk, and whatever called for it will come again.
-        if lane.is_disk_stalled() {
+        if lane.may_disk_hang() {
             return;
         }
         let Some(mut group) = self.groups[id as usize].take() else { return };
@@ -174,7 +174,7 @@ impl<D: Disk> Groups<D> {
     }
 
     pub fn persisted(&mut self, lane: &mut Lane, batch: u64) {
-        lane.unsynced.confirm(batch);
+        lane.unsynced.confirm(batch, lane.now);
         while let Some((_, id)) = self.writing.pop_front_if(|(number, _)| *number <= batch) {
             if let Some(group) = self.stir(id) {
                 group.replica.persisted(lane, batch);
@@ -186,7 +186,7 @@ impl<D: Disk> Groups<D> {
         let (reader, disk) = (self.reader.clone(), self.disk.clone());
         if let Some(group) = self.stir(id) {
             // To install it would hold up the lane. It stays staged for the next round.
-            let book = book.filter(|_| !lane.is_disk_stalled());
+            let book = book.filter(|_| !lane.may_disk_hang());
             let progress = lock(&disk).copy_progress(id);
             group.fetched(lane, reader, book, progress, |book| lock(&disk).install(id, book));
         }
@@ -271,7 +271,7 @@ impl<D: Disk> Groups<D> {
         let answer = match message {
             ReplicaMessage::Raft(raft) => ReplicaMessage::Vacant(ReplicaId(raft.0.to)),
             ReplicaMessage::Poll(poll) => ReplicaMessage::NoCopy(lane.no_copy(id, poll.round)),
-            ReplicaMessage::Create(_) if lane.is_disk_stalled() => return,
+            ReplicaMessage::Create(_) if lane.may_disk_hang() => return,
             ReplicaMessage::Create(replica) => return self.start_blank(lane, id, replica),
             ReplicaMessage::Report(report) => {
                 return self.hear_of_repair(lane, id, &report.members);
@@ -301,7 +301,7 @@ impl<D: Disk> Groups<D> {
         self.each(|group| group.tick(lane, &mut handovers));
         self.checkpoint(lane);
         self.compact(lane);
-        if !lane.is_disk_stalled() {
+        if !lane.may_disk_hang() {
             self.follow_repairs(lane);
         }
     }

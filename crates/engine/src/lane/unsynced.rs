@@ -18,6 +18,7 @@ pub struct Unsynced {
     /// The number of each batch, when it was written, and its bytes.
     batches: VecDeque<(u64, Monotonic, u64)>,
     bytes: u64,
+    confirmed_at: Monotonic,
 }
 
 impl Unsynced {
@@ -31,9 +32,10 @@ impl Unsynced {
         self.bytes += bytes;
     }
 
-    pub fn confirm(&mut self, number: u64) {
+    pub fn confirm(&mut self, number: u64, now: Monotonic) {
         while let Some((.., bytes)) = self.batches.pop_front_if(|it| it.0 <= number) {
             self.bytes -= bytes;
+            self.confirmed_at = now;
         }
     }
 }
@@ -53,7 +55,13 @@ impl super::Lane {
         }
     }
 
-    /// Whether a call that waits for the disk might never return.
+    /// Whether a call that waits for the disk might never return. One that is only slow is always
+    /// stalled under load, but keeps finishing writes.
+    pub fn may_disk_hang(&self) -> bool {
+        self.is_disk_stalled() && self.now - self.unsynced.confirmed_at > timing::DISK_STALLED
+    }
+
+    /// Whether it is too slow for the lane to lead, or to read history for others.
     pub fn is_disk_stalled(&self) -> bool {
         self.disk_wait() > timing::DISK_STALLED
     }

@@ -102,8 +102,7 @@ fn repair_beside_a_cut_link(has_old_checkpoint: bool) -> Ending {
 
 /// While any group takes entries, the lane always has a write that is older than a quick disk allows.
 #[test]
-#[should_panic(expected = "a busy group keeps another from being repaired")]
-fn known_bug_every_replica_is_repaired_on_a_disk_that_stays_slow_under_load() {
+fn every_replica_is_repaired_on_a_disk_that_stays_slow_under_load() {
     for millis in [600, 1_000] {
         repair_on_a_slow_disk(Span::from_millis(millis)).unwrap();
     }
