@@ -21,8 +21,7 @@ fn crowded(cluster: &ClusterFile) -> usize {
 }
 
 #[test]
-#[should_panic(expected = "groups keep a majority on one machine")]
-fn known_bug_a_new_machine_takes_a_replica_of_every_group_that_has_two_on_one() {
+fn a_new_machine_takes_a_replica_of_every_group_that_has_two_on_one() {
     let shape = Shape { shards: 18, groups: Some(18), ..Shape::default() };
     let mut cluster =
         LocalLayout { shape, nodes: 6, masters: 5, lanes: 1 }.found(Path::new("."), 1000);

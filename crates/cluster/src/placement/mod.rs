@@ -1,7 +1,7 @@
 //! Which nodes hold each group, computed alike by every process from the cluster file alone.
 //!
 //! Each epoch starts from the placement of the one before: it fills the places that are empty or
-//! on retired nodes, obeys new pins, and then evens out leaders and replicas a move at a time. So a
+//! on retired nodes, obeys new pins, parts replicas that need no longer share a machine, and then evens out leaders and replicas a move at a time. So a
 //! change moves little more than it must. In order of importance, a group's replicas are in
 //! different regions, on different machines, and on the nodes least loaded for their weight.
 //!
@@ -139,6 +139,11 @@ impl<'a> Placer<'a> {
             self.set_extra_load(pin.group, pin.extra_load);
             self.promote(pin.group, node);
         }
+        for group in 0..cluster.groups {
+            while let Some((from, to)) = self.move_off_shared_machine(group) {
+                self.move_replica(group, from, to);
+            }
+        }
         for region in 0..self.active.len() {
             while self.move_one(region, Duty::Leading) {}
             while self.move_one(region, Duty::Hosting) {}
@@ -177,6 +182,24 @@ impl<'a> Placer<'a> {
             .rev()
             .copied()
             .find(|&node| self.in_region(group, self.info(node).region.into()) > fewest + 1)
+    }
+
+    /// A follower that shares a machine only because there was no other at the time, and the node of
+    /// its region to which it should go. Every such move lowers the group's crowding, so the moves end.
+    fn move_off_shared_machine(&self, group: GroupId) -> Option<(NodeId, NodeId)> {
+        let wanted = self.wanted(group);
+        let crowded = wanted.iter().skip(1).filter(|&&from| self.crowding(group, from, from) > 0);
+        let moves = crowded.flat_map(|&from| {
+            self.active[usize::from(self.info(from).region)].iter().map(move |&to| (from, to))
+        });
+        let helps = |&(from, to): &(NodeId, NodeId)| {
+            !wanted.contains(&to)
+                && self.crowding(group, to, from) < self.crowding(group, from, from)
+        };
+        moves.filter(helps).min_by_key(|&(from, to)| {
+            let cost = self.hosting.cost_of_adding(self.topology.endpoint(to, group));
+            (self.crowding(group, to, from), cost, Reverse(self.hosting.share_if_removed(from)))
+        })
     }
 
     fn in_region(&self, group: GroupId, region: usize) -> usize {
