@@ -1,12 +1,14 @@
 //! How to reach each node: its address, TLS and the token. Nothing connects until it is needed.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
+use futures_util::future::select_ok;
 use meridian_api::{Bearer, pb};
-use meridian_cluster::{API_SERVER_NAME, ClusterFile, Role};
+use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, Role};
 use meridian_model::NodeId;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint};
+use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
 
 use crate::{Cause, SetupError};
 
@@ -20,10 +22,18 @@ const WINDOW_BYTES: u32 = 8 << 20;
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
 pub struct Dialer {
-    /// Indexed by [`NodeId`]: "name (address)", and the address.
-    nodes: Vec<(String, Endpoint)>,
+    /// Indexed by [`NodeId`].
+    nodes: Vec<Target>,
     tls: Option<ClientTlsConfig>,
     bearer: Bearer,
+}
+
+struct Target {
+    /// "name (address)".
+    label: String,
+    address: Address,
+    lookup: Lookup,
+    origin: Uri,
 }
 
 #[derive(Clone)]
@@ -47,32 +57,45 @@ impl Dialer {
         let scheme = if tls.is_some() { "https" } else { "http" };
         let nodes = cluster.nodes.iter().map(|node| {
             let label = format!("{} ({})", node.name, node.api);
-            let endpoint = Endpoint::from_shared(format!("{scheme}://{}", node.api))
-                .map_err(|error| SetupError::Endpoint(format!("{label}: {error}")))?
-                .initial_stream_window_size(WINDOW_BYTES)
-                .initial_connection_window_size(2 * WINDOW_BYTES)
-                .http2_keep_alive_interval(KEEP_ALIVE)
-                .keep_alive_timeout(KEEP_ALIVE);
-            Ok((label, endpoint))
+            let origin = format!("{scheme}://{}", node.api).parse();
+            let origin =
+                origin.map_err(|error| SetupError::Endpoint(format!("{label}: {error}")))?;
+            Ok(Target { label, address: node.api.clone(), lookup: Lookup::default(), origin })
         });
         Ok(Self { nodes: nodes.collect::<Result<_, SetupError>>()?, tls, bearer })
     }
 
     /// For messages.
     pub fn label(&self, node: NodeId) -> &str {
-        &self.nodes[usize::from(node)].0
+        &self.nodes[usize::from(node)].label
+    }
+
+    /// It waits only for the first answer about the node's name, and that is kept if the caller gives up.
+    pub async fn look_up(&self, node: NodeId) -> Result<Vec<SocketAddr>, Cause> {
+        let Target { label, address, lookup, .. } = &self.nodes[usize::from(node)];
+        lookup.find(address).await.map_err(|error| Cause::broken(label, &error))
     }
 
     /// A failure here means that no request has left.
     pub async fn connect(&self, node: NodeId) -> Result<Connection, Cause> {
-        let (label, endpoint) = &self.nodes[usize::from(node)];
-        let failed = |error| Cause::broken(label, &error);
-        let endpoint = match &self.tls {
-            Some(tls) => endpoint.clone().tls_config(tls.clone()).map_err(failed)?,
-            None => endpoint.clone(),
-        };
-        let service =
-            InterceptedService::new(endpoint.connect().await.map_err(failed)?, self.bearer.clone());
+        let Target { label, origin, .. } = &self.nodes[usize::from(node)];
+        let tries = self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin)));
+        let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
+        let service = InterceptedService::new(channel, self.bearer.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
+    }
+
+    async fn open(&self, at: SocketAddr, origin: &Uri) -> Result<Channel, tonic::transport::Error> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let endpoint = Endpoint::from_shared(format!("{scheme}://{at}"))?
+            .origin(origin.clone())
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(2 * WINDOW_BYTES)
+            .http2_keep_alive_interval(KEEP_ALIVE)
+            .keep_alive_timeout(KEEP_ALIVE);
+        match &self.tls {
+            Some(tls) => endpoint.tls_config(tls.clone())?.connect().await,
+            None => endpoint.connect().await,
+        }
     }
 }

@@ -70,6 +70,7 @@ impl Courier {
         node: NodeId,
         call: impl AsyncFnOnce(Admin) -> Result<Response<R>, Status>,
     ) -> Result<R, Cause> {
+        self.dialer.look_up(node).await?;
         let exchange = async {
             let answer = call(self.dialer.connect(node).await?.admin).await;
             answer.map(Response::into_inner).map_err(|it| Cause::of(self.dialer.label(node), &it))

@@ -122,8 +122,7 @@ async fn a_write_is_unknown_once_it_has_left_and_refused_if_it_never_did() {
 
 /// Lookups run on the runtime's only blocking thread, so to keep that busy makes them slow.
 #[test]
-#[should_panic(expected = "a slow lookup was given up")]
-fn known_bug_a_command_waits_for_a_slow_lookup_and_the_next_does_not() {
+fn a_command_waits_for_a_slow_lookup_and_the_next_does_not() {
     let mut runtime = tokio::runtime::Builder::new_current_thread();
     runtime.enable_all().max_blocking_threads(1).build().unwrap().block_on(async {
         let mut cluster = StandIn::default().serve();

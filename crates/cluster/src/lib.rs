@@ -10,6 +10,7 @@ mod file;
 mod fixed;
 mod history;
 mod layout;
+mod lookup;
 mod placement;
 mod secrets;
 mod validate;
@@ -20,6 +21,7 @@ pub use change::{Change, Lead};
 pub use file::*;
 pub use fixed::{Edition, Roster};
 pub use layout::*;
+pub use lookup::Lookup;
 pub use secrets::*;
 
 use std::path::PathBuf;

@@ -56,6 +56,7 @@ pub fn peers(cluster: &ClusterFile, me: NodeId, direct_peers_max: usize) -> Vec<
         id,
         name: node.name.clone(),
         address: node.peer.clone(),
+        lookup: Default::default(),
         delay: if node.region == region { Duration::ZERO } else { crossing },
         relays: relays[usize::from(id)],
     };

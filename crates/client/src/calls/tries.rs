@@ -238,6 +238,8 @@ impl Client {
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
+        // A slow name server must not make a node look dead to an operator.
+        self.0.dialer.look_up(node).await.map_err(Error::Refused)?;
         let deadline = Instant::now() + self.0.options.deadline;
         let connected = timeout_at(deadline, self.connection(node)).await;
         let connection = connected.unwrap_or(Err(Cause::NoAnswer)).map_err(Error::Refused)?;

@@ -30,8 +30,9 @@ pub struct Credentials {
 }
 
 pub async fn connect(peer: &Peer) -> io::Result<TcpStream> {
-    let socket = TcpStream::connect((peer.address.host.as_str(), peer.address.port));
-    let socket = tokio::time::timeout(CONNECT_TIMEOUT, socket).await??;
+    let addresses = peer.lookup.find(&peer.address).await?;
+    let socket =
+        tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(&addresses[..])).await??;
     socket.set_nodelay(true)?;
     Ok(socket)
 }

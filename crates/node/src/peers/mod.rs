@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use bytes::Bytes;
-use meridian_cluster::{Address, Roster};
+use meridian_cluster::{Address, Lookup, Roster};
 use meridian_engine::FRAME_BYTES_MAX;
 use meridian_engine::relay::{Errand, LINK_TICK, Relays, Router, Signal, Way};
 use meridian_model::{Endpoint, GroupId, NodeId};
@@ -48,6 +48,7 @@ pub struct Peer {
     pub id: NodeId,
     pub name: String,
     pub address: Address,
+    pub lookup: Lookup,
     /// Simulated distance, added to each frame that we send it.
     pub delay: Duration,
     pub relays: Relays,
@@ -142,8 +143,13 @@ impl Transport {
         Ok(transport)
     }
 
-    pub fn set_peers(&self, peers: Vec<Peer>) {
+    pub fn set_peers(&self, mut peers: Vec<Peer>) {
         assert!(peers.len() >= self.peers().len(), "nodes are retired, never removed");
+        for (new, old) in peers.iter_mut().zip(self.peers().iter()) {
+            if new.address == old.address {
+                new.lookup = old.lookup.clone();
+            }
+        }
         let relays = peers.iter().map(|peer| peer.relays).collect();
         self.peers.store(Arc::new(peers));
         self.router.lock().lay_out(self.credentials.me, relays);

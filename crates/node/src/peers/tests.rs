@@ -118,6 +118,7 @@ fn peers_at(ports: [u16; 3], delay: Duration) -> Vec<Peer> {
         id,
         name: format!("n{id}"),
         address: address(port),
+        lookup: Default::default(),
         delay,
         relays: [None; 2],
     };

@@ -10,8 +10,7 @@ fn runtime() -> Runtime {
 }
 
 #[test]
-#[should_panic(expected = "a slow lookup was given up")]
-fn known_bug_a_peer_is_reached_although_the_lookup_of_its_name_is_slow() {
+fn a_peer_is_reached_although_the_lookup_of_its_name_is_slow() {
     let listener = std::net::TcpListener::bind((LOOPBACK, 0)).unwrap();
     let mut peer = peers_at([listener.local_addr().unwrap().port(); 3], Duration::ZERO).remove(0);
     peer.address.host = "localhost".into();
@@ -23,5 +22,10 @@ fn known_bug_a_peer_is_reached_although_the_lookup_of_its_name_is_slow() {
         drop(release);
         assert!(early.is_err(), "a slow lookup was given up");
         connecting.await.unwrap();
+
+        // The next lookup never ends, and nobody waits for it.
+        let (_release, held) = mpsc::channel::<()>();
+        tokio::task::spawn_blocking(move || held.recv());
+        tokio::time::timeout(PATIENCE, handshake::connect(&peer)).await.unwrap().unwrap();
     });
 }
