@@ -10,6 +10,7 @@ mod ports;
 mod process;
 mod propose;
 mod publish;
+mod room;
 mod survey;
 mod traffic;
 mod waits;

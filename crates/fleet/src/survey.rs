@@ -279,11 +279,13 @@ impl Survey<'_> {
                 Goal::Healed | Goal::Whole => "lack a replica or a leader",
                 Goal::Settled => "are not yet where the cluster file wants them",
             };
+            let room = self.lack_of_room(self.topology).filter(|_| goal >= Goal::Whole);
+            let room = room.map_or(String::new(), |lack| format!(". {lack}: add nodes"));
             // What will not mend by itself comes first.
             let stopped = short.iter().find(|&&group| self.is_stopped_by_damage(group));
             let example = self.describe(*stopped.or(short.first())?);
             Some(format!(
-                "{} of {} groups {lack}, such as {example}",
+                "{} of {} groups {lack}, such as {example}{room}",
                 short.len(),
                 self.cluster.groups
             ))

@@ -139,6 +139,18 @@ impl Topology {
         all.checked_div(shards.into()).unwrap_or(u64::MAX)
     }
 
+    /// The part of those that falls to `group`, by its shards.
+    pub fn share_of(&self, group: GroupId, wallets_max: u64) -> u64 {
+        let Self { sharding, .. } = self;
+        wallets_max / u64::from(sharding.shards) * u64::from(sharding.shards_in(group))
+    }
+
+    /// Whether `node`, which has room for `room` wallets, can take a group of `wallets` beside all
+    /// the others that it should hold.
+    pub fn has_room(&self, (node, room): (NodeId, u64), group: GroupId, wallets: u32) -> bool {
+        u64::from(wallets) <= self.share_of(group, self.wallets_max(node, room))
+    }
+
     /// The lane that holds `node`'s replica of `group`, or would if it had one.
     #[inline]
     pub fn endpoint(&self, node: NodeId, group: GroupId) -> Endpoint {

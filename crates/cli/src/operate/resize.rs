@@ -137,6 +137,14 @@ impl Follow {
     }
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
+        let next = canvass.newest.with(&change)?.topology();
+        if let Some(lack) = Surveyor::new(&canvass.newest)?.survey().lack_of_room(&next) {
+            // More nodes are the way out of a move that waits for room, even if they come one by one.
+            ensure!(
+                change.retire.is_empty() && change.pin.is_empty(),
+                "{lack}. Add nodes first. Nothing was changed"
+            );
+        }
         let quorum = if self.without_majority { Quorum::ThoseThatAnswer } else { Quorum::Majority };
         let (cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();

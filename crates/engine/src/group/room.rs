@@ -1,5 +1,5 @@
 //! Whether this lane takes a stand-in. It fills one at a time, which limits the rate of healing, and
-//! lets it count each before it agrees to the next.
+//! lets it count each before it agrees to the next. And whether a leader fills a node that the file has come to want.
 
 use meridian_model::GroupId;
 
@@ -7,7 +7,24 @@ use super::{Group, Groups};
 use crate::lane::Lane;
 use crate::ports::{Book, BookSize, Disk};
 use crate::timing;
-use crate::wire::Fitness;
+use crate::wire::{Fitness, ReplicaId};
+
+impl<B: Book> Group<B> {
+    /// A member's node has no replica. A new one is started only if the group is within its share of
+    /// that node's memory, as an opening must be: a node that runs out ends again at every start.
+    /// A voter has been there before, and a stand-in's node has agreed.
+    pub(super) fn fill_vacancy(&mut self, lane: &mut Lane, member: ReplicaId) {
+        let (node, wallets) = (member.node(), self.ledger.book.wallets());
+        let fits = |&room: &u64| lane.config.topology.has_room((node, room), self.id(), wallets);
+        if self.replica.members.learners.contains(&member)
+            && !lane.wallets_of.get(&node).is_none_or(fits)
+        {
+            lane.counters.room_refused += 1;
+        } else {
+            self.replica.vacant(lane, member);
+        }
+    }
+}
 
 impl<D: Disk> Groups<D> {
     /// If so, no other group is given room until this one has had time to come.

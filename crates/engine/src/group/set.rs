@@ -248,7 +248,7 @@ impl<D: Disk> Groups<D> {
                     self.drop_replica(lane, id, "dropping a replica that is damaged");
                 }
             }
-            ReplicaMessage::Vacant(member) => replica.vacant(lane, member),
+            ReplicaMessage::Vacant(member) => group.fill_vacancy(lane, member),
             ReplicaMessage::HasRoom => replica.has_room(lane, from.node),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),

@@ -46,8 +46,7 @@ impl<B: Book> Leader<'_, B> {
             .fold(topology.wallets_max(me.node, limits.wallets), |least, peer| {
                 least.min(topology.wallets_max(peer.0, peer.1))
             });
-        let sharding = topology.sharding;
-        let share = wallets_max / u64::from(sharding.shards) * u64::from(sharding.shards_in(group));
+        let share = topology.share_of(group, wallets_max);
         let proposed: usize = self.tenure.openings.0.iter().map(|it| it.1.len()).sum();
         let total = u64::from(self.ledger.book.wallets()) + (proposed + new) as u64;
         // Slots have 32 bits.

@@ -266,6 +266,7 @@ impl Node {
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
+            wallets_max: self.wallets_max,
             disk_hung: disk.is_hung(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),

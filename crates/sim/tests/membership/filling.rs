@@ -144,8 +144,7 @@ fn repair_on_a_slow_disk(by: Span) -> Ending {
 
 /// Six nodes are nearly full, and three of them are drained. The moves go on when others are added.
 #[test]
-#[should_panic(expected = "a node holds more wallets than it has memory for")]
-fn known_bug_no_replica_moves_to_a_node_that_has_no_room_for_it() {
+fn no_replica_moves_to_a_node_that_has_no_room_for_it() {
     drain_without_room().unwrap();
 }
 
