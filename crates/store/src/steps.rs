@@ -99,6 +99,9 @@ impl Chores {
             Chore::Scrub => {
                 let all = || shelves.lock().values().map(Arc::downgrade).collect();
                 let is_done = self.scrub.lock().step(all, &services.closing)?;
+                if is_done {
+                    self.log.scrub(&services.closing)?;
+                }
                 services.counters.scrubs.add(is_done.into());
                 Ok(if is_done { self.scrub_period } else { Duration::ZERO })
             }

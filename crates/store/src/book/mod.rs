@@ -29,7 +29,7 @@ use crate::codec::{self, Opening};
 use crate::memory::{Guide, Memtable, Visitor, Wallets};
 use crate::runs::Bookmarks;
 pub(crate) use firsts::{Encoded, Firsts};
-pub(crate) use scrub::Scrub;
+pub(crate) use scrub::{SCRUB_BYTES_PER_SECOND, Scrub};
 pub(crate) use searches::Searches;
 use shelf::Edition;
 pub(crate) use shelf::{Services, Shelf};

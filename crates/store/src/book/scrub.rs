@@ -9,7 +9,7 @@ use std::time::Duration;
 use super::Shelf;
 use crate::background::Closing;
 
-const BYTES_PER_SECOND: f64 = 32e6;
+pub const SCRUB_BYTES_PER_SECOND: f64 = 32e6;
 
 /// The books that this pass has yet to read.
 #[derive(Default)]
@@ -34,7 +34,7 @@ impl Scrub {
 
 fn scrub_book(shelf: &Arc<Shelf>, closing: &Closing) -> io::Result<()> {
     let pace = |piece: &[u8]| {
-        closing.pause(Duration::from_secs_f64(piece.len() as f64 / BYTES_PER_SECOND))
+        closing.pause(Duration::from_secs_f64(piece.len() as f64 / SCRUB_BYTES_PER_SECOND))
     };
     // One at a time, so that the rest can be merged and deleted meanwhile.
     let runs = shelf.edition().archive.runs();

@@ -124,6 +124,8 @@ pub struct Retained {
 pub struct Index {
     pub groups: FxHashMap<GroupId, Retained>,
     pub files: BTreeMap<FileNumber, Arc<LogFile>>,
+    /// Where the frames of each end.
+    pub ends: BTreeMap<FileNumber, u32>,
     /// The first file that is still needed.
     pub oldest: FileNumber,
     /// The newest frame's file and offset.
@@ -141,10 +143,14 @@ impl Index {
             bytes: bytes.len() as u32,
         };
         self.newest = (file, offset);
+        self.ends.insert(file, offset + frame.len() as u32);
         for record in records(frame) {
             match record? {
                 Record::Follows(_) => {}
-                Record::Oldest(oldest) => self.oldest = oldest,
+                Record::Oldest(oldest) => {
+                    self.oldest = oldest;
+                    self.ends.retain(|&number, _| number >= oldest);
+                }
                 Record::Appended(Spelled { group, index, bytes }) => {
                     let entries = &mut self.groups.entry(group).or_default().entries;
                     let held = &entries.indexes;

@@ -14,6 +14,7 @@ mod power_cuts;
 mod read;
 mod record;
 mod recover;
+mod scrub;
 mod upkeep;
 mod writer;
 

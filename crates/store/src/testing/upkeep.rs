@@ -10,8 +10,7 @@ use crate::{Chore, Options};
 
 /// The rot is in a record that a later one has replaced, so no read would ever meet it.
 #[test]
-#[should_panic(expected = "rot in the log was left for the next start to find")]
-fn known_bug_rot_in_the_log_is_found_and_put_away_while_the_node_runs() {
+fn rot_in_the_log_is_found_and_put_away_while_the_node_runs() {
     for is_in_newest_file in [false, true] {
         let (folder, host) = (founded(), Watched::new());
         let (store, book) = host.start(folder.path(), Options::default()).unwrap();
