@@ -7,6 +7,8 @@
 **The fix.** A replica with no leader also takes a lower id, if the newest report shows that its node was given that id after a write-off, and all its own log is within what the write-off kept. It keeps its files, and recovers as an old disk does.
 If that report was out of date, nothing is lost: an id from after the write-off has never counted on a log from before it. The fix costs nothing. The models do not have this rule.
 
-**What is left.** A replica that holds more than the write-off kept still keeps its files and its id, since they may be the only record of what was given up. Its node needs a new data folder.
+A replica that holds more than the write-off kept goes into quarantine instead, where its files stay, and its node is filled anew.
 
-**The test** is `a_half_filled_learner_is_added_again_after_a_write_off` in `crates/sim/tests/membership/filling.rs`.
+**What is left**, by reading. A half-filled learner that is also damaged does neither. Its node needs a new data folder.
+
+**The tests** are `a_half_filled_learner_is_added_again_after_a_write_off` and `so_is_one_that_had_more_than_the_survivor` in `crates/sim/tests/membership/filling.rs`.

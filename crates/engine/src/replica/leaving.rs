@@ -27,6 +27,9 @@ impl Replica {
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
         // A damaged replica's files are kept in quarantine whatever becomes of it.
+        if self.has_withdrawn && self.holds_what_was_given_up(lane) {
+            return true;
+        }
         !self.leads()
             && members.has_removed(self.id)
             && (self.has_withdrawn
@@ -40,21 +43,27 @@ impl Replica {
         self.answers
             .reports(lane.now)
             .any(|report| report.members.has_written_off(self.id) && !self.is_outlived_by(report))
+            || self.holds_what_was_given_up(lane)
     }
 
-    /// The replica that our node was given after a write-off which gave up the entry that added us.
-    /// Its id may be below ours, and nothing will ever say that we were removed.
+    /// Another replica that our node was given after a write-off, while all our log is from before it.
+    /// Tells too whether we hold what was given up.
     ///
-    /// All that we hold is from before that write-off, so under an id from after it we have never counted.
-    fn id_since_write_off(&self, lane: &Lane) -> Option<ReplicaId> {
+    /// The survivor may have lacked the entry that added us. Then the new id may be below ours, and nothing
+    /// will ever say that we were removed. If instead the report is old, our id is from after the
+    /// write-off too, and with such a log it has never counted.
+    fn successor_since_write_off(&self, lane: &Lane) -> Option<(ReplicaId, bool)> {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
         let members = reported.max_by_key(|it| (it.changed_in, it.changed_at))?;
-        let new = members.all().find(|it| it.node() == self.id.node() && *it < self.id)?;
+        let new = members.all().find(|it| it.node() == self.id.node() && *it != self.id)?;
         let (mut takeovers, ours) = (members.written_off.iter().map(|it| it.1), self.log_end());
-        let is_ours = self.is_orphaned(lane)
-            && takeovers.clone().all(|it| !it.gave_up(ours))
-            && takeovers.any(|it| ours <= it.kept && it.kept.index < new.added_at());
-        is_ours.then_some(new)
+        let has_given_up = takeovers.clone().any(|it| it.gave_up(ours));
+        let is_since = takeovers.any(|it| ours.term < it.term && it.kept.index < new.added_at());
+        (is_since && self.is_orphaned(lane)).then_some((new, has_given_up))
+    }
+
+    fn holds_what_was_given_up(&self, lane: &Lane) -> bool {
+        self.successor_since_write_off(lane).is_some_and(|(_, has_given_up)| has_given_up)
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
@@ -63,7 +72,8 @@ impl Replica {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
         let reports = self.answers.reports(lane.now).filter(|it| self.is_outlived_by(it));
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
-        let new = new.or_else(|| self.id_since_write_off(lane));
+        let lower = self.successor_since_write_off(lane).filter(|it| it.0 < self.id && !it.1);
+        let new = new.or(lower.map(|it| it.0));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
             lane.counters.replicas_reused += 1;
             lane.note(self.group, self.term(), "going on as a new learner, with the same files");

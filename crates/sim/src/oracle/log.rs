@@ -1,8 +1,8 @@
 //! One group's log as no replica sees it: every entry that any of them has written, who led each
 //! term, and what is committed.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry as Slot;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 
 use meridian_engine::Entry;
@@ -38,6 +38,8 @@ pub struct GroupLog {
     pub written_off: Vec<NodeId>,
     /// A replica that such a node is given after this index is a new one.
     written_off_at: u64,
+    /// Each commit that a write-off gave up, with each node that it named.
+    given_up: BTreeSet<(NodeId, LogEnd)>,
     /// Entries up to this index were proposed before their leader had applied the last change, so
     /// the voters before it, who were so many, may have committed them.
     pub under_earlier_voters: (u64, usize),
@@ -56,6 +58,7 @@ impl Default for GroupLog {
             last_whole_at: 0,
             written_off: Vec::new(),
             written_off_at: 0,
+            given_up: BTreeSet::new(),
             under_earlier_voters: (0, 0),
         }
     }
@@ -169,9 +172,16 @@ impl GroupLog {
 
     /// After a write-off, the commits above `index` are given up.
     pub fn go_on_from(&mut self, index: u64, leader: &ReplicaView) {
-        self.committed.truncate(index as usize + 1);
+        for (index, term) in (index + 1..).zip(self.committed.drain(index as usize + 1..)) {
+            self.given_up.extend(self.written_off.iter().map(|&it| (it, LogEnd { term, index })));
+        }
         self.members = leader.members.clone();
         self.written_off_at = index;
+    }
+
+    /// A node that was written off may be started again, and replays what it had.
+    pub fn was_given_up_with(&self, node: NodeId, entry: LogEnd) -> bool {
+        self.given_up.contains(&(node, entry))
     }
 
     /// It excuses nothing while most voters are left. A voter still counts if only the lost know of

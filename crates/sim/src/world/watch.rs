@@ -234,7 +234,8 @@ impl Watch<'_> {
             }
             log.under_earlier_voters = (replica.log_end.index.max(until), earlier);
         }
-        if !log.apply(replica)? {
+        let replays = !replica.leads && log.was_given_up_with(self.node, replica.applied);
+        if replays || !log.apply(replica)? {
             return Ok(());
         }
         let (group, configured) = (replica.group, self.world.shape.replicas as usize);

@@ -28,7 +28,26 @@ fn a_half_filled_learner_is_added_again_after_a_write_off() {
     }
 }
 
-fn half_filled_learner(is_restarted: bool) -> Ending {
+/// It was down for the write-off, and the survivor has never heard of it.
+#[test]
+fn so_is_one_that_had_more_than_the_survivor() -> Ending {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
+    let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
+    assert!(story.wait_until(secs(1), |it| last_index(it, learner) == last_index(it, leader))?);
+    [leader, second, learner].into_iter().for_each(|node| story.stop(node));
+    story.start(survivor);
+    story.wait(secs(9))?;
+    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    story.then(Fault::Start { node: leader, loss: Loss::Everything });
+    story.start(learner);
+    let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
+    assert!(story.wait_until(secs(30), votes)?, "the learner ignores its leader");
+    assert_eq!(story.world.coverage()["replicas_damaged"], 1, "its files must be kept");
+    story.end(&[second])
+}
+
+/// Ends as the learner installs it. The third voter is down, and lacks the entry that added the learner.
+fn learner_with_a_checkpoint() -> Result<(Story, [NodeId; 4]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, second, survivor] = story.nodes();
     // The refill makes the leader save the checkpoint that the learner will copy.
@@ -48,6 +67,11 @@ fn half_filled_learner(is_restarted: bool) -> Ending {
     while story.replica(learner).is_none_or(|it| it.wallets == 0) {
         assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
     }
+    Ok((story, [leader, second, survivor, learner]))
+}
+
+fn half_filled_learner(is_restarted: bool) -> Ending {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
     story.stop(leader);
     story.stop(second);
     story.start(survivor);
