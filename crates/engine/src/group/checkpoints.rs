@@ -146,7 +146,7 @@ impl<B: Book> Group<B> {
             lane.counters.fetches += 1;
             lane.note(self.id(), self.replica.term(), "copying a checkpoint from a peer");
             lane.effects.push(Effect::Fetch { group: self.id(), from });
-            if from == leader && self.copying.has_stalled(lane.now) {
+            if from == leader && self.copying.has_failed && self.copying.has_stalled(lane.now) {
                 self.replica.seek_copy(lane, leader);
             }
         }
@@ -176,6 +176,7 @@ impl<B: Book> Group<B> {
         let is_from_leader = leader.is_some() && self.copying.asked == leader;
         let may_be_lost = self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane, it));
         self.copying.end_round(lane.now, progress, book.is_some() && !is_from_leader);
+        self.copying.has_failed = book.is_none();
         let Some(mut book) = book else { return };
         let Some((base, state)) = read_checkpoint(&book) else { return };
         if self.damage.is_some() || !self.replica.lacks(base.applied) {

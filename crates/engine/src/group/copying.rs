@@ -26,6 +26,8 @@ pub struct Copying {
     progress: Option<CopyProgress>,
     /// Since when no round has brought anything.
     stalled_since: Option<Monotonic>,
+    /// The last round brought no checkpoint, good or bad.
+    pub has_failed: bool,
     /// A follower that has offered its checkpoint since the last round began.
     pub other_source: Option<NodeId>,
     /// The whole checkpoints of no use that this source has sent while it did not lead.
