@@ -155,12 +155,18 @@ impl Survey<'_> {
 
     /// A leader that was cut off may not know that it has been replaced, so the last term counts.
     /// But a candidate whose disk hangs has not saved its term, and so has told nobody of it.
+    /// And a removed replica that was told of a write-off skips to a term that nobody need ever lead.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
-        let is_heard = |(node, it): &(NodeId, &GroupStatus)| {
-            it.role() == Role::Leader || !self.has_hung_disk((*node).into())
+        let leaders = self.replicas(group).filter(|(_, it)| it.role() == Role::Leader);
+        let (node, leader) = leaders.max_by_key(|(_, it)| it.term)?;
+        let deposes = |(node, it): (NodeId, &GroupStatus)| {
+            let is_member =
+                leader.voters.iter().chain(&leader.learners).any(|&it| it == u32::from(node));
+            it.term > leader.term
+                && !self.has_hung_disk(node.into())
+                && (is_member || it.leader.is_some())
         };
-        let newest = self.replicas(group).filter(is_heard).map(|(_, it)| it.term).max()?;
-        self.replicas(group).find(|(_, it)| it.role() == Role::Leader && it.term == newest)
+        (!self.replicas(group).any(deposes)).then_some((node, leader))
     }
 
     fn has_hung_disk(&self, node: u32) -> bool {
