@@ -110,3 +110,20 @@ fn a_healthy_hour_on_a_noisy_host_has_no_election() -> Result<(), Violation> {
     assert_eq!(elections_on_a_noisy_host(Shape { regions: 3, ..cluster(3) }, 300)?, 0);
     Ok(())
 }
+
+/// Frames of one node are on their way when each stop begins, so only its links seem to stall.
+#[test]
+fn no_node_is_blamed_when_their_host_stops_them_all_again_and_again() -> Result<(), Violation> {
+    let mut world = World::new(Shape { groups: 1, ..cluster(3) }, 1, Options::default());
+    world.run_for(SECOND * 8)?;
+    let leader = Endpoint { node: world.leader_of(0).unwrap(), lane: 0 };
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    for wallet in 1..=200 {
+        world.ask(leader, Request::Open { terms, wallets: vec![wallet] });
+        world.run_for(Span::from_micros(20 * wallet as i64))?;
+        (0..3).for_each(|node| world.inject(Fault::Pause { node, length: ms(190) }));
+        world.run_for(ms(2_000))?;
+    }
+    assert_eq!(world.coverage()["fell_sick"], 0);
+    Ok(())
+}

@@ -239,6 +239,16 @@ impl Health {
         }
     }
 
+    /// `passed` is the time since the last turn. A lane that has stood still says so even if no round trip
+    /// shows it. Otherwise a host that stops them all would get the blame put on the one that had just spoken.
+    #[inline]
+    pub fn begin_turn(&mut self, passed: Span) {
+        if passed > STALL {
+            self.answers[2] = self.answers[2].max(passed);
+            self.vitals.answers = self.vitals.answers.max(passed.into());
+        }
+    }
+
     pub fn is_window_over(&self, now: Monotonic) -> bool {
         now >= self.window_ends
     }
@@ -352,7 +362,7 @@ impl Lane {
         // later, when its peers have forgotten their stalls and it has not.
         let is_shared = median(&|it| it.told.answers.into()) >= PEERS_LATE;
         health.shared = health.shared << 1 | u32::from(is_shared);
-        let excused = excused | health.shared;
+        let excused = excused | health.shared | health.shared << 1;
         // Peers end their windows at other moments, and what slows us all slows the news of it. So
         // what we tell them rises early and falls late, and what we compare with theirs rises late.
         let told =

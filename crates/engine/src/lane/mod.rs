@@ -180,6 +180,7 @@ impl Lane {
         self.now += passed;
         self.reckoning.watch(reading);
         self.links.begin_turn(passed);
+        self.health.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
         if self.keeps_floor() {
