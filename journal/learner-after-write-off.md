@@ -9,6 +9,6 @@ If that report was out of date, nothing is lost: an id from after the write-off 
 
 A replica that holds more than the write-off kept goes into quarantine instead, where its files stay, and its node is filled anew.
 
-**What is left**, by reading. A half-filled learner that is also damaged does neither. Its node needs a new data folder.
+One that is [damaged too](damaged-learner-after-write-off.md) is filled anew as well.
 
 **The tests** are `a_half_filled_learner_is_added_again_after_a_write_off` and `so_is_one_that_had_more_than_the_survivor` in `crates/sim/tests/membership/filling.rs`.

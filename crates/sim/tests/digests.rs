@@ -3,7 +3,9 @@
 
 use meridian_engine::{GroupStatus, Limits, Role, Rule};
 use meridian_model::*;
-use meridian_sim::{Corruption, Fault, Loss, Options, Shape, Violation, World, play_the_operator};
+use meridian_sim::{
+    Corruption, Cut, Fault, Hardware, Loss, Options, Shape, Violation, World, play_the_operator,
+};
 use meridian_time::Span;
 
 const OPENING: i64 = 100;
@@ -20,8 +22,13 @@ struct Scene {
 impl Scene {
     /// One group, in which wallet 1 has paid wallet 2 the rent.
     fn new(seed: u64, limits: Limits) -> Result<Self, Violation> {
+        Self::on(Shape::default().hardware, seed, limits)
+    }
+
+    fn on(hardware: Option<Hardware>, seed: u64, limits: Limits) -> Result<Self, Violation> {
         // Only the disk in memory can be changed behind its checksums.
-        let shape = Shape { nodes: 3, groups: 1, limits, real_store: false, ..Shape::default() };
+        let shape =
+            Shape { nodes: 3, groups: 1, limits, hardware, real_store: false, ..Shape::default() };
         let mut world = World::new(shape, seed, Options::default());
         world.run_for(Span::from_secs(3))?;
         let nodes = world.topology().placement[0].wanted[..].try_into().unwrap();
@@ -255,4 +262,37 @@ fn an_entry_that_cannot_be_applied_costs_only_its_replica() -> Result<(), Violat
     scene.corrupt(wrong, Corruption::Log { from: b"\x27\x03\x29", to: b"\x27\x13\x29" });
     scene.restart(wrong, Loss::Unsynced);
     scene.assert_repaired(wrong)
+}
+
+/// The leader is right, but its link to the empty replica is cut. The other follower is asked for a copy
+/// before the tie has lasted long enough to be a dispute, or long after.
+#[test]
+fn a_follower_gives_no_copy_that_a_majority_has_not_borne_out() -> Result<(), Violation> {
+    for (phase, away) in (0..5).flat_map(|phase| [(phase, 10), (phase, 15_000)]) {
+        let mut scene = Scene::on(Some(Hardware::default()), 1, Limits::default())?;
+        let [leader, wrong, empty] = scene.nodes;
+        scene.world.run_for(Span::from_millis(3_000 + 400 * phase))?;
+        scene.rejoin_with_another_log(wrong)?;
+        let length = Span::from_millis(away);
+        scene.world.inject(Fault::Crash { node: empty, loss: Loss::Everything, length });
+        for (from, to) in [(leader, empty), (empty, leader)] {
+            let cut = Cut { from: vec![from], to: vec![to], delays: false };
+            scene.world.inject(Fault::Cut { cut, length: Span::from_secs(1_000) });
+        }
+        scene.keep_paying(12)?;
+        scene.wait(30)?;
+        assert_eq!(scene.count(leader, "flawed_ledgers"), 0, "a wrong copy outvoted the leader");
+        assert_eq!(scene.count(empty, "installs"), 0);
+        assert!(scene.status(leader).is_disputed && scene.status(wrong).is_disputed);
+
+        scene.world.inject(Fault::Mend);
+        scene.world.inject(Fault::Crash { node: wrong, loss: Loss::Unsynced, length: Span::MAX });
+        scene.restart(leader, Loss::Unsynced);
+        for _ in 0..5 {
+            scene.wait(6)?;
+            play_the_operator(&mut scene.world, &|node, _| node != leader);
+        }
+        assert_eq!(scene.pay(RENT.id, 10, "rent")?, Some(Verdict::Confirmed));
+    }
+    Ok(())
 }

@@ -62,7 +62,7 @@ impl<B: Book> Group<B> {
         let mut group = Self {
             replica,
             ledger,
-            comparison: Comparison::default(),
+            comparison: Comparison::new(entries.last().map_or(index, |it| it.index)),
             has_reported_breach: false,
             records_seen: 0,
             tenure: None,
@@ -152,9 +152,12 @@ impl<B: Book> Group<B> {
         }
     }
 
-    /// Like a leader, a follower keeps back a book that is in dispute: a copy would pass for a second opinion.
+    /// A copy would pass for a second opinion, so a follower offers only a book that has had one.
     pub(super) fn offer_copy(&mut self, lane: &mut Lane, to: NodeId) {
-        let is_sound = self.damage.is_none() && self.is_trusted() && self.replica.has_rejoined();
+        let is_sound = self.damage.is_none()
+            && self.is_trusted()
+            && self.comparison.is_borne_out
+            && self.replica.has_rejoined();
         if is_sound && self.replica.log().has_checkpoint {
             lane.send_to_replica(to, self.id(), ReplicaMessage::HasCopy, Default::default());
         } else if is_sound {

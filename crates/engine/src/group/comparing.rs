@@ -31,6 +31,10 @@ pub struct Comparison {
     tied_since: Option<Monotonic>,
     /// The tie has lasted. Either side may be wrong, so neither serves, and neither is replaced.
     pub is_disputed: bool,
+    /// Where the log ended at this start. An earlier digest does not cover all that was replayed.
+    loaded: u64,
+    /// The last finding was that a majority has our digest, there or later.
+    pub is_borne_out: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +45,10 @@ enum Finding {
 }
 
 impl Comparison {
+    pub fn new(loaded: u64) -> Self {
+        Self { loaded, ..Self::default() }
+    }
+
     fn add(&mut self, digest: Digest) {
         self.own.pop_back_if(|last| last.index == digest.index);
         if self.own.len() == DIGESTS_KEPT {
@@ -51,7 +59,7 @@ impl Comparison {
 
     /// By the newest of our digests about which the voters have said anything that counts.
     /// What they said in an earlier term does not: a write-off may have replaced those entries.
-    fn judge(&self, me: ReplicaId, term: u64, voters: &[ReplicaId]) -> Option<Finding> {
+    fn judge(&self, me: ReplicaId, term: u64, voters: &[ReplicaId]) -> Option<(u64, Finding)> {
         let peer = |voter| self.peers.iter().find(|it| it.from == voter && it.term >= term);
         self.own.iter().rev().find_map(|own| {
             let said_by = |voter: &ReplicaId| match peer(*voter) {
@@ -59,12 +67,14 @@ impl Comparison {
                 peer => Some(peer?.list.iter().find(|it| it.index == own.index)?.value),
             };
             let said = || voters.iter().filter_map(said_by);
-            match said().find(|&value| 2 * said().filter(|&it| it == value).count() > voters.len())
+            let finding = match said()
+                .find(|&value| 2 * said().filter(|&it| it == value).count() > voters.len())
             {
                 Some(value) if value == own.value => Some(Finding::Agreed),
                 Some(_) => Some(Finding::Outvoted),
                 None => said().any(|value| value != own.value).then_some(Finding::Tied),
-            }
+            };
+            Some((own.index, finding?))
         })
     }
 }
@@ -117,7 +127,11 @@ impl<B: Book> Group<B> {
 
     fn act_on_comparison(&mut self, lane: &mut Lane) {
         let (group, term, comparison) = (self.id(), self.replica.term(), &mut self.comparison);
-        match comparison.judge(self.replica.id, term, &self.replica.members.voters) {
+        let finding = comparison.judge(self.replica.id, term, &self.replica.members.voters);
+        if let Some((index, finding)) = finding {
+            comparison.is_borne_out = finding == Finding::Agreed && index >= comparison.loaded;
+        }
+        match finding.map(|it| it.1) {
             None => {}
             Some(Finding::Agreed) => {
                 lane.counters.digests_agreed += 1;
@@ -165,7 +179,7 @@ mod tests {
             |(id, it): (u64, &&str)| Digests { from: ReplicaId(id), term: 1, list: list(it) };
         let peers = (1..).zip(&digests[1..]).map(peer).collect();
         let comparison = Comparison { own: list(digests[0]).into(), peers, ..Default::default() };
-        comparison.judge(ReplicaId(0), term, &Vec::from_iter(voters.map(ReplicaId)))
+        comparison.judge(ReplicaId(0), term, &Vec::from_iter(voters.map(ReplicaId))).map(|it| it.1)
     }
 
     #[test]

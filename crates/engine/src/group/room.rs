@@ -16,9 +16,11 @@ impl<B: Book> Group<B> {
     pub(super) fn fill_vacancy(&mut self, lane: &mut Lane, member: ReplicaId) {
         let (node, wallets) = (member.node(), self.ledger.book.wallets());
         let fits = |&room: &u64| lane.config.topology.has_room((node, room), self.id(), wallets);
-        if self.replica.members.learners.contains(&member)
-            && !lane.wallets_of.get(&node).is_none_or(fits)
-        {
+        let lacks_room = self.replica.members.learners.contains(&member)
+            && !self.replica.is_stand_in(lane, member)
+            && !lane.wallets_of.get(&node).is_none_or(fits);
+        self.replica.note_room_for(member, lacks_room);
+        if lacks_room {
             lane.counters.room_refused += 1;
         } else {
             self.replica.vacant(lane, member);

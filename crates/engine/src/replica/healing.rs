@@ -26,6 +26,8 @@ pub struct Healing {
     ask_at: Monotonic,
     asked: usize,
     offer: Option<(NodeId, Monotonic)>,
+    /// The learners that are not started, for want of memory on their nodes.
+    without_room: Vec<ReplicaId>,
 }
 
 impl Replica {
@@ -39,7 +41,7 @@ impl Replica {
         self.members.stand_ins.iter().copied().filter(|it| !wanted.contains(&it.replica.node()))
     }
 
-    pub(super) fn is_stand_in(&self, lane: &Lane, replica: ReplicaId) -> bool {
+    pub fn is_stand_in(&self, lane: &Lane, replica: ReplicaId) -> bool {
         self.stand_ins(lane).any(|it| it.replica == replica)
     }
 
@@ -78,8 +80,15 @@ impl Replica {
 
     /// Whether the node has returned, or its replacement has started, and will soon be a voter.
     fn expects_a_wanted_voter(&self, lane: &Lane) -> bool {
-        let mut learners = self.members.learners.iter();
-        learners.any(|&it| self.line(lane).contains(&it.node()) && !self.is_absent(lane, it))
+        let learners = self.members.learners.iter();
+        let mut started = learners.filter(|it| !self.healing.without_room.contains(it));
+        started.any(|&it| self.line(lane).contains(&it.node()) && !self.is_absent(lane, it))
+    }
+
+    pub fn note_room_for(&mut self, learner: ReplicaId, lacks_room: bool) {
+        let without_room = &mut self.healing.without_room;
+        without_room.retain(|it| *it != learner && self.members.learners.contains(it));
+        without_room.extend(lacks_room.then_some(learner));
     }
 
     /// Whether this learner is a stand-in that is still worth filling.

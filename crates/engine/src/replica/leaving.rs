@@ -27,7 +27,7 @@ impl Replica {
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
         // A damaged replica's files are kept in quarantine whatever becomes of it.
-        if self.has_withdrawn && self.holds_what_was_given_up(lane) {
+        if self.has_withdrawn && self.successor_since_write_off(lane).is_some() {
             return true;
         }
         !self.leads()
@@ -72,8 +72,12 @@ impl Replica {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
         let reports = self.answers.reports(lane.now).filter(|it| self.is_outlived_by(it));
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
-        let lower = self.successor_since_write_off(lane).filter(|it| it.0 < self.id && !it.1);
-        let new = new.or(lower.map(|it| it.0));
+        let lower = self.successor_since_write_off(lane).map(|it| it.0).filter(|&it| it < self.id);
+        // The survivor may never have heard of us, and then no list of the written off names us.
+        let has_given_up = |report: &Report| {
+            report.members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
+        };
+        let new = new.or(lower).filter(|_| !self.answers.reports(lane.now).any(has_given_up));
         if let Some(new) = new.filter(|_| !self.leads() && !self.has_withdrawn) {
             lane.counters.replicas_reused += 1;
             lane.note(self.group, self.term(), "going on as a new learner, with the same files");

@@ -38,8 +38,8 @@ pub struct GroupLog {
     pub written_off: Vec<NodeId>,
     /// A replica that such a node is given after this index is a new one.
     written_off_at: u64,
-    /// Each commit that a write-off gave up, with each node that it named.
-    given_up: BTreeSet<(NodeId, LogEnd)>,
+    /// Each commit that a write-off gave up, with each replica that a node which it named had been given.
+    given_up: BTreeSet<(ReplicaId, LogEnd)>,
     /// Entries up to this index were proposed before their leader had applied the last change, so
     /// the voters before it, who were so many, may have committed them.
     pub under_earlier_voters: (u64, usize),
@@ -172,16 +172,19 @@ impl GroupLog {
 
     /// After a write-off, the commits above `index` are given up.
     pub fn go_on_from(&mut self, index: u64, leader: &ReplicaView) {
+        let replicas = self.members.all().chain(self.removed.keys().copied());
+        let lost = Vec::from_iter(replicas.filter(|it| self.written_off.contains(&it.node())));
         for (index, term) in (index + 1..).zip(self.committed.drain(index as usize + 1..)) {
-            self.given_up.extend(self.written_off.iter().map(|&it| (it, LogEnd { term, index })));
+            self.given_up.extend(lost.iter().map(|&it| (it, LogEnd { term, index })));
         }
         self.members = leader.members.clone();
         self.written_off_at = index;
     }
 
-    /// A node that was written off may be started again, and replays what it had.
-    pub fn was_given_up_with(&self, node: NodeId, entry: LogEnd) -> bool {
-        self.given_up.contains(&(node, entry))
+    /// A node that was written off may be started again, and replays what it had. But it must not
+    /// take that along to an id that it is given later.
+    pub fn was_given_up_with(&self, replica: ReplicaId, entry: LogEnd) -> bool {
+        self.given_up.contains(&(replica, entry))
     }
 
     /// It excuses nothing while most voters are left. A voter still counts if only the lost know of

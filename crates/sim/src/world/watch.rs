@@ -234,7 +234,7 @@ impl Watch<'_> {
             }
             log.under_earlier_voters = (replica.log_end.index.max(until), earlier);
         }
-        let replays = !replica.leads && log.was_given_up_with(self.node, replica.applied);
+        let replays = !replica.leads && log.was_given_up_with(replica.id, replica.applied);
         if replays || !log.apply(replica)? {
             return Ok(());
         }

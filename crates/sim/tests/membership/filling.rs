@@ -46,8 +46,55 @@ fn so_is_one_that_had_more_than_the_survivor() -> Ending {
     story.end(&[second])
 }
 
+/// Its new id is higher than the old, the same or lower, and the survivor's log has outgrown its own.
+#[test]
+fn what_was_given_up_is_not_taken_along_to_any_new_id() {
+    for entries in 0..8 {
+        let (mut story, [leader, second, survivor, learner]) =
+            learner_added_after(entries).unwrap();
+        let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
+        story.wait_until(secs(1), |it| last_index(it, learner) == last_index(it, leader)).unwrap();
+        // So that its disk has them.
+        story.wait(Span::from_millis(200)).unwrap();
+        [leader, second, learner].into_iter().for_each(|node| story.stop(node));
+        story.start(survivor);
+        story.wait(secs(9)).unwrap();
+        assert!(story.write_off(&[survivor], &[leader, second, learner]).unwrap());
+        story.then(Fault::Start { node: leader, loss: Loss::Everything });
+        story.wait(secs(10)).unwrap();
+        open(&mut story, survivor, 20..60).unwrap();
+        story.start(learner);
+        let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
+        assert!(story.wait_until(secs(30), votes).unwrap(), "the learner ignores its leader");
+        assert_eq!(story.world.coverage()["replicas_damaged"], 1, "its files must be kept");
+        story.end(&[second]).unwrap();
+    }
+}
+
+#[test]
+fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
+    story.stop(leader);
+    story.stop(second);
+    story.start(survivor);
+    story.wait(secs(9))?;
+    story.then(Fault::Rot { node: learner, group: 0, damage: Damage::Book, ticks: 0 });
+    story.wait(secs(1))?;
+    assert_eq!(story.replica(learner).unwrap().role, Role::Damaged);
+    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    story.then(Fault::Start { node: leader, loss: Loss::Everything });
+    let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
+    assert!(story.wait_until(secs(30), votes)?, "the damaged learner is never replaced");
+    story.end(&[second])
+}
+
 /// Ends as the learner installs it. The third voter is down, and lacks the entry that added the learner.
 fn learner_with_a_checkpoint() -> Result<(Story, [NodeId; 4]), Violation> {
+    learner_added_after(20)
+}
+
+/// The same, after at least so many other entries that the third voter lacks.
+fn learner_added_after(entries: u64) -> Result<(Story, [NodeId; 4]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, second, survivor] = story.nodes();
     // The refill makes the leader save the checkpoint that the learner will copy.
@@ -58,7 +105,7 @@ fn learner_with_a_checkpoint() -> Result<(Story, [NodeId; 4]), Violation> {
     let kept = story.replica(survivor).unwrap().last_index;
     story.stop(survivor);
     // Reads renew the lease, so the log grows by entries whose loss breaks no promise.
-    while story.replica(leader).unwrap().last_index < kept + 20 {
+    while story.replica(leader).unwrap().last_index < kept + entries {
         story.read(leader);
         story.wait(Span::from_millis(100))?;
     }
@@ -194,4 +241,71 @@ fn drain_without_room() -> Result<(), Violation> {
     assert!(story.pay(0, 2, secs(1))?);
     (0..3).for_each(|_| story.then(Fault::AddNode { region: 0 }));
     story.end(&[])
+}
+
+/// Each node holds one group and has room for 90 wallets. Group 0 has over 60, and the others have few.
+fn with_one_large_group(groups: u32) -> Result<Story, Violation> {
+    let limits = Limits { wallets: 90, heal_after: Some(secs(5)), ..Limits::default() };
+    let shape = Shape { nodes: 3 * groups as u16, groups, lanes: 1, limits, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let sharding = story.world.topology().sharding;
+    open(&mut story, 0, (4..).filter(|&it| sharding.group_of(it) == 0).take(61))?;
+    assert!(story.replica(story.nodes::<3>()[0]).unwrap().wallets > 60);
+    Ok(story)
+}
+
+/// Whether group 0 soon has three voters again, without that node.
+fn heals_without(story: &mut Story, lost: NodeId) -> Result<bool, Violation> {
+    story.stop(lost);
+    story.wait_until(secs(40), |it| {
+        let replicas = it.world.leader_of(0).map_or(vec![], |node| it.world.replicas_on(node));
+        replicas
+            .iter()
+            .any(|it| it.group == 0 && it.voters.len() == 3 && !it.voters.contains(&lost))
+    })
+}
+
+/// The spare goes by what it holds, and has room, although the group is over its share there.
+#[test]
+fn a_stand_in_is_filled_on_any_spare_that_has_agreed() -> Ending {
+    let mut story = with_one_large_group(3)?;
+    let ours: [NodeId; 3] = story.nodes();
+    for node in (0..9).filter(|it| !ours.contains(it)).skip(1) {
+        story.then(Fault::Retire { node });
+    }
+    story.wait(secs(30))?;
+    assert_eq!(story.nodes(), ours);
+    assert!(heals_without(&mut story, ours[2])?, "the stand-in is never started");
+    story.start(ours[2]);
+    story.end(&[])
+}
+
+#[test]
+fn a_move_that_waits_for_room_does_not_keep_a_group_from_healing() -> Ending {
+    let mut story = with_one_large_group(2)?;
+    let [leader, _, drained] = story.nodes();
+    story.then(Fault::Retire { node: drained });
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(leader).unwrap().learners.len(), 1, "the move must wait");
+    assert!(heals_without(&mut story, drained)?, "the group is left with two copies");
+    story.then(Fault::AddNode { region: 0 });
+    story.start(drained);
+    story.end(&[])
+}
+
+/// The node that is to take the replica has a full disk. A copy ends it, and with it all that it holds.
+#[test]
+#[should_panic(expected = "a replica was moved to a full disk")]
+fn known_bug_no_replica_moves_to_a_node_whose_disk_is_full() {
+    let shape = Shape { nodes: 4, groups: 1, real_store: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default()).unwrap();
+    let [_, _, drained] = story.nodes();
+    let spare = story.world.topology().placement[0].spares[0];
+    story.then(Fault::FullDisk { node: spare, length: secs(20) });
+    story.wait(secs(2)).unwrap();
+    assert!(story.world.is_running(spare), "an idle node needs no room");
+    story.then(Fault::Retire { node: drained });
+    let has_ended = story.wait_until(secs(10), |it| !it.world.is_running(spare)).unwrap();
+    assert!(!has_ended, "a replica was moved to a full disk");
+    story.end(&[]).unwrap();
 }
