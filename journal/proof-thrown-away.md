@@ -10,6 +10,9 @@ One that can rejoin without it, because a leader vouches for it or every voter a
 **What it costs.** Nothing.
 
 **A step of the sources still spoils a proof,** and is meant to. In one run the sources step back by 200 ms while the process is down. In the other they step back by 5.2 s, and the machine is put back by 5 s.
-The node reads the same in both, so it waits. Peers that saw the step could tell the two apart, but that was not built. `meridian release` ends the wait.
+The node reads the same in both, so it waits. `meridian release` ends the wait, and `known_bug_a_step_of_the_sources_spoils_a_good_proof` shows it.
+
+It would not be safe to go on when two voters have seen the same step. One may have been restored while the other's machine was frozen for as long, as can happen on one host. They then read what they would
+after a step forward, and durability must not rest on clocks. Only the time sources know whether they have stepped, and they do not say.
 
 **Tests.** `a_proof_is_kept_until_the_node_can_tell_the_time` and `a_step_beside_a_lost_disk_waits_for_a_release` are in `sim/tests/membership/snapshots.rs`. `cluster/marks.rs` pauses real masters.

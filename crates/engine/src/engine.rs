@@ -297,7 +297,13 @@ impl<D: Disk> Engine<D> {
                 self.lane.inbox.pop();
                 self.lane.counters.frames_malformed += 1;
                 return;
-            } else if !matches!(message, Message::Ledger { .. } | Message::Answer { .. }) {
+            }
+            let is_for_the_inbox =
+                matches!(message, Message::Ledger { .. } | Message::Answer { .. });
+            if message.decides_an_attempt() && self.lane.is_frame_from_the_future() {
+                self.lane.inbox.pop();
+                self.lane.counters.frames_from_the_future += 1;
+            } else if !is_for_the_inbox {
                 let (_, message) = self.lane.inbox.pop().expect("it was just pushed");
                 self.take_at_once(from, &header, fresh, message);
             } else if self.lane.inbox.len() >= PREFETCH_BATCH {
@@ -320,7 +326,6 @@ impl<D: Disk> Engine<D> {
                 lane.counters.frames_from_the_future += 1;
             }
             Message::Hello { challenge, is_urgent } => {
-                lane.date_frame(from);
                 lane.send(
                     from,
                     Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },

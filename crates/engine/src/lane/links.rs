@@ -21,6 +21,8 @@ use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
 const STREAM_FRAMES: u8 = 16;
+/// Of the numbers of frames. Another boot's must stay unlikely to be among ours.
+const SKIPPED_MAX: u64 = 1 << 40;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
@@ -93,6 +95,22 @@ impl Links {
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
         wire::put(self.frame_for(to, false), message);
+    }
+
+    /// Puts the message first in each frame that is yet to leave.
+    pub fn begin_frames_with(&mut self, message: &Message) {
+        let mut bytes = Vec::new();
+        wire::put(&mut bytes, message);
+        let put_first = |frame: &mut Vec<u8>| {
+            frame.splice(Header::BYTES..Header::BYTES, bytes.iter().copied());
+        };
+        self.closed.iter_mut().for_each(|(_, frame, _)| put_first(frame));
+        // A link is listed again for each frame that it has filled.
+        self.filling.sort_unstable();
+        self.filling.dedup();
+        for to in &self.filling {
+            put_first(&mut self.links.get_mut(to).expect("it has a frame").frame);
+        }
     }
 
     fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
@@ -177,6 +195,12 @@ impl Links {
     #[inline]
     pub fn next_sequence(&self) -> Sequence {
         self.sequence + 1
+    }
+
+    /// A restored machine may have sent frames in the time that it has lost, and its peers take none
+    /// twice under one number. No lane sends one in every microsecond.
+    pub fn skip_frames_of(&mut self, lost: Span) {
+        self.sequence += (lost.as_micros() as u64).min(SKIPPED_MAX);
     }
 
     /// Whether it numbers a frame of this boot.

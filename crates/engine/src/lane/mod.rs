@@ -178,7 +178,9 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
-        self.reckoning.watch(reading);
+        if let Some(lost) = self.reckoning.watch(reading) {
+            self.links.skip_frames_of(lost);
+        }
         self.links.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -217,6 +219,9 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        if time.earliest == Timestamp::ZERO {
+            self.date_frames();
+        }
         let (frames, bytes) =
             self.links.flush(self.now, time, self.fitness(), self.health.vitals, effects);
         self.counters.frames_sent += frames;
@@ -403,7 +408,6 @@ impl Lane {
         match self.endpoint(node, group) {
             Some(to) if to == self.config.me => {}
             Some(to) if self.links.knows_boot(to) => {
-                self.date_frame(to);
                 self.send(to, Message::Replica { group, message, incarnations })
             }
             Some(to) => self.links.greet(to, self.now),

@@ -2,11 +2,11 @@
 //!
 //! Until the masters have corrected it, such a machine lives in the past, and would vote with an old log.
 //! But every frame that reaches it was sent in its future, and says so. So its replicas take nothing from
-//! a frame that left after now. If it is the sender's clock that is wrong, they only miss that one peer.
+//! a frame that left after now, and its leaders no vote or inquiry. If it is the sender's clock that is wrong,
+//! they only miss that one peer.
 //!
 //! Both ends go by their last reading and their counter, so this holds while their clocks refuse too.
 
-use meridian_model::Endpoint;
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::Lane;
@@ -26,11 +26,13 @@ pub struct Reckoning {
 }
 
 impl Reckoning {
+    /// Returns how much time the counter has lost since the last reading, at most, if a restore could hide in that.
     #[inline]
-    pub fn watch(&mut self, reading: Reading) {
-        if let Ok(time) = reading.interval {
-            self.last = Some((reading.counter, time));
-        }
+    pub fn watch(&mut self, reading: Reading) -> Option<Span> {
+        let time = reading.interval.ok()?;
+        let (counter, then) = self.last.replace((reading.counter, time))?;
+        let lost = time.latest - then.earliest - (reading.counter - counter);
+        (lost > timing::LOST_TIME_MAX).then_some(lost)
     }
 
     #[inline]
@@ -56,13 +58,10 @@ impl Lane {
             && self.keeps(Safeguard::FutureFrames)
     }
 
-    /// Goes before whatever the peer must not take from its future, if the header will have no time.
-    #[inline]
-    pub fn date_frame(&mut self, to: Endpoint) {
-        if self.second_reading().is_none()
-            && let Some(now) = self.reckoning.at(self.counter())
-        {
-            self.links.send_at_leisure(to, &Message::Reckoning(now.earliest));
+    /// For the frames of a turn whose header will have no time.
+    pub(super) fn date_frames(&mut self) {
+        if let Some(now) = self.reckoning.at(self.counter()) {
+            self.links.begin_frames_with(&Message::Reckoning(now.earliest));
         }
     }
 }

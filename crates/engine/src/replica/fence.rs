@@ -100,6 +100,7 @@ impl Replica {
     pub fn peer_restarted(&mut self, node: NodeId) {
         self.recall(|message| ReplicaId(message.to).node() == node);
         self.roster.forget(node);
+        self.end_takeover_beside(node);
         let raft = &mut self.raft.raft;
         let next = raft.raft_log.last_index() + 1;
         for replica in self.members.all().filter(|replica| replica.node() == node) {

@@ -20,7 +20,7 @@ use super::Replica;
 use super::search::Search;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
-use crate::wire::{LogEnd, Members, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 
 /// Present from a start until the replica's log has reached the bar.
 #[derive(Default)]
@@ -103,6 +103,12 @@ impl Replica {
     pub(super) fn most_have_rejoined(&self) -> bool {
         let reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
         2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
+    }
+
+    /// Whether a voter has reported that it has answered a write-off, and has had no leader since.
+    pub(super) fn has_heard_of_a_claim(&self) -> bool {
+        let mut reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
+        reports.any(|it| it.has_rejoined && matches!(it.backing, Backing::Withheld))
     }
 
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.

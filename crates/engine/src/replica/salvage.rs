@@ -175,6 +175,21 @@ impl Replica {
             && all.take_while(|it| it.0 <= log.committed).last().is_some_and(differs)
     }
 
+    /// A voter that has answered our claim backs nobody, but it forgets that when it restarts. With one of
+    /// the lost it is then a majority of the voters, unless it has an entry of ours by which to hold that back.
+    pub(super) fn end_takeover_beside(&mut self, restarted: NodeId) {
+        if self.members.voters.contains(&self.id)
+            || self.electorate().all(|it| it.node() != restarted)
+        {
+            return;
+        }
+        self.words.refuse_pending();
+        if !self.salvage.written_off.is_empty() && self.applied.term < self.salvage.takeover.term {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            self.undo_write_off();
+        }
+    }
+
     /// Another leads, so it is for that one to remove them.
     pub(super) fn undo_write_off(&mut self) {
         if std::mem::take(&mut self.salvage).is_under_way() {

@@ -55,6 +55,9 @@ impl Replica {
             asks_spares || was_wanted || !self.spares(lane).contains(node)
         };
         let nodes = listed.filter(is_asked).chain(members.voters.iter().map(|it| it.node()));
+        // A learner may have taken over by that voter's answer, even on a node that is no longer listed.
+        let learners = members.learners.iter().filter(|_| self.has_heard_of_a_claim());
+        let nodes = nodes.chain(learners.map(|it| it.node()));
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.config.topology.epoch;
         let has_answered = |node: &NodeId| has_the_file && rejoin.search.searched.contains(node);

@@ -48,7 +48,7 @@ impl Words {
         self.refuse_pending();
     }
 
-    fn refuse_pending(&mut self) {
+    pub fn refuse_pending(&mut self) {
         if let Some(pending) = self.pending.take() {
             self.ruling = Some(Ruling { word: pending.word.id, has_acted: false });
         }

@@ -392,6 +392,13 @@ pub enum Vote {
 }
 
 impl Message {
+    /// An owner acts on these by what it remembers, and does not wait for its log.
+    #[inline]
+    pub fn decides_an_attempt(&self) -> bool {
+        use LedgerMessage::{Inquire, Vote};
+        matches!(self, Self::Ledger { message: Vote { .. } | Inquire { .. }, .. })
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]

@@ -108,6 +108,10 @@ impl GroupLog {
         }
     }
 
+    pub fn leader_of(&self, term: u64) -> Option<NodeId> {
+        self.leaders.get(&term).map(|it| it.0)
+    }
+
     /// The newest committed entry in the log that ends at `end`.
     pub fn last_commit_in(&self, mut end: LogEnd) -> u64 {
         while end.index > 0 && !self.is_committed(end) {

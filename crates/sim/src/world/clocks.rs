@@ -107,7 +107,7 @@ pub struct NodeClock {
 }
 
 impl World {
-    pub(super) fn counter(&self, node: NodeId) -> Monotonic {
+    pub fn counter(&self, node: NodeId) -> Monotonic {
         self.machines[self.machine_of(node)].oscillator.read(raw(self.now))
     }
 

@@ -48,6 +48,8 @@ pub struct Node {
     pub words: Vec<GroupId>,
     /// Which of its starts the process is from, so that one life's events do not reach another.
     pub life: u32,
+    /// The life that goes on from a snapshot of another. It cannot help leading that one's term again.
+    pub second_future: Option<u32>,
     /// Extra delay to its masters (or, if negative, from them), and until when.
     pub time_lag: (Span, Timestamp),
     /// The time that it has saved as proved past, and when it next saves that.

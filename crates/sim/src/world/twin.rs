@@ -5,7 +5,7 @@
 //! is as good as running both, since what each has sent stays on its way.
 
 use meridian_model::NodeId;
-use meridian_time::Timestamp;
+use meridian_time::{Span, Timestamp};
 
 use super::node::Process;
 use super::{Event, Loss, World};
@@ -39,6 +39,21 @@ impl World {
         let disk = std::mem::replace(&mut node.disk, copy);
         node.twin = Some(Twin { process, disk, life: node.life, events: vec![], since: self.now });
         self.start(id);
+    }
+
+    /// A snapshot of the running machine that leaves its process as it is, with its boot and its terms.
+    /// No process can be copied, so it is taken from `copy`, a world that has had the same story so far.
+    pub fn take_snapshot_from(&mut self, id: NodeId, mut copy: World) {
+        assert_eq!((self.now, self.turns), (copy.now, copy.turns), "the worlds are alike");
+        copy.start_twin(id, Loss::Unsynced);
+        copy.crash(id, Loss::Unsynced, Span::MAX);
+        // All that the process was waiting for comes due meanwhile.
+        let _ = copy.run_for(Span::from_secs(2));
+        let twin = copy.nodes[usize::from(id)].twin.take().expect("the node is up");
+        let node = &mut self.nodes[usize::from(id)];
+        node.starts += 1;
+        node.second_future = Some(node.starts);
+        node.twin = Some(Twin { life: node.starts, ..twin });
     }
 
     /// Does nothing while the one that should run is down.

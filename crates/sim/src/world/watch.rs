@@ -126,6 +126,9 @@ impl Watch<'_> {
         let mut elected = Vec::new();
         for replica in engine.replicas().filter(|it| it.leads) {
             let (log, life) = (&mut logs[replica.group as usize], (self.node, node.life));
+            if self.is_second_future() && log.leader_of(replica.term) == Some(self.node) {
+                continue;
+            }
             if log.lead(replica.term, life).map_err(in_group(replica.group))? {
                 elected.push(replica);
             }
@@ -159,6 +162,11 @@ impl Watch<'_> {
         Ok(())
     }
 
+    fn is_second_future(&self) -> bool {
+        let node = &self.world.nodes[usize::from(self.node)];
+        node.second_future == Some(node.life)
+    }
+
     fn note(&mut self, group: GroupId, step: Step) {
         self.moments.push(Moment { node: self.node, group, step });
     }
@@ -176,7 +184,11 @@ impl Watch<'_> {
                     for step in Step::proposing(entry).into_iter().filter(|_| !log.knows(entry)) {
                         self.note(group, step);
                     }
-                    log.write(entry, tail.append(entry.index, entry.term))?;
+                    let judgement = log.write(entry, tail.append(entry.index, entry.term));
+                    // No other replica may take such an entry, and the books show if this one applies it.
+                    if !self.is_second_future() || log.leader_of(entry.term) != Some(self.node) {
+                        judgement?;
+                    }
                 }
             }
             LogWrite::State(state) => {

@@ -10,6 +10,7 @@ mod marks;
 mod old_copies;
 mod operator;
 mod searches;
+mod second_futures;
 mod snapshots;
 mod story;
 mod terms;

@@ -162,3 +162,33 @@ fn a_node_that_cannot_judge_its_mark_still_rejoins_a_whole_group() -> Ending {
     assert_eq!(story.replica(restarted).unwrap().role, Role::Follower);
     story.end(&[])
 }
+
+/// The machine then reads what it would after a pause.
+#[test]
+#[should_panic(expected = "a counter that is set forward hides the restore")]
+fn known_bug_a_restore_is_hidden_by_a_host_that_sets_the_counter_forward() {
+    let set_forward = |story: &mut Story, node| {
+        let counter = story.world.counter(node);
+        story.then(Fault::Revert { node });
+        let by = counter - story.world.counter(node);
+        story.then(Fault::Jump { node, by });
+        story.wait(secs(3))
+    };
+    let has_waited = with_the_only_copy_at_stake(None, set_forward);
+    assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
+}
+
+/// Every process is up and every link works, and no machine was restored or has rebooted.
+#[test]
+#[should_panic(expected = "a step of the sources has stopped the group")]
+fn known_bug_a_step_of_the_sources_spoils_a_good_proof() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [emptied, restarted, running] = story.nodes();
+    story.stop(emptied);
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
+    story.then(Fault::StepSources { offset: Span::from_millis(-200), within: Span::ZERO });
+    story.then(Fault::Start { node: emptied, loss: Loss::Everything });
+    story.wait(secs(20)).unwrap();
+    let is_confirmed = story.pay(running, 2, secs(5)).unwrap();
+    assert!(is_confirmed, "a step of the sources has stopped the group");
+}

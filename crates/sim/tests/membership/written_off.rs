@@ -185,3 +185,54 @@ fn a_write_off_that_leaves_most_voters_does_not_pass_over_a_learner() -> Ending 
     story.replace(lost);
     story.end(&[lost])
 }
+
+/// The voter that is left has answered the learner's claim, and a restart makes it forget that.
+#[test]
+fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [first, second, voter] = story.nodes();
+    let gone = [first, second];
+    story.part(&[voter], &gone);
+    let learner = story.replace(voter);
+    assert!(story.wait_for(learner, Step::Fetches { from: first }, secs(10))?);
+    // Its promotion cannot be committed now.
+    kill(&mut story, &[second]);
+    story.mute(&[learner], &[first]);
+    story.wait(secs(1))?;
+    kill(&mut story, &[first]);
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[learner], &gone)?);
+
+    story.part(&[learner], &[first, second, voter]);
+    kill(&mut story, &[voter]);
+    [voter, first, second].into_iter().for_each(|node| story.start(node));
+    let is_free = |story: &Story, node| story.replica(node).unwrap().role == Role::Follower;
+    assert!(story.wait_until(secs(5), |it| is_free(it, first) && is_free(it, second))?);
+    story.then(Fault::Mend);
+    story.part(&[learner, voter], &gone);
+    story.wait(secs(5))?;
+    assert!(story.pay(first, 2, secs(2))?);
+    assert!(!story.pay(learner, 3, secs(2))?, "the money is paid twice");
+    story.end(&[])
+}
+
+/// The two see just what they would if the third were merely down, and the operator excuses it.
+#[test]
+#[should_panic(expected = "the written-off have formed a second group")]
+fn known_bug_a_release_lets_the_written_off_form_a_second_group() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    kill(&mut story, &gone);
+    story.wait(secs(7)).unwrap();
+    assert!(story.write_off(&[survivor], &gone).unwrap());
+    story.wait(secs(3)).unwrap();
+    story.part(&[survivor], &gone);
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10)).unwrap();
+    gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    // The world objects to the second leader too.
+    let _ = story.wait(secs(5));
+    assert_no_leader_among(&story, &gone);
+}

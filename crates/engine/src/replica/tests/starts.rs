@@ -192,3 +192,19 @@ fn a_stand_in_is_promoted_only_once_the_other_voters_have_saved_its_arrival() {
         assert_eq!(scene.replica.next_change(&mut scene.lane), promotion);
     }
 }
+
+/// We and C were written off. The learner has taken over, though the file has ceased to list its node.
+#[test]
+fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
+    for (backing, awaited) in [(wire::Backing::Withheld, &[3][..]), (wire::Backing::Given, &[])] {
+        let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
+        for _ in 0..3 {
+            scene.hear(Report { backing, ..scene.report(B, BASE.term, BASE) });
+            let (report, backing) = (scene.report(C, BASE.term, BASE), wire::Backing::Withheld);
+            scene.hear(Report { has_rejoined: false, backing, ..report });
+            scene.wait(timing::NEWER_FILE);
+        }
+        assert_eq!(scene.replica.unheard(&scene.lane), awaited);
+        assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
+    }
+}

@@ -1,0 +1,200 @@
+//! A machine is put back to a snapshot of a process that ran on, so the same boot, term and numbers
+//! have a second future. `Fault::Snapshot` cannot show that, since it plays the first with a new process.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
+use meridian_time::Span;
+
+use crate::story::{Ending, Story, secs};
+
+const UNDONE: Span = secs(3);
+
+fn with_a_snapshot(place: usize, then: impl Fn(&mut Story) -> Ending) -> Result<Story, Violation> {
+    let tell = || {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        then(&mut story).map(|()| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    story.world.take_snapshot_from(story.nodes::<3>()[place], copy.world);
+    Ok(story)
+}
+
+/// The leader confirms a transfer, and is then put back. A read was on its way all the while, and its
+/// lease now takes the transfer's place in the log, in the same term. `meanwhile` begins with the snapshot.
+fn with_two_futures(
+    meanwhile: impl Fn(&mut Story),
+    after_the_transfer: impl Fn(&mut Story),
+) -> Result<Story, Violation> {
+    let mut story = with_a_snapshot(0, |story| {
+        let [leader, _, third] = story.nodes();
+        story.delay(third, leader, UNDONE + Span::from_millis(60));
+        story.read(third);
+        story.wait(Span::from_millis(50))
+    })?;
+    let ([leader, ..], revert_at) = (story.nodes::<3>(), story.world.now() + UNDONE);
+    meanwhile(&mut story);
+    assert!(story.pay(leader, 2, secs(1))?);
+    after_the_transfer(&mut story);
+    story.wait(revert_at - story.world.now())?;
+    story.then(Fault::SlowTime { node: leader, lag: secs(5), length: secs(1) });
+    story.then(Fault::Revert { node: leader });
+    Ok(story)
+}
+
+fn deafen_the_third(story: &mut Story) {
+    let [leader, second, third] = story.nodes();
+    story.mute(&[leader, second], &[third]);
+}
+
+/// Its peers have another leader by then. By index and term its log is a part of that one's, so it takes
+/// the entries that follow, and finds that they do not fit.
+#[test]
+fn a_restored_leader_that_has_displaced_a_transfer_in_its_own_log_is_refilled() -> Ending {
+    let pause = |story: &mut Story| {
+        story.then(Fault::Pause { node: story.nodes::<3>()[0], length: UNDONE });
+    };
+    let mut story = with_two_futures(|_| {}, pause)?;
+    let [restored, ..] = story.nodes::<3>();
+    for _ in 0..250 {
+        story.wait(Span::from_millis(20))?;
+        story.read(restored);
+    }
+    assert_eq!(story.world.coverage()["replicas_damaged"], 1);
+    story.end(&[])
+}
+
+/// The participant has missed the outcome, and asks a leader that has now never heard of the attempt.
+fn inquired_after(undone: Span) -> Ending {
+    let tell = || {
+        let mut story =
+            Story::begin_in(Shape { nodes: 3, groups: 2, ..Shape::default() }, Options::default())?;
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+        for wallet in 4..20 {
+            story
+                .world
+                .ask(Endpoint { node: 0, lane: 0 }, Request::Open { terms, wallets: vec![wallet] });
+        }
+        story.wait(secs(1)).map(|()| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let topology = story.world.topology().clone();
+    let group_of = |wallet| topology.sharding.group_of(wallet);
+    let payee = (4..20).find(|&it| group_of(it) != group_of(1)).unwrap();
+    let [owner, participant] =
+        [1, payee].map(|it| topology.placement[group_of(it) as usize].wanted[0]);
+    story.world.take_snapshot_from(owner, copy.world);
+
+    story.pay(owner, payee, Span::ZERO)?;
+    let has_prepared = |story: &Story| {
+        let replicas = story.world.replicas_on(participant);
+        replicas.iter().any(|it| it.group == group_of(payee) && it.open_prepares > 0)
+    };
+    for _ in 0..10_000 {
+        if !has_prepared(&story) {
+            story.wait(Span::from_micros(5))?;
+        }
+    }
+    story.mute(&[owner], &[participant]);
+    story.wait(undone)?;
+    let reply = story.world.calls().last().unwrap().reply();
+    assert!(matches!(reply, Some(Reply::Transfer(it)) if it.verdict == Verdict::Confirmed));
+    assert!(has_prepared(&story));
+
+    story.then(Fault::SlowTime { node: owner, lag: secs(5), length: secs(1) });
+    story.then(Fault::Revert { node: owner });
+    story.then(Fault::Mend);
+    story.end(&[])
+}
+
+#[test]
+fn a_restored_leader_does_not_call_an_attempt_aborted_that_it_has_forgotten() -> Ending {
+    [250, 800, 2_000].into_iter().try_for_each(|it| inquired_after(Span::from_millis(it)))
+}
+
+/// Its peers have had frames with numbers that it is yet to reach.
+#[test]
+fn a_restored_node_is_heard_again_however_much_it_had_sent() -> Ending {
+    let mut story = with_a_snapshot(1, |_| Ok(()))?;
+    let [leader, restored, third] = story.nodes();
+    story.wait(secs(300))?;
+    story.then(Fault::Revert { node: restored });
+    story.wait(secs(5))?;
+    story.stop(third);
+    assert!(story.pay(leader, 2, secs(3))?, "the restored node has not rejoined");
+    story.start(third);
+    story.end(&[])
+}
+
+/// To the follower that was cut off, its frames are merely late.
+#[test]
+#[should_panic(expected = "a confirmed transfer must outlast a restored leader")]
+fn known_bug_a_follower_takes_a_restored_leaders_second_entry() {
+    let ending = || {
+        let mut story = with_two_futures(deafen_the_third, |_| {})?;
+        story.then(Fault::Mend);
+        story.end(&[])
+    };
+    assert_eq!(ending(), Ok(()), "a confirmed transfer must outlast a restored leader");
+}
+
+/// No other has been elected, and its log looks as good as any.
+#[test]
+#[should_panic(expected = "a confirmed transfer must outlast a restored leader")]
+fn known_bug_a_restored_leader_is_elected_again_with_its_second_entry() {
+    let ending = || {
+        let stop_the_peers = |story: &mut Story| {
+            story.nodes::<3>()[1..].iter().for_each(|&node| story.stop(node));
+        };
+        let mut story = with_two_futures(deafen_the_third, stop_the_peers)?;
+        story.then(Fault::Mend);
+        story.wait(secs(3))?;
+        story.nodes::<3>()[1..].iter().for_each(|&node| story.start(node));
+        story.end(&[])
+    };
+    assert_eq!(ending(), Ok(()), "a confirmed transfer must outlast a restored leader");
+}
+
+/// The leader and the second node confirm a transfer, and the leader goes down. The second is put back.
+fn with_the_only_copy_undone(mut story: Story, then: impl Fn(&mut Story)) -> Ending {
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    assert!(story.pay(leader, 2, secs(2))?);
+    story.stop(leader);
+    then(&mut story);
+    story.then(Fault::Revert { node: reverted });
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    story.start(leader);
+    story.end(&[])
+}
+
+/// The frames that ask for its vote are as late as it is, so they left before its now.
+#[test]
+#[should_panic(expected = "late frames hide the restore")]
+fn known_bug_a_restored_machine_votes_if_frames_and_masters_are_both_late() {
+    let all_late = |story: &mut Story| {
+        let [_, node, laggard] = story.nodes();
+        story.then(Fault::SlowTime { node, lag: secs(100), length: secs(10) });
+        let sickness = Sickness::Late(Span::from_millis(100));
+        story.then(Fault::Sick { node: laggard, sickness, length: secs(10) });
+    };
+    let ending = with_the_only_copy_undone(with_a_snapshot(1, |_| Ok(())).unwrap(), all_late);
+    assert_eq!(ending, Ok(()), "late frames hide the restore");
+}
+
+/// It has no moment from before the restore, so its first reading shows no break.
+#[test]
+#[should_panic(expected = "a node with no time misses its restore")]
+fn known_bug_a_machine_that_had_never_told_the_time_misses_its_restore() {
+    let in_the_dark = |story: &mut Story| {
+        let [_, node, _] = story.nodes();
+        story.then(Fault::SlowTime { node, lag: secs(100), length: secs(4) });
+        story.restart(node, Loss::Unsynced);
+        story.wait(secs(3))
+    };
+    let mut story = with_a_snapshot(1, in_the_dark).unwrap();
+    story.mute(&story.nodes::<3>()[1..2], &story.nodes::<3>()[2..]);
+    story.wait(secs(3)).unwrap();
+    let ending = with_the_only_copy_undone(story, |_| {});
+    assert_eq!(ending, Ok(()), "a node with no time misses its restore");
+}
