@@ -1,12 +1,13 @@
-# A write-off through the API gave no notice
+# A write-off through the API gives no notice
 
-**How it showed.** Two replicas that were down together for less than 5 s [back each other](written-off-restart.md), since no write-off can have named both. But only `meridian release` waited for that long.
-A program that called `Admin.Release` could write them off sooner, and they would then form a second group.
+This is open.
 
-**The cause.** The wait was in the caller.
+**How it shows.** Two replicas that were down together for less than 5 s [back each other](written-off-restart.md), since no write-off can have named both. But only `meridian release` waits for that long.
+A program that calls `Admin.Release` sooner, against what that call's comment demands, can write them off. If they are started at once and cannot reach the survivor, they form a second group.
 
-**The fix.** The node that gets a write-off holds it back for 5 s, and the command no longer waits by itself. The views that the word names must last through that time.
+**What was tried.** The wait was moved from the command into the node. The command then read the views too early, before a survivor shows whom it waits for, and had to be repeated.
+A test of it ran out of time on a busy machine, and a caller with the usual deadline of 3 s got no answer. That was undone.
 
-**What it costs.** The command takes as long as before, or 8 s for a node that hangs. It is refused if a node that is asked restarts in those 5 s, and must then be repeated.
+**What a fix needs.** The node should hold the word back, and the command should first wait until every survivor shows the named nodes as missing.
 
-**The test** is `a_write_off_that_does_not_come_by_the_command_is_held_back_too` in `cluster/written_off.rs`.
+**The test** is `known_bug_a_write_off_without_notice_lets_the_written_off_back_each_other` in `sim/tests/membership/written_off.rs`.

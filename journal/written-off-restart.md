@@ -8,7 +8,7 @@ Their messages could also abort the survivor.
 ## The fix
 
 **A proved replica waits for backers** (`replica/proof.rs`). It keeps its incarnation, but recovers until enough voters back it to make a majority with it. A voter backs it if that voter has rejoined.
-So does one that is waiting too, if the two were down together for less than 5 s. A node [holds a write-off back](write-off-notice.md) for that long, so it cannot have named both.
+So does one that is waiting too, if the two were down together for less than 5 s. The command now waits for that long before it asks anything, so it cannot have named both.
 The mark remembers when the node was down, over any number of restarts, until all its replicas have rejoined.
 
 So the first written-off node to come back can be backed only by the survivors, and three rules keep those from doing it:
@@ -37,6 +37,7 @@ A write-off could outwait every mark. That would stop a group for over eight min
 ## What is left
 
 - A `release` of written-off replicas still forms a second group, since the operator then excuses the survivor. `known_bug_a_release_lets_the_written_off_form_a_second_group` shows it.
+- A caller of the API must [wait those 5 s itself](write-off-notice.md).
 
 A learner that takes over beside a surviving voter needs [two more rules](learner-beside-a-voter.md).
 

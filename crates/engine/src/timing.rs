@@ -108,7 +108,7 @@ pub const NEWER_FILE: Span = ms(2_000);
 /// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
 /// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
 pub const LOST_TIME_MAX: Span = ms(100);
-/// The nodes that a write-off names have had no process for this long, all at once. Its receiver waits
+/// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);
 /// A write-off is refused if its round of polls takes longer.

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
-use meridian_client::{Client, Error, Options};
+use meridian_client::Error;
 use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
@@ -22,8 +22,8 @@ use crate::common::{ClusterArg, Output};
 
 /// For the groups that were released to elect their leaders.
 const ELECTION_WAIT: Duration = Duration::from_secs(10);
-/// For a node to say what it did, after any notice that it gives.
-const RULING_WAIT: Duration = Duration::from_secs(3);
+/// For the drift of this host's clock.
+const NOTICE_MARGIN: Duration = Duration::from_millis(100);
 const GROUPS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -45,6 +45,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if !args.write_off.is_empty() && args.accept_data_loss {
+        // Nodes that were down for less than this when they restart do not ask whether they were written off.
+        eprintln!(
+            "Waiting {WRITE_OFF_NOTICE}. The named nodes must stay as they are until the end."
+        );
+        std::thread::sleep(WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN);
+    }
     // Only the newest file names every node that may hold a copy.
     let mut canvass = Canvass::of(&args.cluster.load()?)?;
     if !args.write_off.is_empty() {
@@ -99,19 +106,11 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
-    let mut deadline = RULING_WAIT;
-    if !write_off.is_empty() {
-        eprintln!(
-            "Waiting {WRITE_OFF_NOTICE}. The named nodes must stay as they are until the end."
-        );
-        deadline += WRITE_OFF_NOTICE.to_duration();
-    }
-    let client = Client::new(cluster, Options { deadline, ..Options::default() })?;
     // All at once, since the first to act ends the others' views as soon as it leads.
     let tell = |(node, replicas)| {
         let request =
             ReleaseRequest { replicas, write_off: write_off.clone(), epoch: cluster.epoch };
-        let reply = client.release(node, request);
+        let reply = surveyor.client().release(node, request);
         async move { (node, reply.await) }
     };
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());

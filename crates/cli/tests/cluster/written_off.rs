@@ -1,13 +1,8 @@
 //! What `release --write-off` asks before it acts, and what becomes of the nodes that it has named.
 
-use std::time::{Duration, Instant};
-
-use meridian_api::pb::ReleaseRequest;
 use meridian_api::pb::group_status::Role;
-use meridian_client::{Client, Options};
 use meridian_cluster::LocalLayout;
-use meridian_engine::WRITE_OFF_NOTICE;
-use meridian_fleet::{Goal, block_on, disk};
+use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, eventually, small};
 
@@ -96,16 +91,4 @@ fn a_write_off_does_not_succeed_beside_a_group_that_has_no_survivor() {
     let ran = cluster.run(&format!("{WRITE_OFF} node0,node1,node2"));
     ran.fails(1, &format!("group {orphan} ("));
     assert!(cluster.surveyor().survey().total("write_offs") > 0);
-}
-
-/// Two that are back sooner back each other without asking the survivor.
-#[test]
-fn a_write_off_that_does_not_come_by_the_command_is_held_back_too() {
-    let cluster = Cluster::start();
-    let options = Options { deadline: Duration::from_secs(60), ..Options::default() };
-    let client = Client::new(cluster.fleet.cluster(), options).unwrap();
-    let request = ReleaseRequest { replicas: vec![], write_off: vec![1, 2], epoch: 1 };
-    let began = Instant::now();
-    block_on(client.release(0, request)).unwrap();
-    assert!(began.elapsed() >= WRITE_OFF_NOTICE.to_duration());
 }

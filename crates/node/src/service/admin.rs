@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, WRITE_OFF, WRITE_OFF_NOTICE, Word};
+use meridian_engine::{Input, WRITE_OFF, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
 use tonic::{Request, Response, Status};
@@ -18,8 +18,6 @@ pub struct Admin(pub Arc<Node>);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
-/// For the drift of this host's clock.
-const NOTICE_MARGIN: Duration = Duration::from_millis(100);
 
 impl Admin {
     fn allow_fault<T>(&self, call: &Request<T>) -> Result<(), Status> {
@@ -44,10 +42,6 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
-        if !call.get_ref().write_off.is_empty() {
-            // Nodes that were down for less than this do not ask, when they restart, whether they were written off.
-            tokio::time::sleep(WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN).await;
-        }
         if let Some(epoch) = self.0.transport.editions.lacking() {
             return Err(Status::permission_denied(format!(
                 "a peer has epoch {epoch} of the cluster file, which may name a better copy; \

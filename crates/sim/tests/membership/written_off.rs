@@ -236,3 +236,22 @@ fn known_bug_a_release_lets_the_written_off_form_a_second_group() {
     let _ = story.wait(secs(5));
     assert_no_leader_among(&story, &gone);
 }
+
+/// The command would have waited, but the survivor takes the word of any caller.
+#[test]
+#[should_panic(expected = "the written-off have formed a second group")]
+fn known_bug_a_write_off_without_notice_lets_the_written_off_back_each_other() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    story.part(&[survivor], &gone);
+    story.wait(secs(7)).unwrap();
+    kill(&mut story, &gone);
+    story.write_off(&[survivor], &gone).unwrap();
+    gone.into_iter().for_each(|node| story.start(node));
+    // The world objects to the second leader too.
+    let _ = story.wait(secs(5));
+    if story.replica(survivor).unwrap().leader == Some(survivor) {
+        assert_no_leader_among(&story, &gone);
+    }
+}
