@@ -6,7 +6,7 @@ This is open.
 A program that calls `Admin.Release` sooner, against what that call's comment demands, can write them off. If they are started at once and cannot reach the survivor, they form a second group.
 
 **What was tried.** The wait was moved from the command into the node. The command then read the views too early, before a survivor shows whom it waits for, and had to be repeated.
-A test of it ran out of time on a busy machine, and a caller with the usual deadline of 3 s got no answer. That was undone.
+And a caller with the usual deadline of 3 s got no answer. That was undone.
 
 **What a fix needs.** The node should hold the word back, and the command should first wait until every survivor shows the named nodes as missing.
 

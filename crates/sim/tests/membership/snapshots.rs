@@ -192,3 +192,38 @@ fn known_bug_a_step_of_the_sources_spoils_a_good_proof() {
     let is_confirmed = story.pay(running, 2, secs(5)).unwrap();
     assert!(is_confirmed, "a step of the sources has stopped the group");
 }
+
+/// Nothing has restarted, and the two that run have lost nothing.
+#[test]
+#[should_panic(expected = "a step of the sources has stopped the group")]
+fn known_bug_a_step_of_the_sources_stops_a_group_that_has_a_voter_down() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [leader, _, absent] = story.nodes();
+    story.stop(absent);
+    story.wait(secs(2)).unwrap();
+    story.then(Fault::StepSources { offset: secs(3), within: Span::ZERO });
+    story.wait(secs(20)).unwrap();
+    let is_confirmed = story.pay(leader, 2, secs(5)).unwrap();
+    assert!(is_confirmed, "a step of the sources has stopped the group");
+}
+
+/// Each finds the time 3 s ahead of its counter, as in that step. So their agreeing cannot end the wait.
+#[test]
+fn a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, reverted, frozen] = story.nodes();
+    story.then(Fault::Snapshot { node: reverted });
+    story.then(Fault::Freeze { node: frozen, length: secs(3) });
+    story.part(&[frozen], &[leader, reverted]);
+    let revert_at = story.world.now() + secs(3);
+    story.wait(secs(1))?;
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(leader);
+    story.wait(revert_at - story.world.now())?;
+    story.then(Fault::Revert { node: reverted });
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    assert_eq!(story.world.leader_of(0), None);
+    story.start(leader);
+    story.end(&[])
+}
