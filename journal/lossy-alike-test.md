@@ -7,4 +7,4 @@ of the frames. It failed with five seeds of twelve, so it had passed by luck.
 The handovers only gave those groups back. Once a link has stalled, its follower is more patient. But the first stall looks exactly like a paused leader, which has to be replaced within 250 ms.
 
 **The fix** is in the test, since no rule can meet both demands. For late frames and starved cores it is unchanged. For lost packets, `nor_is_one_given_up_when_all_lose_packets_alike` runs four seeds in place of one.
-It demands that no node falls sick, that nothing is missed, and that there are no more handovers than leads that an election took.
+It demands that no node falls sick, that nothing is missed, and that there are no more handovers than leads that an election took. Those must not outnumber the groups.

@@ -175,6 +175,7 @@ fn nor_is_one_given_up_when_all_lose_packets_alike() {
         let won_by_election = count("tenures") - count("handovers");
         assert_eq!((count("fell_sick"), report.missed), (0, 0), "seed {seed}");
         assert!(count("handovers") <= won_by_election, "seed {seed}: {report}");
+        assert!(won_by_election <= shape(4, 1).groups.into(), "seed {seed}: elections go on");
     }
 }
 
