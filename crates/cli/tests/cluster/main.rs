@@ -27,6 +27,7 @@ mod memory;
 mod misleading;
 mod observe;
 mod old_files;
+mod operators;
 mod raw;
 mod rebuilding;
 mod references;
