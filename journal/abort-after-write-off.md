@@ -12,7 +12,6 @@ So the attempt aborts again, unless a later attempt has posted the same transfer
 
 **The cost.** Each replica looks the attempt up once for each guest that aborts. That was not measured. No frame or format changes.
 
-**What is left.** A participant can miss an Abort, post a later attempt of the same transfer, and still have the first one open when the owner's majority is lost.
-If the survivor has only the first Begin, that attempt may commit, and the participant then posts its legs twice. This was found by reading. `audit --transfers` would name the transfer.
+A participant that has missed the Abort is [another bug](missed-abort.md).
 
 **Tests.** `an_attempt_that_its_participant_has_aborted_does_not_commit_after_a_write_off` is in `crates/sim/tests/commit`. `commit.pml` finds the fault with `VOTE_OUTLIVES_ABORT`.

@@ -14,7 +14,7 @@ If it is there, the attempt commits at the same timestamp as before. If the Prep
 A deposed leader can ask the same question when nothing was lost, and the posting may then belong to a later attempt. So the leader commits an entry before it acts on the answer.
 A deposed leader cannot do that. `commit.pml` finds the fault without this rule, with `DEPOSED_TRUSTS_HISTORY`.
 
-**The cost.** A `Fence` is 48 bytes longer, and there is a new kind of vote. A participant reads at most 2,048 postings in 10 ms for all such questions, on its lane.
+**The cost.** A `Fence` is 49 bytes longer, and there is a new kind of vote. A participant reads at most 2,048 postings in 10 ms for all such questions, on its lane.
 An attempt that had aborted is nowhere in the history, so it ends only when all the wallet's postings since then have been read.
 
 **What is left.** If a participant has lost its own Prepare, the attempt aborts, even if a third group has posted it. `audit --transfers` names that transfer.

@@ -7,7 +7,8 @@
  * Every transfer has one leg on the participant's only wallet, which starts at 1.
  *
  * With WRITE_OFF the owner's log once loses a Commit that it had committed, or an Abort that the
- * participant has logged, and keeps its Begin.
+ * participant has logged, and keeps its Begin. Or it loses an Abort that the participant has missed,
+ * with the next attempt of that transfer, which the participant has posted.
  *
  * Left out: reads, leases and clocks (every coordinator's stamp is 1, the worst case for ties),
  * and waiting, which here is simply a step that is not enabled yet.
@@ -74,6 +75,14 @@ hidden byte busy;
 #endif
 #define forgotten(a) \
     ((a < shard[LOG].watermark && shard[LOG].state[a] == 0) || (shard[LOG].state[a] == aborted && !still_votes(a)))
+#define missed_abort(a) \
+    (owner[a] == aborted && shard[VIEW].state[a] == prepared && a == opened - 2 && transfer[a] == transfer[a + 1] && \
+     own_stamp[a] <= own_stamp[a + 1] && owner[a + 1] == committed && shard[LOG].state[a + 1] == committed)
+#ifdef OPEN_IGNORES_HISTORY
+#define superseded(a) false
+#else
+#define superseded(a) (written_off && shard[LOG].state[a] == prepared && posted[transfer[a]] > 0)
+#endif
 #define room (owner_proposed < TAIL)
 
 /* P5: in the order (timestamp, transfer) the wallet never overdraws, and each decline was earned. */
@@ -235,11 +244,19 @@ end:
 
 #ifdef WRITE_OFF
     :: d_step { !written_off &&
-                (owner[a] == committed || (owner[a] == aborted && shard[LOG].state[a] == aborted && a == opened - 1)) ->
+                (owner[a] == committed || (owner[a] == aborted && shard[LOG].state[a] == aborted && a == opened - 1) ||
+                 missed_abort(a)) ->
+            said_abort[a] = said_abort[a] && !missed_abort(a);
             written_off = true; term++; drop_all(owner_tail, owner_proposed);
             owner[a] = prepared; vote[a] = 0; vote_stamp[a] = 0; asked[a] = false;
             for (i : 0 .. ATTEMPTS - 1) { ending[i] = false }; skip }
-    :: d_step { asked[a] && vote[a] == 0 &&
+    /* The participant finds the transfer posted, and aborts. It answers once that is committed. */
+    :: d_step { asked[a] && superseded(a) && shard[VIEW].state[a] == prepared && proposed < TAIL ->
+#ifdef ANSWER_PRECEDES_ABORT
+            vote[a] = prepared; vote_stamp[a] = told_at[transfer[a]];
+#endif
+            participant_proposes(aborted, a, 0) }
+    :: d_step { asked[a] && vote[a] == 0 && !superseded(a) &&
                 (shard[LOG].state[a] == prepared || shard[LOG].state[a] == committed || still_votes(a)) ->
             vote[a] = prepared; vote_stamp[a] = shard[LOG].stamp[a] }
 #ifndef FORGOTTEN_IS_SILENT
@@ -293,7 +310,8 @@ end:
             j = tail[0].attempt;
             apply(LOG, tail[0].kind, j, tail[0].stamp);
             if
-            :: tail[0].kind == prepared || tail[0].kind == declined || tail[0].kind == fenced ->
+            /* After a write-off, only an answer from history counts for an older attempt. */
+            :: (tail[0].kind == prepared && (!written_off || mine(j))) || tail[0].kind == declined || tail[0].kind == fenced ->
                 assert(vote[j] == 0); /* A shard never changes its vote. */
                 vote[j] = tail[0].kind; vote_stamp[j] = tail[0].stamp
             :: tail[0].kind == committed -> posted[transfer[j]]++; assert(posted[transfer[j]] == 1)

@@ -21,6 +21,7 @@ use super::{Leader, Rare, Then};
 use crate::lane::{Lane, Sent};
 use crate::ledger::{Posting, PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
+use crate::replica::may_have_lost_entries;
 use crate::timing;
 use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote};
 
@@ -394,7 +395,7 @@ impl<B: Book> Leader<'_, B> {
                     stranded |= self.lane.routes.leader(group).is_none();
                 } else if attempt.inherited {
                     let transfer = &self.tenure.transfers[&attempt.identity].transfer;
-                    attempt.send_fence(self.lane, transfer, id, at);
+                    attempt.send_fence(self.lane, transfer, id, self.tenure.term, at);
                 } else {
                     let underway = &self.tenure.transfers[&attempt.identity];
                     attempt.send_prepare(self.lane, underway, id, self.tenure.watermark, at);
@@ -489,11 +490,19 @@ impl Attempt {
         }
     }
 
-    fn send_fence(&mut self, lane: &mut Lane, transfer: &Transfer, id: AttemptId, at: usize) {
+    fn send_fence(
+        &mut self,
+        lane: &mut Lane,
+        transfer: &Transfer,
+        id: AttemptId,
+        term: u64,
+        at: usize,
+    ) {
         let (sharding, to) = (lane.config.topology.sharding, &mut self.participants[at]);
         let leg = transfer.legs.iter().find(|leg| sharding.group_of(leg.wallet) == to.group);
         let leg = *leg.expect("a leg made it a participant");
-        let trace = Trace { identity: self.identity, leg, stamp: self.stamp };
+        let may_have_ended = may_have_lost_entries(id.serial.term, term);
+        let trace = Trace { identity: self.identity, leg, stamp: self.stamp, may_have_ended };
         to.sent = lane.ask_leader(to.group, LedgerMessage::Fence { attempt: id, trace });
     }
 

@@ -27,6 +27,7 @@ use rustc_hash::FxHashMap;
 use crate::lane::{Caller, Lane};
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
 use crate::ports::{Book, Safeguard, Serial, Slot};
+use crate::replica::may_have_lost_entries;
 use crate::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::Attempt;
@@ -316,6 +317,9 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
+            // It answers a Prepare from before the write-off. We ask again, for the wallet's history.
+            LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
+                if may_have_lost_entries(serial.term, self.tenure.term) => {}
             LedgerMessage::Vote { serial, participant, vote } => {
                 self.count(serial, participant, vote)
             }

@@ -296,7 +296,13 @@ impl<B: Book> Leader<'_, B> {
     }
 
     pub(super) fn fence(&mut self, from: Endpoint, attempt: AttemptId, trace: Trace) {
-        if self.ledger.state.visitors.recall(attempt) == Memory::Past {
+        // If we have missed its Abort, our vote still stands, though a later attempt has been posted.
+        let needs_history = match self.ledger.state.visitors.recall(attempt) {
+            Memory::Past => true,
+            Memory::Prepared(_) | Memory::Riding => trace.may_have_ended,
+            Memory::Unseen | Memory::Fenced => false,
+        };
+        if needs_history {
             return self.recall(from, attempt, trace);
         } else if !self.is_unseen(from, attempt) {
             return;

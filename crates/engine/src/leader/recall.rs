@@ -3,15 +3,18 @@
 //! It forgets an attempt once the owner's committed log has ended it. A write-off can take that
 //! ending away and leave the Begin, and the owner then asks. To say "never prepared" would abort a
 //! transfer that was confirmed and is posted here. **So the answer comes from the wallet's history.**
+//! After a write-off it always does, since a later attempt may have posted the transfer.
 //!
 //! A wallet may have a long one, and an attempt that aborted is nowhere in it. So it is read a few
-//! pages in each sweep.
+//! pages in each sweep, and each page serves every question about that wallet.
+
+use std::collections::VecDeque;
 
 use meridian_model::{Endpoint, Position};
 use meridian_time::{Span, Timestamp};
 
-use super::{Guest, Leader};
-use crate::ledger::{PrepareNumber, Standing};
+use super::{Guest, Leader, Rare};
+use crate::ledger::{PrepareNumber, Record, Standing};
 use crate::ports::{Book, Slot};
 use crate::wire::{AttemptId, Trace, Vote};
 
@@ -49,20 +52,33 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn search_history(&mut self) {
         for _ in 0..PAGES_PER_SWEEP {
-            let Some(search) = self.tenure.searches.pop_front() else { return };
-            let Search { trace, slot, after, until, .. } = search;
+            let Some(&Search { slot, mut after, mut until, .. }) = self.tenure.searches.front()
+            else {
+                return;
+            };
+            let all = std::mem::take(&mut self.tenure.searches).into_iter();
+            let (of_wallet, others): (VecDeque<_>, _) = all.partition(|it| it.slot == slot);
+            self.tenure.searches = others;
+            for search in &of_wallet {
+                (after, until) = (after.min(search.after), until.max(search.until));
+            }
             // If not, the tenure is about to end, and the owner asks the next leader.
             let Ok(page) = self.ledger.book.statement(slot, after, until, PAGE_ROWS) else {
                 return;
             };
-            let found = page.iter().find(|line| {
-                line.position.identity == trace.identity && line.change == trace.leg.change
-            });
-            match (found, page.get(PAGE_ROWS - 1)) {
-                (None, Some(last)) => {
-                    self.tenure.searches.push_back(Search { after: last.position, ..search });
+            for search @ Search { trace, after, .. } in of_wallet {
+                let found = page.iter().find(|line| {
+                    line.position.identity == trace.identity
+                        && line.change == trace.leg.change
+                        && line.position > after
+                });
+                match (found, page.get(PAGE_ROWS - 1)) {
+                    (None, Some(last)) => {
+                        let after = after.max(last.position);
+                        self.tenure.searches.push_back(Search { after, ..search });
+                    }
+                    _ => self.end_search(search, found.map(|it| it.position.timestamp)),
                 }
-                _ => self.end_search(search, found.map(|it| it.position.timestamp)),
             }
         }
     }
@@ -85,6 +101,8 @@ impl<B: Book> Leader<'_, B> {
                 self.ledger.earliest_commit(prepare)
             }
         };
-        self.vote(to, attempt, Vote::Recalled(found));
+        // Were an Abort of ours lost with this tenure, the next would post the attempt on this vote.
+        let vote = Rare::Vote(to, attempt, Vote::Recalled(found));
+        self.tenure.log_then(&Record::Close(Timestamp::ZERO), vote);
     }
 }

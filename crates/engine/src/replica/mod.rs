@@ -45,6 +45,7 @@ use polls::Answers;
 use proof::Proof;
 use rejoin::Rejoin;
 use salvage::Salvage;
+pub use salvage::may_have_lost_entries;
 use shortcut::Shortcut;
 use words::Words;
 

@@ -24,6 +24,11 @@ use crate::wire::{LogEnd, ReplicaId, Takeover};
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
 
+/// Whether the group may have given up committed entries between these terms. It skips terms whenever it does.
+pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {
+    to_term.saturating_sub(from_term) >= TERMS_SKIPPED
+}
+
 /// None of this is saved, and all of it ends when another leads: the operator can say it again.
 #[derive(Default)]
 pub struct Salvage {

@@ -359,6 +359,8 @@ pub struct Trace {
     pub leg: Leg,
     /// The owner's stamp, which no commit of it is below.
     pub stamp: Timestamp,
+    /// The owner's log may have lost entries since its Begin, such as its Abort and a later attempt.
+    pub may_have_ended: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]

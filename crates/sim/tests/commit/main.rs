@@ -1,5 +1,6 @@
 //! Stories of the commit protocol and of escrow, among three groups that share no node.
 
+mod missed_aborts;
 mod overflow;
 mod story;
 mod write_offs;

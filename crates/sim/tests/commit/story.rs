@@ -113,18 +113,38 @@ impl Story {
 
     /// Does as the runbook says: the survivors run, the `lost` are written off, and come back empty.
     pub fn write_off(&mut self, lost: &[NodeId]) -> Ending {
-        self.world.inject(Fault::Mend);
-        let down: Vec<_> = self.world.node_ids().filter(|&it| !self.world.is_up(it)).collect();
-        for node in down {
-            let loss = if lost.contains(&node) { Loss::Everything } else { Loss::Unsynced };
-            self.world.inject(Fault::Start { node, loss });
-        }
+        self.start_all(lost);
         for _ in 0..2 {
             self.wait(SECOND * 6)?;
             play_the_operator(&mut self.world, &|node, _| lost.contains(&node));
         }
         assert!(self.count("write_offs") > 0);
         self.wait(SECOND * 10)
+    }
+
+    /// The same, but only until `what` has first been counted.
+    pub fn begin_write_off(&mut self, lost: &[NodeId], what: &str) -> Ending {
+        self.start_all(lost);
+        for _ in 0..3 {
+            for _ in 0..6_000 {
+                self.wait(Span::from_millis(1))?;
+                if self.count(what) > 0 {
+                    return Ok(());
+                }
+            }
+            play_the_operator(&mut self.world, &|node, _| lost.contains(&node));
+        }
+        panic!("the write-off did not lead to {what}");
+    }
+
+    /// Ends every fault. The `lost` come back empty.
+    pub fn start_all(&mut self, lost: &[NodeId]) {
+        self.world.inject(Fault::Mend);
+        let down: Vec<_> = self.world.node_ids().filter(|&it| !self.world.is_up(it)).collect();
+        for node in down {
+            let loss = if lost.contains(&node) { Loss::Everything } else { Loss::Unsynced };
+            self.world.inject(Fault::Start { node, loss });
+        }
     }
 
     pub fn count(&self, what: &str) -> u64 {
