@@ -79,3 +79,34 @@ fn a_leader_is_elected_while_all_disks_are_slow() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// A leader waits long for a majority that needs a hung disk. Once it has stepped down, it must not wait as long again.
+#[test]
+fn a_group_serves_soon_after_the_node_beside_a_hung_disk_is_back() -> Result<(), Violation> {
+    let mut world = World::new(Shape { groups: 6, ..Shape::default() }, 1, Options::default());
+    let front = Endpoint { node: 2, lane: 0 };
+    world.run_for(SECOND * 8)?;
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+    for wallet in 0..2 * CALLERS {
+        world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+    }
+    world.run_for(SECOND * 2)?;
+    let hung = Fault::SlowDisk { node: 0, length: FOR_GOOD };
+    let killed = Fault::Kill { node: 1, loss: Loss::Unsynced, length: SECOND * 20 };
+    for (fault, rounds) in [(hung, 0..15), (killed, 15..35)] {
+        world.inject(fault);
+        for round in rounds {
+            (0..CALLERS).for_each(|caller| _ = world.ask(front, payment(caller, round)));
+            world.run_for(SECOND)?;
+        }
+    }
+    world.run_for(SECOND * 3)?;
+    let calls = (0..CALLERS).map(|caller| world.ask(front, payment(caller, 35)).unwrap());
+    let calls: Vec<_> = calls.collect();
+    world.run_for(SECOND)?;
+    for call in calls {
+        let reply = world.calls()[call].reply();
+        assert!(matches!(reply, Some(Reply::Transfer(_))), "{reply:?}");
+    }
+    Ok(())
+}

@@ -266,6 +266,8 @@ impl Replica {
         let lag = match self.leader() {
             Some(leader) => self.lag_of(lane, leader),
             None if awaited.0 == INVALID_ID => self.lag(lane),
+            // We have stepped down, and may have the only log that can win once a majority is back.
+            None if awaited == self.id => Span::ZERO,
             None => self.lag_of(lane, awaited) + self.disk_lag(lane),
         };
         let stagger = (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane);
