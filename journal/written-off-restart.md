@@ -36,8 +36,10 @@ A write-off could outwait every mark. That would stop a group for over eight min
 
 ## What is left
 
-- A `release` of written-off replicas still forms a second group, since the operator then excuses the survivor.
-- If a learner takes over beside a surviving voter, that voter still answers the ordinary polls of the written-off. Should they start before the learner's first entry reaches it, and not ask the learner, they can rejoin.
+- A `release` of written-off replicas still forms a second group, since the operator then excuses the survivor. `known_bug_a_release_lets_the_written_off_form_a_second_group` shows it.
+- A caller of the API must [wait those 5 s itself](write-off-notice.md).
+
+A learner that takes over beside a surviving voter needs [two more rules](learner-beside-a-voter.md).
 
 ## Tests
 

@@ -359,6 +359,8 @@ pub struct Trace {
     pub leg: Leg,
     /// The owner's stamp, which no commit of it is below.
     pub stamp: Timestamp,
+    /// The owner's log may have lost entries since its Begin, such as its Abort and a later attempt.
+    pub may_have_ended: bool,
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -392,6 +394,13 @@ pub enum Vote {
 }
 
 impl Message {
+    /// An owner acts on these by what it remembers, and does not wait for its log.
+    #[inline]
+    pub fn decides_an_attempt(&self) -> bool {
+        use LedgerMessage::{Inquire, Vote};
+        matches!(self, Self::Ledger { message: Vote { .. } | Inquire { .. }, .. })
+    }
+
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]
