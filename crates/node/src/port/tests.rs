@@ -122,3 +122,28 @@ fn known_bug_a_flood_from_a_payers_address_that_waits_for_nothing_keeps_out_othe
         assert!(turned_away < 50, "the kernel's queue had no room for {turned_away} of 100");
     });
 }
+
+#[test]
+fn a_payers_or_an_operators_token_makes_its_address_familiar_and_an_auditors_does_not() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    for (role, is_known) in [(Role::Payer, true), (Role::Operator, true), (Role::Auditor, false)] {
+        runtime.block_on(async {
+            let listener = std::net::TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+            let _caller = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (port, served) =
+                (Port::new("test", PLACES, Arc::default()), Arc::new(Notify::new()));
+            let waiter = served.clone();
+            let serve = move |_: Socket, accepted: Accepted| {
+                let served = served.clone();
+                async move {
+                    accepted.place.identify(role);
+                    drop(accepted);
+                    served.notify_one();
+                }
+            };
+            tokio::spawn(port.clone().listen(adopt(listener).unwrap(), serve));
+            waiter.notified().await;
+            assert_eq!(port.places.lock().knows(Ipv4Addr::LOCALHOST.into()), is_known, "{role:?}");
+        });
+    }
+}
