@@ -147,8 +147,15 @@ pub fn run(args: Args) -> Result<()> {
         };
         format!("Released {} groups. {next} Then run `meridian audit --transfers`.", released.len())
     })?;
-    match leaderless.difference(&released).count() {
+    let is_elected =
+        |&&group: &&GroupId| survey.replicas(group).any(|it| it.1.role() == Role::Elected);
+    let unserved = Vec::from_iter(leaderless.difference(&released));
+    match unserved.len() {
         0 => Ok(()),
+        count if unserved.iter().all(is_elected) => bail!(
+            "{count} groups have elected a leader that cannot serve yet, and `meridian status` says why. \
+             If its clock waits for the nodes that are gone, `meridian replace` those"
+        ),
         count if !unsure.is_empty() => bail!(
             "{count} groups still have no leader, but {} may have acted, or may yet; try again",
             names(&survey, unsure)

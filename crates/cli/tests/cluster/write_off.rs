@@ -2,9 +2,11 @@
 
 use meridian_api::pb::ReleaseRequest;
 use meridian_api::pb::release_request::Replica;
+use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, block_on, disk};
+use meridian_model::GroupId;
 
-use crate::harness::{Cluster, eventually, meridian};
+use crate::harness::{Cluster, eventually, meridian, small};
 
 /// The survivor misses a whole move, and the operator's copy of the cluster file predates it too.
 #[test]
@@ -95,4 +97,34 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
     let released = |request| block_on(surveyor.client().release(0, request)).unwrap().len();
     assert_eq!((released(late), surveyor.survey().total("write_offs")), (0, 0));
     assert_eq!(released(request()), groups as usize);
+}
+
+/// A clock that has restarted needs two other machines, or a majority of every group, and has neither.
+#[test]
+fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
+    let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
+    cluster.open(2, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    ["node0", "node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    cluster.fleet.start("node2").unwrap();
+    let surveyor = cluster.surveyor();
+    let lacks_a_majority = |group: &GroupId| {
+        let wanted = &cluster.fleet.cluster().topology().placement[*group as usize].wanted;
+        wanted.contains(&0) && wanted.contains(&1)
+    };
+    let stuck = Vec::from_iter((0..cluster.fleet.cluster().groups).filter(lacks_a_majority));
+    eventually("the survivors miss both", || {
+        let survey = surveyor.survey();
+        let waits = |&group: &GroupId| {
+            survey.replicas(group).any(|it| it.1.waiting_for.starts_with(&[0, 1]))
+        };
+        stuck.iter().all(waits)
+    });
+    cluster.run("release --write-off node0,node1 --accept-data-loss").fails(1, "cannot serve yet");
+
+    cluster.run("replace node0 --no-wait").succeeds();
+    cluster.fleet.reload().unwrap();
+    cluster.fleet.wait_for(Goal::Led).unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
