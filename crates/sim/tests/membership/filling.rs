@@ -22,14 +22,32 @@ fn open(story: &mut Story, node: NodeId, wallets: impl Iterator<Item = WalletId>
 
 /// The learner's id names an entry that only the lost had, so the survivor adds it under a lower one.
 #[test]
-#[should_panic(expected = "the learner ignores its leader")]
-fn known_bug_a_half_filled_learner_is_added_again_after_a_write_off() {
+fn a_half_filled_learner_is_added_again_after_a_write_off() {
     for is_restarted in [false, true] {
         half_filled_learner(is_restarted).unwrap();
     }
 }
 
-fn half_filled_learner(is_restarted: bool) -> Ending {
+/// It was down for the write-off, and the survivor has never heard of it.
+#[test]
+fn so_is_one_that_had_more_than_the_survivor() -> Ending {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
+    let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
+    assert!(story.wait_until(secs(1), |it| last_index(it, learner) == last_index(it, leader))?);
+    [leader, second, learner].into_iter().for_each(|node| story.stop(node));
+    story.start(survivor);
+    story.wait(secs(9))?;
+    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    story.then(Fault::Start { node: leader, loss: Loss::Everything });
+    story.start(learner);
+    let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
+    assert!(story.wait_until(secs(30), votes)?, "the learner ignores its leader");
+    assert_eq!(story.world.coverage()["replicas_damaged"], 1, "its files must be kept");
+    story.end(&[second])
+}
+
+/// Ends as the learner installs it. The third voter is down, and lacks the entry that added the learner.
+fn learner_with_a_checkpoint() -> Result<(Story, [NodeId; 4]), Violation> {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [leader, second, survivor] = story.nodes();
     // The refill makes the leader save the checkpoint that the learner will copy.
@@ -37,13 +55,23 @@ fn half_filled_learner(is_restarted: bool) -> Ending {
     story.wait(secs(5))?;
     assert!(story.pay(leader, 2, secs(1))?);
     open(&mut story, leader, 10..20)?;
+    let kept = story.replica(survivor).unwrap().last_index;
     story.stop(survivor);
-    open(&mut story, leader, 20..40)?;
+    // Reads renew the lease, so the log grows by entries whose loss breaks no promise.
+    while story.replica(leader).unwrap().last_index < kept + 20 {
+        story.read(leader);
+        story.wait(Span::from_millis(100))?;
+    }
     let learner = story.replace(second);
     assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
     while story.replica(learner).is_none_or(|it| it.wallets == 0) {
         assert!(story.wait_for(learner, Step::ReplacesBook, secs(10))?);
     }
+    Ok((story, [leader, second, survivor, learner]))
+}
+
+fn half_filled_learner(is_restarted: bool) -> Ending {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
     story.stop(leader);
     story.stop(second);
     story.start(survivor);
@@ -70,8 +98,7 @@ fn is_filled(story: &Story, node: NodeId) -> bool {
 /// Frames go round the cut, but a copy has a connection of its own. The third replica has either no
 /// checkpoint, or one from an earlier term.
 #[test]
-#[should_panic(expected = "the repair waits for the cut link")]
-fn known_bug_a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
+fn a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
     for has_old_checkpoint in [false, true] {
         repair_beside_a_cut_link(has_old_checkpoint).unwrap();
     }
@@ -99,8 +126,7 @@ fn repair_beside_a_cut_link(has_old_checkpoint: bool) -> Ending {
 
 /// While any group takes entries, the lane always has a write that is older than a quick disk allows.
 #[test]
-#[should_panic(expected = "a busy group keeps another from being repaired")]
-fn known_bug_every_replica_is_repaired_on_a_disk_that_stays_slow_under_load() {
+fn every_replica_is_repaired_on_a_disk_that_stays_slow_under_load() {
     for millis in [600, 1_000] {
         repair_on_a_slow_disk(Span::from_millis(millis)).unwrap();
     }
@@ -142,8 +168,7 @@ fn repair_on_a_slow_disk(by: Span) -> Ending {
 
 /// Six nodes are nearly full, and three of them are drained. The moves go on when others are added.
 #[test]
-#[should_panic(expected = "a node holds more wallets than it has memory for")]
-fn known_bug_no_replica_moves_to_a_node_that_has_no_room_for_it() {
+fn no_replica_moves_to_a_node_that_has_no_room_for_it() {
     drain_without_room().unwrap();
 }
 

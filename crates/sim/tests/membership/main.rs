@@ -4,6 +4,7 @@
 //! step. The world judges every turn of it, and the books and replies at its end.
 
 mod filling;
+mod ghosts;
 mod healing;
 mod in_turn;
 mod leaders;
