@@ -106,3 +106,98 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [checks-that-could-not-fail](checks-that-could-not-fail.md): four impossible histories that passed, and a merge that checked nothing.
 - [independent-audit](independent-audit.md): a client and checker that share no code with Meridian.
 - [final-checks](final-checks.md): what was run again after the last fix.
+
+**Bugs since `a56edbc`,** one entry each. Those that are still open are in [the README](../README.md#known-issues).
+- [abort-after-write-off](abort-after-write-off.md): an aborted transfer that a write-off confirmed.
+- [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
+- [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
+- [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
+- [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
+- [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
+- [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
+- [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
+- [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
+- [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
+- [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
+- [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
+- [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
+- [false-overflow](false-overflow.md): payments that were called an overflow.
+- [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
+- [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
+- [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
+- [hang-during-an-install](hang-during-an-install.md): a disk that hangs during an install pauses its node.
+- [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
+- [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
+- [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
+- [killed-again](killed-again.md): a kill soon after a pause costs more than promised.
+- [late-messages](late-messages.md): the two ways of a unary call differed.
+- [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
+- [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [log-scrub](log-scrub.md): rot in the log was found only by the next start.
+- [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
+- [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
+- [misfit-messages](misfit-messages.md): a peer's request that ended a node.
+- [missed-abort](missed-abort.md): a write-off posted a transfer twice.
+- [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
+- [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
+- [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
+- [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
+- [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
+- [old-files-wider](old-files-wider.md): open: restored hosts form a second group in two cases where waiting would help.
+- [operators-lists](operators-lists.md): an operator's long list was logged whole.
+- [parted-twins](parted-twins.md): two hosts were given one node number.
+- [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
+- [prepares-after-write-off](prepares-after-write-off.md): prepares that stayed open after a write-off.
+- [private-files](private-files.md): every local user could read the ledger.
+- [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
+- [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
+- [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
+- [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
+- [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [restart-backlog](restart-backlog.md): a restart beside a dead node costs seconds more than promised.
+- [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
+- [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
+- [reverted-past-a-spare](reverted-past-a-spare.md): machines that were put back to snapshots asked no spare.
+- [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
+- [rider-circle](rider-circle.md): two riders that waited for each other.
+- [ring-across-regions](ring-across-regions.md): a ring across regions costs more than promised.
+- [same-address](same-address.md): a successor answered for the node that it had replaced.
+- [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
+- [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
+- [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
+- [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
+- [slow-names](slow-names.md): slow name servers stopped every new connection.
+- [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
+- [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
+- [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
+- [stale-rise](stale-rise.md): an old step forward stayed recent.
+- [start-limit](start-limit.md): systemd could give up on a node.
+- [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
+- [starved-payers-test](starved-payers-test.md): a few starved payers blocked a tenth of a merchant's reads.
+- [status-no-witness](status-no-witness.md): status counted no shard as stopped while none could commit.
+- [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [stranger-log](stranger-log.md): a stranger could fill the log.
+- [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.
+- [stranger-starves](stranger-starves.md): strangers kept new payers out.
+- [survivor-on-a-retired-node](survivor-on-a-retired-node.md): open: written-off voters do not wait for a survivor on a retired node.
+- [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
+- [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
+- [two-futures-of-a-term](two-futures-of-a-term.md): a restored leader logs a second entry for one place.
+- [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
+- [two-time-lines](two-time-lines.md): two time lines served at once.
+- [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
+- [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
+- [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
+- [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
+- [wide-lockout](wide-lockout.md): a burst of wide transfers locked its token out.
+- [wide-standby-followed-a-frozen-reference](wide-standby-followed-a-frozen-reference.md): a standby with a wide interval followed a frozen reference.
+- [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
+- [write-off-notice](write-off-notice.md): a write-off through the API gives no notice.
+- [write-off-omits](write-off-omits.md): a write-off that succeeded beside groups with no leader.
+- [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
+- [written-off-restart](written-off-restart.md): written-off nodes that were started again.

@@ -1,46 +1,36 @@
 # What is known to be open
 
-The faults that were known at `7f03ef9` are mended, and each review of the mends then found rarer ones. This is what was left when the last ended.
-No case here is known to lose data. [Two](#wrong-answers-after-steps-of-all-sources) give a wrong answer. Each needs a step of all time sources, and other faults with it.
+The bugs that have been shown, and are not mended, are in [the README](../README.md#known-issues), each with a test. Some lose confirmed transfers. This page has the rest.
 
-## The reviews have not converged
-| area | rounds | lost data or wrong answers found in each | what they had in common |
-|---|---|---|---|
-| [The clock](reviews-of-the-clock.md) | 9 | 1, 2, 1, 2, 2, 2, 4, 4, 6 | All sources step, once or twice, while some nodes or masters are away. Two of the last six are open. |
-| [Replication](reviews-of-replication.md) | 10 | 5, 2, 0, 2, 3, 1, 2, 1, 1, 2 | From the fourth to the sixth: a truthful write-off that was believed for too long, or went by an old answer. The seventh, ninth and tenth: evidence from different moments. The tenth's two were in the operator's commands, which no seed runs, and one needed a lost majority. |
+Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
 
-One clean round was followed by three that were not, so one clean round is weak evidence. Both areas have been mended an instance at a time, and the
-last mends are in no model. The next step should be a design and not another patch:
+## Suspected, or seen once, with no test
+- A front that is restored from a snapshot reuses its call ids, and one snapshot that is restored twice may repeat an incarnation.
+- A recovery after a step of the sources does not listen for a newer cluster file. After parted files are mended, a search may miss a node that only the discarded file listed.
+- Two relays in a row that both lack a new epoch can briefly join two nodes whose files contradict each other.
+- If the secret in the name of the newest log file is altered, a start deletes that file, and the node then counts as an old disk.
+- Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
+- A payer who really holds a large share of a wallet's room can delay payments to it.
+- A long answer is silent while its node takes over a second to choose its timestamp.
+- `status` can name a node that was replaced among those that a held group waits for.
+- `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
-- Write-offs have since been [designed anew](write-offs.md), and are in the models. One review has attacked that design, and found no fault in it.
-- The clock now has [one rule, with a model](two-bounds.md). Its four reviews found two, four, four and six wrong answers. The model has one step and no masters, and all of the last six lie outside it.
+## Checks that are missing or weak
+- The audit's run `aimed` failed at `751e426`, in `sick-wrong-clock`. [A likely cause](starved-never-sick.md) is mended, but the run has not been repeated on a quiet machine.
+- The audit's `slow-masters` no longer asks that `status` shows every node serving. The seeds and the audit delay a sick node's frames, and do not merely starve it.
+- `.ci/run` plays none of the audit's `aimed`, `pauses`, `healing` and `crowded`. Eight planted faults of `step.pml` have their sound control only in `models/check --deep`.
+- Four syncs and a checksum of the store [can be deleted](store-in-the-simulator.md) with no seed failing.
 
-## Wrong answers after steps of all sources
-Each breaks a promise as that is written, and has an ignored test. [Round 9](reviews-of-the-clock.md#round-9-at-b54a988-five-wrong-answers-of-which-three-are-open) has the stories and what might mend them.
+## Aims that are missed
+These were measured before `a56edbc`.
 
-| what happens | the test |
-|---|---|
-| All sources step forward and soon back. Two nodes that are cut off from their peers restart while their clocks wait for the higher line, and then answer from below it. | `a_restart_does_not_make_a_node_forget_a_higher_line` in `sim/tests/clocks.rs` |
-| Two masters step, one stays on the old line, and two die just before they would have stepped. A node serves the old line for over a second, while other regions serve the new after 400 ms. | `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` |
-
-## Other things
-- **The audit's run `aimed` fails,** twice out of two, at `2d8050d` and `751e426`. In `sick-wrong-clock` a starved node does not fall sick and hand over within 8 s, so that run's later episodes are not played. No answer was wrong.
-  Its turns took up to 600 ms, and the logs show no election and no handover meanwhile. So this looks like a real miss of `lane/health.rs`, whose cause is not known. The episode is unchanged.
+- A design that shortens the waits for a killed node and a cut link is in `1a1663b`. It was [reverted](failover.md#a-design-that-is-built-and-not-kept) for a test that [now has room for it](starved-payers-test.md).
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
-- Two checks are weaker than they were. `cluster/unary.rs` no longer sends its 300 calls at once, and the audit's `slow-masters` no longer asks that `status` shows every node serving. See [the store's review](reviews-of-the-store.md).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
-- After parted cluster files are mended, and until the cluster is whole, a write-off [cannot know](reviews-of-replication.md#a-stand-in-that-the-chosen-file-never-listed) of a copy that the other file put on a node which is now down.
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.
 - A node whose counter jumps while only one other machine hears it, even by a detour, waits for up to 2.8 s, where it [used not to](two-bounds.md#what-it-costs).
 - After [a hung disk](sick-disk.md) heals, its catching up can double p99 for two seconds.
-- A lane still waits for its disk when it installs, erases or quarantines a replica. If the disk hangs just then, the whole node is as if paused.
 - A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
-- **A test passes only just.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `sim/tests/overload.rs` wants 90% of the reads served. It failed with 89 at `65f71a6`, and passes since an unrelated change gave its seed another story. [A shorter header should mend it](failover.md#a-design-that-is-built-and-not-kept).
-- A design that shortens the waits for a killed node and a cut link, and lets a copy go round a cut, is in `1a1663b`. It is [reverted](failover.md#a-design-that-is-built-and-not-kept), since that test then serves 87%.
-- The last node to recover from a common overload can probably still fall sick seconds later, and hand its groups on for nothing. That commit has a mend in `lane/health.rs`, with no test of its own.
-- A copy of a replica takes no detour, so a repair or a move can wait for a cut link.
-- Two nodes that sleep across a step of all sources, and wake at the same moment, serve the old time until their masters answer. The promises leave that outside, but each could tell that it had slept.
-- In a ring of six nodes in which every working link crosses between regions, the longest wait is over the aim of 1.18 s. The story is an ignored test in `sim/tests/cut_links.rs`.
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
 - 600,000/s for 45 s has a p99 of [25.4 to 57 ms](../docs/performance.md#the-present-version), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.

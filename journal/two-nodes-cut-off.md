@@ -11,7 +11,7 @@ The Python client does not know a group's replicas, so it also leaves a region t
 
 **What it costs.** During a long election a request may visit nodes that hold no replica of its group, which costs a connection and a hop.
 
-**What is left.** An opening or a long answer still waits at a live node until that gives up, after 5 s. Beside two such nodes it needs a deadline of over 10 s.
+**What is left.** An opening or a long answer still waits at a live node until that gives up, after 5 s. Beside two such nodes it needs a deadline of over 10 s, as `known_bug_an_opening_gets_past_two_nodes_that_are_cut_off_together` shows.
 
 **The tests** are `a_transfer_gets_past_two_nodes_that_are_cut_off_together` and `a_lookup_gets_past_two_nodes_that_are_cut_off_together` in `crates/client`,
 and `test_a_request_leaves_nodes_that_are_cut_off_together` in `clients/python`.

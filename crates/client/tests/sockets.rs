@@ -62,6 +62,20 @@ async fn a_lookup_gets_past_two_nodes_that_are_cut_off_together() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the opening never reached the node that serves")]
+async fn known_bug_an_opening_gets_past_two_nodes_that_are_cut_off_together() {
+    let mut cluster = StandIn { is_cut_off: true, ..Default::default() }.serve();
+    let topology = cluster.topology();
+    let last = topology.placement[topology.sharding.group_of(1) as usize].wanted[2];
+    let serving = StandIn { opens_wallets: true, ..Default::default() }.serve();
+    cluster.nodes[usize::from(last)].api = serving.nodes[0].api.clone();
+    let terms = Terms { currency: "EUR".parse().unwrap(), opening_balance: 0, overdraft_limit: 0 };
+    let client = Client::new(&cluster, Options::default()).unwrap();
+    let opened = client.open_wallets(terms, &[1..=1], drop).await;
+    assert!(opened.is_ok(), "the opening never reached the node that serves");
+}
+
+#[tokio::test]
 async fn a_denied_transfer_does_not_take_reads_down_with_it() {
     let cluster = StandIn { denies_transfers: true, ..Default::default() }.serve();
     let client = Client::new(&cluster, patient()).unwrap();

@@ -36,8 +36,9 @@ pub struct StandIn {
     /// Each long answer suffers one of these, while they last.
     pub cuts: Arc<Mutex<Vec<Cut>>>,
     pub denies_transfers: bool,
-    /// It is alive, but gets no answer to a lookup.
+    /// It is alive, but gets no answer to a lookup, and gives an opening up after 5 s.
     pub is_cut_off: bool,
+    pub opens_wallets: bool,
     /// How long each batch is held, as replication and commit-wait would hold it.
     pub delay: Duration,
     /// How many parts without rows, a [`SIGN_OF_LIFE`] apart, come before an audit's answer.
@@ -168,6 +169,11 @@ impl pb::ledger_server::Ledger for StandIn {
         &self,
         _: Request<pb::OpenWalletsRequest>,
     ) -> Answer<pb::OpenWalletsReply> {
+        if self.is_cut_off {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        } else if self.opens_wallets {
+            return Ok(Response::new(Default::default()));
+        }
         Err(Status::unavailable("a proxy lost the answer"))
     }
 
