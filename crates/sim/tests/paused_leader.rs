@@ -18,6 +18,8 @@ struct Story {
     leader: NodeId,
     followers: Vec<NodeId>,
     transfers: u128,
+    /// The node whose counter has stood still.
+    frozen: Option<NodeId>,
 }
 
 impl Story {
@@ -30,7 +32,7 @@ impl Story {
         let leader = world.leader_of(0).expect("a healthy group elects a leader");
         let replicas = world.topology().placement[0].wanted.iter().copied();
         let followers = replicas.filter(|&node| node != leader).collect();
-        let mut story = Self { world, leader, followers, transfers: 0 };
+        let mut story = Self { world, leader, followers, transfers: 0, frozen: None };
         let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
         let open = story.ask(leader, Request::Open { terms, wallets: vec![ALICE, BOB] });
         assert!(matches!(story.reply(open)?, Reply::Opened { created: 2, .. }));
@@ -67,7 +69,8 @@ impl Story {
     /// A clock that has been corrected refuses for its pause. So the same node is asked again after that.
     fn reply_after_pause(&mut self, call: CallId) -> Result<Reply, Violation> {
         let reply = self.reply(call)?;
-        if !matches!(reply, Reply::Failed(Failure::Refused(Refusal::Clock(_)))) {
+        let is_corrected = self.frozen == Some(self.world.calls()[call].to.node);
+        if !is_corrected || !matches!(reply, Reply::Failed(Failure::Refused(Refusal::Clock(_)))) {
             return Ok(reply);
         }
         self.world.run_for(Span::from_millis(500))?;
@@ -101,6 +104,7 @@ fn leader_sleeps(mut story: Story, sleep: fn(NodeId) -> Fault) -> Result<(), Vio
     // The leader stops. Its followers' news will reach it only a second after it wakes.
     let (leader, wakes) = (story.leader, story.world.now() + PAUSE);
     story.world.inject(sleep(leader));
+    story.frozen = matches!(sleep(leader), Fault::Freeze { .. }).then_some(leader);
     let cut = Cut { from: story.followers.clone(), to: vec![leader], delays: true };
     story.world.inject(Fault::Cut { cut, length: PAUSE + Span::from_secs(1) });
 
@@ -146,6 +150,7 @@ fn a_stall_too_short_to_cost_the_lead_does_not_put_timestamps_in_the_past() {
         let (leader, length) = (story.leader, Span::from_millis(40));
         let term = story.world.replicas_on(leader)[0].term;
         story.world.inject(Fault::Freeze { node: leader, length });
+        story.frozen = Some(leader);
         story.world.run_for(length)?;
 
         let read = story.read_alice(leader);
