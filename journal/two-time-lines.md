@@ -32,6 +32,6 @@ Two liars and a lost packet, within 400 ms of the first lie, make a clock refuse
 There are two new messages between lanes, and a new reason for a refusal, `CLOCK_NOT_JOINED`.
 
 ## The tests
-`sim/tests/clocks/joining.rs` has a story for each case, and for each way to join. `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` shows the clock's rule.
+`sim/tests/clocks/joining.rs` has a story for each case, and for each way to join. `blind.rs` beside it has the long reads and the transfers of the last case. `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` shows the clock's rule.
 The older stories in `sim/tests/clocks/bar.rs` demanded an answer from two nodes that were cut off. They are now played twice. Without joining they demand what they did.
 With it they demand a refusal, mend the cuts and check the order. Every eighth seed steps any masters at any moment while sets of nodes are away, and about one of those in twenty fails `--without joining`.

@@ -137,7 +137,9 @@ impl Lane {
     /// Whether a stamp from this reading would be below the bar after a restart.
     #[inline]
     pub fn is_remembered(&self, own: Interval) -> bool {
-        own.latest <= self.joining.remembered + timing::UNSAVED_MAX || !self.needs_joining()
+        let remembered = self.joining.remembered;
+        own.latest <= remembered + timing::UNSAVED_MAX && remembered >= self.past.leapt_past()
+            || !self.needs_joining()
     }
 
     /// Sends the questions that are due. Returns how long the lane may sleep.
@@ -303,15 +305,23 @@ impl Lane {
             && !are_two_machines(self.missing(&agreed).map(|it| nodes[usize::from(it)].machine))
     }
 
-    /// A retired node is missed only if it says that it serves.
+    /// A retired node is missed only if it says that it serves, or if its masters may be yet to step:
+    /// nobody in its region agrees, and we have been above our bar for less long than sources may be apart.
     fn missing(&self, agreed: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
         let serves = |node| {
             let mut recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
             recent.any(|it| it.0 == node && it.1.has_joined)
         };
+        let (me, Joining { asking_since, run, .. }) = (self.config.me.node, &self.joining);
+        let is_early = asking_since.is_none_or(|since| self.now - since < run.apart);
+        let may_lag = move |region| {
+            is_early && !agreed.iter().chain([&me]).any(|&it| self.region_of(it) == Some(region))
+        };
         let nodes = (0..).zip(&self.config.topology.nodes);
-        let others = nodes.filter(|it| it.0 != self.config.me.node && !agreed.contains(&it.0));
-        others.filter(move |it| !it.1.retired || serves(it.0)).map(|it| it.0)
+        let others = nodes.filter(move |it| it.0 != me && !agreed.contains(&it.0));
+        others
+            .filter(move |it| !it.1.retired || may_lag(it.1.region) || serves(it.0))
+            .map(|it| it.0)
     }
 
     /// The wait counts from the first agreement, which is above the old line as it was at the step.

@@ -68,6 +68,7 @@ pub struct Past {
     steady_since: Sequence,
     /// An answer above this may be a late one from the line that we have left.
     left_line_at: Timestamp,
+    leapt_past: Timestamp,
     counter: Option<Monotonic>,
     own: Option<Interval>,
     patience_ends: Monotonic,
@@ -90,6 +91,7 @@ impl Default for Past {
             refused_below: Timestamp::ZERO,
             steady_since: 0,
             left_line_at: Timestamp::MAX,
+            leapt_past: Timestamp::ZERO,
             counter: None,
             own: None,
             patience_ends: Monotonic::ZERO,
@@ -111,6 +113,13 @@ impl Past {
 
     pub fn corrections(&self) -> u64 {
         self.corrections
+    }
+
+    /// After a restart the reach starts from the line that the saved proof was on. If that proof is
+    /// below this, our clock has since leapt further ahead of its line than a pause makes up for.
+    #[inline]
+    pub fn leapt_past(&self) -> Timestamp {
+        self.leapt_past
     }
 
     /// How far answers may have gone before our clock was last adrift. It stands still while all is well.
@@ -185,6 +194,11 @@ impl Past {
         }
         self.is_adrift = was_adrift && !(own.is_some() && reading.may_witness);
         let Some(own) = own else { return };
+        if own.earliest - timing::JOINING_ROUND > self.line {
+            self.leapt_past = own.earliest - timing::JOINING_ROUND;
+        } else if own.latest < self.leapt_past {
+            self.leapt_past = Timestamp::ZERO;
+        }
         if own.earliest > self.line && !reading.may_witness {
             // The clock has found that its counter lost time. After a step forward it would have paused.
             self.kept_bound = Timestamp::ZERO;

@@ -97,6 +97,13 @@ impl Bank {
         self.world.inject(Fault::StepSources { offset, within: Span::ZERO });
     }
 
+    pub fn step_regions(&mut self, regions: &[usize], offset: Span, after: Span) {
+        for &region in regions {
+            let fault = Box::new(Fault::StepMasters { region, masters: (0..5).collect(), offset });
+            self.world.inject(Fault::Later { after, fault });
+        }
+    }
+
     pub fn tells_the_time(&mut self, node: NodeId) -> Result<bool, Violation> {
         Ok(matches!(self.ask(node, Request::Now)?, Reply::Now(_)))
     }

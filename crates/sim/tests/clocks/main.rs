@@ -1,8 +1,10 @@
 //! What a lane may keep of the clocks, whom it finds to witness, and how far ahead it stamps.
 
 mod bank;
+mod blind;
 mod joining;
 mod known_bugs;
+mod old_lines;
 
 /// Their stories are played twice, since the bar must also hold by itself.
 #[path = "."]
