@@ -24,6 +24,11 @@ use crate::wire::{LogEnd, ReplicaId, Takeover};
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
 
+/// Whether the group may have given up committed entries between these terms. It skips terms whenever it does.
+pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {
+    to_term.saturating_sub(from_term) >= TERMS_SKIPPED
+}
+
 /// None of this is saved, and all of it ends when another leads: the operator can say it again.
 #[derive(Default)]
 pub struct Salvage {
@@ -173,6 +178,21 @@ impl Replica {
         // A deposed leader may contradict a commit too, but only from a term nearby.
         message.term > ours + TERMS_SKIPPED / 2
             && all.take_while(|it| it.0 <= log.committed).last().is_some_and(differs)
+    }
+
+    /// A voter that has answered our claim backs nobody, but it forgets that when it restarts. With one of
+    /// the lost it is then a majority of the voters, unless it has an entry of ours by which to hold that back.
+    pub(super) fn end_takeover_beside(&mut self, restarted: NodeId) {
+        if self.members.voters.contains(&self.id)
+            || self.electorate().all(|it| it.node() != restarted)
+        {
+            return;
+        }
+        self.words.refuse_pending();
+        if !self.salvage.written_off.is_empty() && self.applied.term < self.salvage.takeover.term {
+            self.raft.raft.become_follower(self.term(), INVALID_ID);
+            self.undo_write_off();
+        }
     }
 
     /// Another leads, so it is for that one to remove them.
