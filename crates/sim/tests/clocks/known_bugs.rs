@@ -1,7 +1,7 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Loss, Shape};
+use meridian_sim::{Fault, Loss, Shape, play_the_operator};
 use meridian_time::Span;
 
 use crate::bank::{Bank, ms, read};
@@ -61,19 +61,26 @@ fn known_bug_nodes_that_restart_do_not_see_a_step_that_hides_in_a_round_trip() {
 #[test]
 #[should_panic(expected = "a strong read misses a confirmed transfer")]
 fn known_bug_a_frozen_machine_bears_out_one_that_missed_a_step() {
-    let mut bank = Bank::with_two_spare_nodes(None).unwrap();
-    bank.part(&[3], &[0, 1, 2, 4], ms(3_000));
-    bank.part(&[3], &[1, 2, 4], ms(60_000));
-    bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-20_000), length: ms(20_000) });
-    bank.step(ms(2_000));
-    bank.world.run_for(ms(2_990)).unwrap();
-    bank.insist(0, &read(1)).unwrap();
-    bank.part(&[0], &[1, 2, 4], ms(60_000));
-    bank.world.inject(Fault::SlowTime { node: 0, lag: ms(-20_000), length: ms(20_000) });
-    bank.world.inject(Fault::Freeze { node: 0, length: ms(2_000) });
-    let paid = bank.insist(1, &bank.payment(1, 2)).unwrap();
-    let read = bank.try_for(ms(2_500), 3, &read(1)).unwrap();
-    assert!(read.is_none_or(|at| at > paid), "a strong read misses a confirmed transfer");
+    // The two clocks must overlap, and the lease must last, so one telling could miss.
+    for settled in (10_000..13_000).step_by(230) {
+        let mut bank = Bank::with_two_spare_nodes(None).unwrap();
+        bank.part(&[3], &[0], ms(settled));
+        bank.part(&[3], &[1, 2, 4], ms(60_000));
+        bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-20_000), length: ms(20_000) });
+        bank.step(ms(2_000));
+        // The step has made the replicas recover, and beside a silent spare that takes an operator's word.
+        for _ in 0..10 {
+            bank.world.run_for(ms(settled / 10 - 1)).unwrap();
+            play_the_operator(&mut bank.world, &|_, _| false);
+        }
+        bank.insist(0, &read(1)).unwrap();
+        bank.part(&[0], &[1, 2, 4], ms(60_000));
+        bank.world.inject(Fault::SlowTime { node: 0, lag: ms(-20_000), length: ms(20_000) });
+        bank.world.inject(Fault::Freeze { node: 0, length: ms(2_000) });
+        let paid = bank.insist(1, &bank.payment(1, 2)).unwrap();
+        let read = bank.try_for(ms(2_500), 3, &read(1)).unwrap();
+        assert!(read.is_none_or(|at| at > paid), "a strong read misses a confirmed transfer");
+    }
 }
 
 /// Only nodes 3 and 4 run, and they tell the time. They stop, the sources step back by more than the
