@@ -114,8 +114,10 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
+- [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
+- [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -127,8 +129,11 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [gaps-in-joining](gaps-in-joining.md): four ways past joining, all open.
+- [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
 - [hang-during-an-install](hang-during-an-install.md): a disk that hangs during an install pauses its node.
+- [health-without-a-witness](health-without-a-witness.md): the health check passes on a leader that has no witness.
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
@@ -143,6 +148,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [missed-abort](missed-abort.md): a write-off posted a transfer twice.
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
+- [move-to-a-full-disk](move-to-a-full-disk.md): a move ends a node whose disk is full.
+- [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
@@ -161,11 +168,13 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [restart-backlog](restart-backlog.md): a restart beside a dead node costs seconds more than promised.
 - [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
+- [retired-late-region](retired-late-region.md): a retired node bore out the old line.
 - [reverted-past-a-spare](reverted-past-a-spare.md): machines that were put back to snapshots asked no spare.
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
 - [rider-circle](rider-circle.md): two riders that waited for each other.
 - [ring-across-regions](ring-across-regions.md): a ring across regions costs more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
+- [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
