@@ -10,6 +10,8 @@ Every area's mends were attacked by someone who had not written them, and most o
 - Two relays in a row that both lack a new epoch can briefly join two nodes whose files contradict each other.
 - If the secret in the name of the newest log file is altered, a start deletes that file, and the node then counts as an old disk.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
+- In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
+- A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
 - A payer who really holds a large share of a wallet's room can delay payments to it.
 - A long answer is silent while its node takes over a second to choose its timestamp.
 - `status` can name a node that was replaced among those that a held group waits for.
