@@ -193,6 +193,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): open: written-off voters do not wait for a survivor on a retired node.
+- [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
 - [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
 - [two-futures-of-a-term](two-futures-of-a-term.md): a restored leader logs a second entry for one place.

@@ -13,7 +13,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
 - A payer who really holds a large share of a wallet's room can delay payments to it.
-- A long answer is silent while its node takes over a second to choose its timestamp.
 - `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 

@@ -7,8 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{BoxFuture, Shared};
-use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use meridian_api::{journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::{
@@ -161,18 +160,12 @@ impl LongReads {
     pub async fn begin(&self, caller: Option<Caller>, at: ReadAt) -> Result<LongRead, Status> {
         let reader = caller.as_ref().map(|it| self.readers[it.role as usize].admit(&it.place));
         let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
-        let (lanes, asker, began) = (self.lanes.clone(), caller.clone(), Instant::now());
-        let picked =
-            async move { pick_timestamp(&lanes, asker.as_ref(), at).await }.boxed().shared();
-        let at = match (tokio::time::timeout(SIGN_OF_LIFE, picked.clone()).await, at) {
-            // Signs of life can already name it. No page is read until it has been granted.
-            (Err(_), ReadAt::Timestamp(at)) => at,
-            _ => picked.clone().await?,
-        };
+        let began = Instant::now();
+        // Every part names the timestamp, and none may do so before it has passed.
+        let at = pick_timestamp(&self.lanes, caller.as_ref(), at).await?;
         Ok(LongRead {
             reader,
             at,
-            picked,
             began,
             caller,
             lanes: self.lanes.clone(),
@@ -190,7 +183,6 @@ pub struct LongRead {
     nodes: usize,
     pages_at_once: usize,
     pub at: Timestamp,
-    picked: Shared<BoxFuture<'static, Result<Timestamp, Status>>>,
     began: Instant,
     caller: Option<Caller>,
     reader: Option<Arc<Reader>>,
@@ -205,13 +197,7 @@ impl LongRead {
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (thread, reader) = (self.thread.clone(), self.reader.clone());
-        stream_parts(&thread, reader, (self.at, self.began), empty, |out| {
-            let (picked, read) = (self.picked.clone(), read(self, out));
-            async move {
-                picked.await?;
-                read.await
-            }
-        })
+        stream_parts(&thread, reader, (self.at, self.began), empty, |out| read(self, out))
     }
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
