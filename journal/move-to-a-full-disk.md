@@ -1,9 +1,18 @@
-# A move ends a node whose disk is full
+# A move ended a node whose disk was full
 
-**This is open.**
+**How it showed.** A drain moved a replica to a node with too little free disk. The copy filled the disk, and that node stopped, with all its replicas, until it was given room. The old voter stayed, so nothing was lost.
 
-**How it shows.** A drain moves a replica to a node with too little free disk. The copy fills the disk, and that node stops, with all its replicas, until it is given room. The old voter stays, so nothing is lost.
+**The cause.** A move [asked only about memory](drain-no-room.md). Only a stand-in asked the node itself, which also looks at its disk.
 
-**The cause.** A move [asks only about memory](drain-no-room.md). Only a stand-in asks the node itself, which also looks at its disk.
+**The fix** has three parts.
 
-**The test** is `known_bug_no_replica_moves_to_a_node_whose_disk_is_full` in `crates/sim/tests/membership/filling.rs`.
+- A node that lacks a replica says how much disk it has to spare. A leader starts a learner there only if the book fits twice, and the old voter stays meanwhile.
+- Many moves may pass that check at once. So any copy, also a repair, takes its next piece only while all the rest of it fits, with an eighth of its size to spare.
+- `drain`, `replace` and `rebalance` refuse if a node's new replicas would not fit together, and `status --wait` says when a move waits for disk.
+
+**The cost.** A frame has eight more bytes, and the status two more fields. A copy asks the file system for its free room once for each piece. No replica moves to a node with under 128 MiB free.
+
+**What is left.** A ledger that grows still fills a disk in the end, and the node then stops and says so.
+
+**The tests** are `no_replica_moves_to_a_node_until_its_disk_has_room` in `crates/sim/tests/membership/filling.rs`, `a_copy_waits_while_the_disk_has_no_room_for_it` in `crates/store/src/testing/failed_writes.rs`,
+and `a_drain_lacks_room_if_the_books_together_would_not_fit_on_a_disk` in `crates/fleet/src/room.rs`.

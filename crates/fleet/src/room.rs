@@ -1,4 +1,4 @@
-//! Whether the nodes have memory for the replicas that a cluster file wants on them.
+//! Whether the nodes have memory and disk for the replicas that a cluster file wants on them.
 
 use meridian_model::{GroupId, NodeId, Topology};
 
@@ -17,7 +17,22 @@ impl Survey<'_> {
             })
         };
         let mut groups = (0..).zip(&next.placement);
-        groups.find_map(|(group, it)| it.wanted.iter().find_map(|&node| lack(group, node)))
+        groups
+            .find_map(|(group, it)| it.wanted.iter().find_map(|&node| lack(group, node)))
+            .or_else(|| (0..).take(self.nodes.len()).find_map(|node| self.lack_of_disk(next, node)))
+    }
+
+    /// All that is to come must fit, and the largest twice, since merges write a book once more.
+    fn lack_of_disk(&self, next: &Topology, node: NodeId) -> Option<String> {
+        let room = self.nodes[usize::from(node)].as_ref().ok()?.disk_room_bytes?;
+        let coming = (0..).zip(&next.placement).filter(|&(group, it)| {
+            it.wanted.contains(&node) && self.replica(node, group).is_none()
+        });
+        let sizes: Vec<u64> = coming
+            .filter_map(|(group, _)| self.replicas(group).map(|(_, it)| it.saved_bytes).max())
+            .collect();
+        let needed = sizes.iter().fold(*sizes.iter().max()?, |sum, &it| sum.saturating_add(it));
+        (needed >= room).then(|| format!("{} has room for {room} more bytes on its disk, and its new replicas need over {needed}", self.name(node)))
     }
 }
 
@@ -28,17 +43,26 @@ mod tests {
 
     use super::*;
 
-    /// Six nodes that each have room for 900 wallets hold three groups of so many, and three are drained.
-    fn drain_half(wallets: u32) -> Option<String> {
+    /// Six nodes that each have room for 900 wallets and 1,000 more bytes hold three such groups, and three are drained.
+    fn drain_half(wallets: u32, saved_bytes: u64) -> Option<String> {
         let shape = Shape { shards: 6, groups: Some(6), ..Shape::default() };
         let cluster =
             LocalLayout { shape, nodes: 6, ..LocalLayout::default() }.found(".".as_ref(), 1000);
         let topology = cluster.topology();
         let status = |node| {
             let held = (0..).zip(&topology.placement).filter(|(_, it)| it.wanted.contains(&node));
-            let groups =
-                held.map(|(group, _)| GroupStatus { group, wallets, ..GroupStatus::default() });
-            Ok(NodeStatus { wallets_max: 900, groups: groups.collect(), ..NodeStatus::default() })
+            let groups = held.map(|(group, _)| GroupStatus {
+                group,
+                wallets,
+                saved_bytes,
+                ..GroupStatus::default()
+            });
+            Ok(NodeStatus {
+                wallets_max: 900,
+                disk_room_bytes: Some(1_000),
+                groups: groups.collect(),
+                ..NodeStatus::default()
+            })
         };
         let survey =
             Survey { cluster: &cluster, topology: &topology, nodes: (0..6).map(status).collect() };
@@ -51,9 +75,17 @@ mod tests {
 
     #[test]
     fn a_drain_lacks_room_only_if_the_wallets_would_not_fit() {
-        assert_eq!(drain_half(150), None);
+        assert_eq!(drain_half(150, 0), None);
         assert!(
-            drain_half(151).unwrap().ends_with("has 151 wallets and would have room for 150 there")
+            drain_half(151, 0)
+                .unwrap()
+                .ends_with("has 151 wallets and would have room for 150 there")
         );
+    }
+
+    #[test]
+    fn a_drain_lacks_room_if_the_books_together_would_not_fit_on_a_disk() {
+        assert_eq!(drain_half(1, 249), None);
+        assert!(drain_half(1, 250).unwrap().ends_with("its new replicas need over 1000"));
     }
 }

@@ -436,6 +436,7 @@ impl<B: Book> Group<B> {
             view: replica.view(),
             ruling: replica.ruling(),
             wallets: self.ledger.book.wallets(),
+            saved_bytes: self.ledger.book.saved_bytes(),
             open_prepares: self.ledger.state.prepared.len(),
             records: self.ledger.records_applied,
             on_loan: role == Role::Leader && replica.is_on_loan(lane),

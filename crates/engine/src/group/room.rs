@@ -11,14 +11,16 @@ use crate::wire::{Fitness, ReplicaId};
 
 impl<B: Book> Group<B> {
     /// A member's node has no replica. A new one is started only if the group is within its share of
-    /// that node's memory, as an opening must be: a node that runs out ends again at every start.
+    /// that node's memory, as an opening must be, and fits on its disk: a node that runs out of either ends again at every start.
     /// A voter has been there before, and a stand-in's node has agreed.
-    pub(super) fn fill_vacancy(&mut self, lane: &mut Lane, member: ReplicaId) {
+    pub(super) fn fill_vacancy(&mut self, lane: &mut Lane, member: ReplicaId, disk_room: u64) {
         let (node, wallets) = (member.node(), self.ledger.book.wallets());
         let fits = |&room: &u64| lane.config.topology.has_room((node, room), self.id(), wallets);
+        // Merges write a copy once more.
+        let fits_on_disk = self.ledger.book.saved_bytes() < disk_room / 2;
         let lacks_room = self.replica.members.learners.contains(&member)
             && !self.replica.is_stand_in(lane, member)
-            && !lane.wallets_of.get(&node).is_none_or(fits);
+            && !(lane.wallets_of.get(&node).is_none_or(fits) && fits_on_disk);
         self.replica.note_room_for(member, lacks_room);
         if lacks_room {
             lane.counters.room_refused += 1;
@@ -29,6 +31,11 @@ impl<B: Book> Group<B> {
 }
 
 impl<D: Disk> Groups<D> {
+    /// The free disk that is not needed for what this lane may have yet to save.
+    pub(super) fn disk_room(&self, lane: &Lane) -> u64 {
+        self.disk().free_bytes().saturating_sub(lane.config.limits.unsaved_bytes)
+    }
+
     /// If so, no other group is given room until this one has had time to come.
     pub(super) fn offer_room(&mut self, lane: &mut Lane, id: GroupId, size: BookSize) -> bool {
         let is_filling = |it: &Group<_>| !it.replica.has_rejoined() && !it.replica.is_unled(lane);

@@ -248,7 +248,9 @@ impl<D: Disk> Groups<D> {
                     self.drop_replica(lane, id, "dropping a replica that is damaged");
                 }
             }
-            ReplicaMessage::Vacant(member) => group.fill_vacancy(lane, member),
+            ReplicaMessage::Vacant { member, disk_room } => {
+                group.fill_vacancy(lane, member, disk_room)
+            }
             ReplicaMessage::HasRoom => replica.has_room(lane, from.node),
             ReplicaMessage::SeekCopy => group.offer_copy(lane, from.node),
             ReplicaMessage::HasCopy => group.copying.other_source = Some(from.node),
@@ -269,7 +271,10 @@ impl<D: Disk> Groups<D> {
         message: ReplicaMessage,
     ) {
         let answer = match message {
-            ReplicaMessage::Raft(raft) => ReplicaMessage::Vacant(ReplicaId(raft.0.to)),
+            ReplicaMessage::Raft(raft) => ReplicaMessage::Vacant {
+                member: ReplicaId(raft.0.to),
+                disk_room: self.disk_room(lane),
+            },
             ReplicaMessage::Poll(poll) => ReplicaMessage::NoCopy(lane.no_copy(id, poll.round)),
             ReplicaMessage::Create(_) if lane.may_disk_hang() => return,
             ReplicaMessage::Create(replica) => return self.start_blank(lane, id, replica),

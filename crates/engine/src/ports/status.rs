@@ -132,6 +132,8 @@ pub struct GroupStatus {
     /// On the last word that it has decided.
     pub ruling: Option<Ruling>,
     pub wallets: u32,
+    /// What its book takes on disk.
+    pub saved_bytes: u64,
     pub open_prepares: usize,
     /// Records applied since this process started: a measure of the group's load.
     pub records: u64,

@@ -26,7 +26,7 @@ pub struct Healing {
     ask_at: Monotonic,
     asked: usize,
     offer: Option<(NodeId, Monotonic)>,
-    /// The learners that are not started, for want of memory on their nodes.
+    /// The learners that are not started, for want of memory or disk on their nodes.
     without_room: Vec<ReplicaId>,
 }
 

@@ -162,7 +162,10 @@ pub enum ReplicaMessage {
     Poll(Poll),
     Report(Box<Report>),
     /// A Raft message came for this replica, and the node does not have it.
-    Vacant(ReplicaId),
+    Vacant {
+        member: ReplicaId,
+        disk_room: u64,
+    },
     /// The leader's word to start this member, blank.
     Create(ReplicaId),
     /// The leader has its log on disk up to `end`, and with the voter `to` it is a majority.

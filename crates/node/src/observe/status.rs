@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use meridian_api::pb;
 use meridian_cluster::ClusterFile;
-use meridian_engine::{CopyProgress, Damage, GroupStatus, Role, Sickness};
+use meridian_engine::{CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
@@ -276,6 +276,9 @@ impl Node {
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
             wallets_max: self.wallets_max,
+            disk_room_bytes: Some(
+                self.store.disk().free_bytes().saturating_sub(Limits::default().unsaved_bytes),
+            ),
             disk_hung: disk.is_hung(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
@@ -351,6 +354,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         waiting_for: widen(&group.waiting_for),
         view: group.view,
         wallets: group.wallets,
+        saved_bytes: group.saved_bytes,
         open_prepares: group.open_prepares as u64,
         records: group.records,
         on_loan: group.on_loan,

@@ -293,19 +293,20 @@ fn a_move_that_waits_for_room_does_not_keep_a_group_from_healing() -> Ending {
     story.end(&[])
 }
 
-/// The node that is to take the replica has a full disk. A copy ends it, and with it all that it holds.
+/// The node that is to take the replica has a full disk. A copy would end it, and with it all that it holds.
 #[test]
-#[should_panic(expected = "a replica was moved to a full disk")]
-fn known_bug_no_replica_moves_to_a_node_whose_disk_is_full() {
+fn no_replica_moves_to_a_node_until_its_disk_has_room() -> Ending {
     let shape = Shape { nodes: 4, groups: 1, real_store: true, ..Shape::default() };
-    let mut story = Story::begin_in(shape, Options::default()).unwrap();
+    let mut story = Story::begin_in(shape, Options::default())?;
     let [_, _, drained] = story.nodes();
     let spare = story.world.topology().placement[0].spares[0];
     story.then(Fault::FullDisk { node: spare, length: secs(20) });
-    story.wait(secs(2)).unwrap();
+    story.wait(secs(2))?;
     assert!(story.world.is_running(spare), "an idle node needs no room");
     story.then(Fault::Retire { node: drained });
-    let has_ended = story.wait_until(secs(10), |it| !it.world.is_running(spare)).unwrap();
+    let has_ended = story.wait_until(secs(10), |it| !it.world.is_running(spare))?;
     assert!(!has_ended, "a replica was moved to a full disk");
-    story.end(&[]).unwrap();
+    assert!(story.count("room_refused") > 0 && story.replica(drained).is_some());
+    assert!(story.wait_until(secs(30), |it| it.replica(drained).is_none())?, "the move never ends");
+    story.end(&[])
 }

@@ -33,7 +33,7 @@ impl Story {
         self.world.topology().placement[0].spares.clone()
     }
 
-    fn count(&self, counter: &str) -> u64 {
+    pub fn count(&self, counter: &str) -> u64 {
         self.world.coverage().get(counter).copied().unwrap_or(0)
     }
 

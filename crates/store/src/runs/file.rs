@@ -136,6 +136,10 @@ impl RunFolder {
         Ok(files.map(|(_, number, _)| self.name(group, number, true)).collect())
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.host.free_bytes(&self.path).unwrap_or(0)
+    }
+
     /// Where the runs that a copy of this group has staged are listed.
     pub fn list_path(&self, group: GroupId) -> PathBuf {
         self.path.join(format!("{group}.staged"))

@@ -255,7 +255,16 @@ impl Staging {
         Ok(run)
     }
 
-    /// The outer error is this disk's, the inner is the stream's.
+    /// A full disk stops the node, so a copy leaves an eighth of its size free. This is asked for each
+    /// piece, since other copies take from the same disk.
+    fn rest_fits(&self) -> bool {
+        let CopyProgress { bytes, total_bytes, .. } =
+            self.progress().expect("a round is under way");
+        let needed = total_bytes.saturating_sub(bytes).saturating_add(total_bytes / 8);
+        self.folder.free_bytes() > needed
+    }
+
+    /// The outer error is this disk's. After the inner, what has come is kept.
     fn fill(
         &self,
         file: &mut FileWriter,
@@ -264,6 +273,10 @@ impl Staging {
     ) -> io::Result<io::Result<()>> {
         let mut buffer = vec![0; self.folder.host.piece_bytes()];
         while file.offset() < full_bytes {
+            if !self.rest_fits() {
+                let no_room = "the disk has no room for the rest of the copy";
+                return Ok(Err(io::Error::other(no_room)));
+            }
             let bytes = (full_bytes - file.offset()).min(buffer.len() as u64);
             if let Err(broken) = stream.read_exact(&mut buffer[..bytes as usize]) {
                 return Ok(Err(broken));

@@ -1,10 +1,12 @@
 //! Whichever change to the disk fails, and however, the node stops and nothing counts as damaged.
 
+use std::os::unix::net::UnixStream;
 use std::path::Path;
+use std::thread;
 
 use meridian_engine::{Book as _, Decision, Read};
 
-use super::watched::{Watched, decision, founded, save};
+use super::watched::{GROUP, Watched, decision, founded, save};
 use crate::{Job, OpenError, Options};
 
 /// Enough for a merge, and one run beside it.
@@ -61,4 +63,25 @@ fn any_write_that_fails_stops_the_node_and_damages_nothing() {
             }
         }
     }
+}
+
+#[test]
+fn a_copy_waits_while_the_disk_has_no_room_for_it() {
+    let (theirs, ours, host) = (founded(), founded(), Watched::new());
+    let (source, mut book) = Watched::new().start(theirs.path(), Options::default()).unwrap();
+    save(&source, &mut book, &decisions_of(0));
+    let (store, _own) = host.start(ours.path(), Options::default()).unwrap();
+    let copy_with = |free_bytes| {
+        host.watch.lock().free_bytes = Some(free_bytes);
+        let (near, far) = UnixStream::pair().unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| source.send_copy(GROUP, far));
+            store.fetch(GROUP, 2).run(|| Ok(near))
+        })
+    };
+    assert!(copy_with(book.saved_bytes()).is_err(), "a copy took the last of the disk");
+    assert_eq!(store.stats().copy_bytes_received, 0);
+    let copy = copy_with(book.saved_bytes() * 2).unwrap();
+    let last = decisions_of(0).pop().unwrap();
+    assert_eq!(copy.decision(last.transfer.identity), Ok(Some(last)));
 }

@@ -22,6 +22,8 @@ pub struct Watch {
     /// After so many more changes to the disk, one fails with this number.
     pub failure: Option<(u32, i32)>,
     pub has_stopped: bool,
+    /// In place of the disk's own.
+    pub free_bytes: Option<u64>,
 }
 
 #[derive(Clone)]
@@ -135,7 +137,7 @@ impl Host for Watched {
     }
 
     fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
-        self.host.free_bytes(folder)
+        self.watch.lock().free_bytes.map_or_else(|| self.host.free_bytes(folder), Ok)
     }
 
     /// One page, so that even a small run has several.
