@@ -418,7 +418,7 @@ The price, by reasoning, is that a lane which did have a proof now waits out its
 | 67594 | Two votes had ended an earlier wait within its pause. The mark above which an answer may be from the old line was then never cleared, and every later vote was above it. | It is cleared when the pause ends. The test is `votes_still_count_after_a_pause_that_votes_cut_short`. |
 | 70005 | The first lane of every node waited, and those are each other's witnesses. The second lanes served, and kept the proof rising. | A lane that waits also pings any lane of a witness. |
 
-Both seeds pass when replayed with these mends switched on after 20 s. Three tries at a scenario for the second did not reach the fault, so only seeds guard it.
+Both seeds pass when replayed with these mends switched on after 20 s. Three tries at a scenario for the second did not reach the fault, so a unit test in `front/witness.rs` guards the rule itself.
 
 ### A short review of those mends: a sixth wrong answer
 - **The clock's wait is lost in a restart.** Only the clock's memory holds the higher line. Two nodes that were cut off, and restarted 130 ms after the step back, gave a `Now` that was 238 ms too low.

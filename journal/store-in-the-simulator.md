@@ -53,6 +53,7 @@ As a check on those, 19 lines were taken out of the store itself, one at a time,
 | At a start, the syncs of `log/`, `books/` and `quarantine/`; the sync before a damaged log is moved; the receiver's checksum of a copied run | **not found** |
 
 The first two of those should matter only after two crashes in narrow windows. The third has the blocks' checksums behind it, and only 4 seeds in 1,500 refuse a run at all.
+So the store's own tests guard them: `store/src/testing/names.rs` the syncs, and `a_staged_run_that_rots_is_fetched_again_and_its_source_is_not_blamed` the checksum.
 
 ## What it found
 

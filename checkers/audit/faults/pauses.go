@@ -145,6 +145,9 @@ func (s *scene) slowMasters() {
 	if widest > bound/2 {
 		must(fmt.Errorf("a bound is %v a second after the masters became slow", widest))
 	}
+	s.statusSays(claim{"every node serves", func(st status) bool {
+		return !st.failed && !slices.ContainsFunc(st.Nodes, func(n nodeStatus) bool { return !n.Retired && !n.Serving })
+	}})
 	time.Sleep(time.Until(asked.Add(time.Duration(float64(bound-widest) / ageing))))
 	s.noteServing(from, s.cluster.Now()-int64(answerTime))
 

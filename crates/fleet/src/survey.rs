@@ -368,3 +368,36 @@ impl Survey<'_> {
         format!("group {group} ({})", facts.join("; "))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use meridian_cluster::LocalLayout;
+
+    use super::*;
+
+    /// Node 0 leads term 5, and node 1 stands for term 6.
+    fn leader_beside_a_candidate(disk_hung: bool) -> Option<NodeId> {
+        let cluster = LocalLayout::default().found(".".as_ref(), 1000);
+        let node = |role: Role, term, disk_hung| {
+            let group = GroupStatus {
+                role: role.into(),
+                term,
+                voters: vec![0, 1, 2],
+                ..GroupStatus::default()
+            };
+            Ok(NodeStatus { groups: vec![group], disk_hung, ..NodeStatus::default() })
+        };
+        let nodes = vec![
+            node(Role::Leader, 5, false),
+            node(Role::Follower, 6, disk_hung),
+            node(Role::Follower, 5, false),
+        ];
+        Survey { cluster: &cluster, topology: &cluster.topology(), nodes }.leader(0).map(|it| it.0)
+    }
+
+    #[test]
+    fn a_candidate_hides_its_leader_only_if_it_can_have_saved_its_term() {
+        assert_eq!(leader_beside_a_candidate(false), None);
+        assert_eq!(leader_beside_a_candidate(true), Some(0));
+    }
+}

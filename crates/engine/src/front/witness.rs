@@ -247,3 +247,42 @@ impl Witnesses {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Arc;
+
+    use meridian_model::{CommitWait, GroupPlacement, NodeInfo, Sharding, Topology};
+
+    use super::*;
+    use crate::ports::{Config, Limits};
+
+    /// Its usual witnesses are one lane of each node, and those may all be waiting too.
+    #[test]
+    fn a_lane_that_waits_for_time_calls_on_every_lane_of_its_witnesses() {
+        let node = |machine| NodeInfo { region: 0, machine, lanes: 4, retired: false };
+        let topology = Arc::new(Topology {
+            epoch: 1,
+            sharding: Sharding { regions: 1, shards: 1, groups: 1 },
+            nodes: (0..3).map(node).collect(),
+            placement: vec![GroupPlacement { wanted: vec![0, 1, 2], ..Default::default() }],
+            stripe: 1,
+        });
+        let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
+        let limits = Limits::default();
+        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1 });
+        let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
+        assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
+        for _ in 0..200 {
+            lane.now += timing::PROOF;
+            witnesses.keep_in_touch(&mut lane);
+            lane.end_turn(&mut effects);
+        }
+        let called = effects.iter().filter_map(|it| match it {
+            Effect::Send { to, .. } => Some(to.lane),
+            _ => None,
+        });
+        assert_eq!(called.collect::<BTreeSet<_>>().len(), 4);
+    }
+}

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use meridian_engine::{Book as _, Decision, LogBatch, LogWrite, ReplicaState, Serial};
+use meridian_engine::{Book as _, Decision, LogBatch, LogWrite, ReplicaState, Serial, Stored};
 use meridian_model::{GroupId, Leg, Outcome, Transfer, Verdict};
 use meridian_time::Timestamp;
 use parking_lot::Mutex;
@@ -16,12 +16,20 @@ use crate::{Access, Book, File, Host, Job, Kind, Label, OpenError, Options, Pati
 /// Its first merge takes eight runs.
 pub const GROUP: GroupId = 8;
 
+#[derive(Debug, PartialEq)]
+pub enum Naming {
+    Synced(PathBuf),
+    Renamed(PathBuf),
+}
+
 #[derive(Default)]
 pub struct Watch {
     pub bytes_read: usize,
     /// After so many more changes to the disk, one fails with this number.
     pub failure: Option<(u32, i32)>,
     pub has_stopped: bool,
+    /// Each folder that was synced, and the new name of all that was renamed, in order.
+    pub names: Vec<Naming>,
     /// In place of the disk's own.
     pub free_bytes: Option<u64>,
 }
@@ -72,9 +80,16 @@ impl Watched {
     }
 
     pub fn start(&self, folder: &Path, options: Options) -> Result<(Store, Book), OpenError> {
-        let (store, mut stored) =
-            Store::open_on(Arc::new(self.clone()), folder, &label(), options)?;
+        let (store, mut stored) = self.open_store(folder, options)?;
         Ok((store, stored.pop().expect("the replica is there").book))
+    }
+
+    pub fn open_store(
+        &self,
+        folder: &Path,
+        options: Options,
+    ) -> Result<(Store, Vec<Stored<Book>>), OpenError> {
+        Store::open_on(Arc::new(self.clone()), folder, &label(), options)
     }
 
     fn change(&self) -> io::Result<()> {
@@ -108,6 +123,7 @@ impl Host for Watched {
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.watch.lock().names.push(Naming::Renamed(to.into()));
         self.change().and_then(|()| self.host.rename(from, to))
     }
 
@@ -120,7 +136,8 @@ impl Host for Watched {
     }
 
     /// No test here cuts the power, so syncs need not take any time.
-    fn sync_folder(&self, _: &Path) -> io::Result<()> {
+    fn sync_folder(&self, folder: &Path) -> io::Result<()> {
+        self.watch.lock().names.push(Naming::Synced(folder.into()));
         self.change()
     }
 
