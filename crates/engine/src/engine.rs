@@ -1,7 +1,8 @@
 //! One turn of a lane: inputs are handed to their parts, and then the parts run until they are quiet.
 
+mod frames;
+
 use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
@@ -14,7 +15,7 @@ use crate::paging::{Letter, Paging};
 use crate::ports::*;
 use crate::replica::FOUNDING;
 use crate::timing;
-use crate::wire::{self, Answer, Header, LedgerMessage, Message, ReplicaId};
+use crate::wire::{Answer, LedgerMessage, Message, ReplicaId};
 
 const PREFETCH_BATCH: usize = 32;
 
@@ -96,6 +97,7 @@ impl<D: Disk> Engine<D> {
         effects: &mut Vec<Effect>,
     ) -> Span {
         self.lane.begin_turn(reading);
+        self.front.stir_ids(reading.counter);
         if std::mem::take(&mut self.is_new_era) {
             self.lane.counters.eras_begun += 1;
             self.groups.each(|group| {
@@ -279,85 +281,6 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
-        let lane = &mut self.lane;
-        let Some((header, messages)) = Header::split(frame) else {
-            lane.counters.frames_malformed += 1;
-            return;
-        };
-        lane.health.hear(from.node, header.vitals, lane.now);
-        lane.hear_time(from, &header);
-        lane.reckoning.frame_left_after = header.time.earliest;
-        let fresh = lane.links.receive(from, &header, lane.now);
-        let (mut rest, sharding) = (Unpacker(messages), lane.config.topology.sharding);
-        while !rest.0.is_empty() {
-            // Most messages are for the inbox, so each is unpacked there.
-            let (_, message) = self.lane.inbox.push_mut((from, Message::Alive));
-            if wire::take(&mut rest, message).is_none() || !message.fits(sharding) {
-                self.lane.inbox.pop();
-                self.lane.counters.frames_malformed += 1;
-                return;
-            }
-            let is_for_the_inbox =
-                matches!(message, Message::Ledger { .. } | Message::Answer { .. });
-            if message.decides_an_attempt() && self.lane.is_frame_from_the_future() {
-                self.lane.inbox.pop();
-                self.lane.counters.frames_from_the_future += 1;
-            } else if !is_for_the_inbox {
-                let (_, message) = self.lane.inbox.pop().expect("it was just pushed");
-                self.take_at_once(from, &header, fresh, message);
-            } else if self.lane.inbox.len() >= PREFETCH_BATCH {
-                self.empty_inbox();
-            }
-        }
-    }
-
-    fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
-        let lane = &mut self.lane;
-        match message {
-            Message::Replica { .. } if !fresh => {
-                lane.counters.frames_fenced += 1;
-                lane.links.greet(from, lane.now);
-            }
-            Message::Reckoning(time) => lane.reckoning.frame_left_after = time,
-            Message::Replica { .. } | Message::Welcome { .. }
-                if lane.is_frame_from_the_future() =>
-            {
-                lane.counters.frames_from_the_future += 1;
-            }
-            Message::Hello { challenge, is_urgent } => {
-                lane.send(
-                    from,
-                    Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
-                );
-                if !fresh {
-                    lane.links.greet_with(from, lane.now, is_urgent);
-                }
-            }
-            Message::Welcome { challenge, wallets, .. } => {
-                lane.wallets_of.insert(from.node, wallets);
-                self.welcomed(from, header, challenge);
-            }
-            Message::Replica { group, message, incarnations } => {
-                self.groups.receive(lane, from, group, message, &incarnations)
-            }
-            _ => self.deliver(from, &mut message),
-        }
-    }
-
-    fn welcomed(&mut self, from: Endpoint, header: &Header, challenge: u64) {
-        let lane = &mut self.lane;
-        if lane.links.welcomed(from, header, challenge) {
-            lane.counters.peer_restarts += 1;
-            self.groups.each(|group| {
-                if lane.endpoint(from.node, group.replica.group) == Some(from) {
-                    group.peer_restarted(lane, from.node);
-                }
-                false
-            });
-        }
-    }
-
     /// Messages are large, so they are passed by reference. This one may be left empty.
     #[inline(always)]
     fn deliver(&mut self, from: Endpoint, message: &mut Message) {
@@ -366,7 +289,8 @@ impl<D: Disk> Engine<D> {
             Message::Hello { .. }
             | Message::Welcome { .. }
             | Message::Replica { .. }
-            | Message::Reckoning(_) => {
+            | Message::Reckoning(_)
+            | Message::Break(_) => {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.
@@ -443,6 +367,7 @@ impl<D: Disk> Engine<D> {
             lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
             self.front.keep_in_touch(lane);
+            lane.links.follow_up_held(lane.now);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
             reads.for_each(|(since, group)| lane.probe_disk(since, group));
         }

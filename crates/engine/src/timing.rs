@@ -108,6 +108,12 @@ pub const NEWER_FILE: Span = ms(2_000);
 /// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
 /// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
 pub const LOST_TIME_MAX: Span = ms(100);
+/// For so long after a late frame, a lane asks its sender to follow each frame with one that bears it out.
+pub const DOUBTING: Span = ms(5_000);
+/// The longest that the sender then waits for a frame that would leave anyway.
+pub const FOLLOW_UP_MAX: Span = ms(400);
+/// A frame that nothing has borne out by then is lost.
+pub const HELD_MAX: Span = ms(10_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);

@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 21] = [
+    pub const ALL: [(&str, Self); 22] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -54,6 +54,7 @@ impl Safeguard {
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
         ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
+        ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [

@@ -170,6 +170,9 @@ pub struct Run {
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,
+    /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
+    /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
+    pub checked_at: Monotonic,
     /// This long after a step, every clock that is fresh has followed it.
     pub apart: Span,
     /// This long after that, every other clock refuses.

@@ -65,6 +65,11 @@ const APART_MAX: Span = Span::from_secs(5);
 const FRESH_POLLS: i64 = 3;
 const FRESH_MIN: Span = Span::from_millis(300);
 
+/// An answer bears the clock out if it allows the time to be only so much later. A restore loses more.
+const CHECK_SLACK: Span = Span::from_millis(60);
+
+const NEVER: Monotonic = Monotonic::from_nanos(i64::MIN);
+
 /// A quicker one leaves most of the error bound to age on.
 const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
 
@@ -156,6 +161,8 @@ pub struct Client {
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
     runs: Runs,
+    /// See [`Run::checked_at`].
+    checked_at: Monotonic,
     /// When a source last left that line. It may have been the first to step.
     line_left_at: Option<Monotonic>,
     /// No estimate is given out before the counter reads this.
@@ -191,6 +198,7 @@ impl Client {
             estimate: None,
             line: None,
             runs: Runs::default(),
+            checked_at: NEVER,
             line_left_at: None,
             pause_ends: None,
             witnesses_from: None,
@@ -251,6 +259,7 @@ impl Client {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
             fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            checked_at: self.checked_at,
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
         }
@@ -286,7 +295,9 @@ impl Client {
         }
         let place = self.next_source;
         self.next_source += 1;
-        Some((place, self.sources[place].request(self.rng.random(), now)))
+        // A machine that is restored from a snapshot draws the same numbers again.
+        let nonce = self.rng.random::<u64>() ^ now.as_nanos() as u64;
+        Some((place, self.sources[place].request(nonce, now)))
     }
 
     /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no
@@ -304,7 +315,10 @@ impl Client {
             None => Err(Reject::Unsolicited),
         };
         match taken {
-            Ok(()) => self.agree(now),
+            Ok(()) => {
+                self.agree(now);
+                self.note_check(now);
+            }
             Err(reject) => self.dropped.count(reject),
         }
     }
@@ -319,7 +333,7 @@ impl Client {
 
     fn drop_samples(&mut self, now: Monotonic) {
         self.resyncs += 1;
-        self.estimate = None;
+        (self.estimate, self.checked_at) = (None, NEVER);
         self.sources.iter_mut().for_each(Source::forget);
         self.counter = now;
         self.next_source = self.sources.len();
@@ -428,6 +442,18 @@ impl Client {
             // Two sound intervals would both hold true time, so an assumption has failed.
             Agreement::Within(_) | Agreement::Impossible => self.drop_samples(now),
         }
+    }
+
+    /// An agreement may rest on old samples, so this goes by when each source was asked.
+    fn note_check(&mut self, now: Monotonic) {
+        let Some(estimate) = self.estimate else { return };
+        let (latest, mut asked) =
+            (estimate.project(now).latest + CHECK_SLACK, [NEVER; SOURCES_MAX]);
+        for (at, source) in asked.iter_mut().zip(&self.sources) {
+            *at = source.bore_out(latest, now).unwrap_or(NEVER);
+        }
+        asked.sort_unstable();
+        self.checked_at = asked[SOURCES_MAX - 1 - self.options.liars];
     }
 
     fn line_at(&self, now: Monotonic) -> Option<Interval> {

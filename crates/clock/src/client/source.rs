@@ -162,6 +162,12 @@ impl Source {
         asked.find(|&at| at > answered).zip(self.round_trip)
     }
 
+    /// When it was last asked, if it answered that the time is at most `latest` now.
+    pub fn bore_out(&self, latest: Timestamp, now: Monotonic) -> Option<Monotonic> {
+        let near = self.samples.iter().filter(|(_, it)| it.project(now).latest <= latest);
+        near.map(|&(asked, _)| asked).max()
+    }
+
     pub fn has_told_time_since(&self, since: Monotonic) -> bool {
         self.last_answer.is_some_and(|(at, claim)| at >= since && claim != Claim::Unsynchronised)
     }

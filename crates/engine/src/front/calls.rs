@@ -4,6 +4,7 @@ use meridian_model::{
     Few, GroupId, ReadAt, Reply, Request, Rows, Scan, Sharding, Transfer, prefetch_whole,
 };
 use meridian_time::{Monotonic, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lane::Sent;
 use crate::ports::Ticket;
@@ -192,6 +193,13 @@ impl Calls {
     /// `count` starts at random, so that an answer to an earlier boot fits no call of this one.
     pub fn new(count: u64) -> Self {
         Self { slots: vec![], look_at: vec![], free: vec![], count }
+    }
+
+    /// In each turn. A machine that is restored from a snapshot must not give out the ids of the undone
+    /// time again, and its turns do not come in the same nanoseconds.
+    #[inline]
+    pub fn stir(&mut self, counter: Monotonic) {
+        self.count = xxh3_64_with_seed(&counter.as_nanos().to_le_bytes(), self.count);
     }
 
     pub fn len(&self) -> usize {

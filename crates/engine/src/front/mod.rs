@@ -76,6 +76,12 @@ impl Front {
         self.calls.prefetch(id);
     }
 
+    /// See [`Calls::stir`].
+    #[inline]
+    pub fn stir_ids(&mut self, counter: Monotonic) {
+        self.calls.stir(counter);
+    }
+
     pub fn topology_changed(&mut self, lane: &mut Lane) {
         self.witnesses.choose(lane);
     }

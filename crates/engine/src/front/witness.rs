@@ -22,6 +22,9 @@ const HEDGE_MAX: Span = Span::from_millis(25);
 const PING_GAP: Span = Span::from_micros(200);
 /// How long one machine's contradiction waits for a second's.
 const CONTRADICTION_MEMORY: Span = Span::from_millis(500);
+/// How many questions are remembered from before one that has been answered, and in all.
+const QUESTIONS_BEHIND: usize = 256;
+const QUESTIONS_MAX: usize = 1 << 16;
 
 pub struct Witnesses {
     candidates: Candidates,
@@ -33,6 +36,9 @@ pub struct Witnesses {
     first_round: u64,
     corrections: u64,
     round: u64,
+    /// The `latest` that went with each of the last rounds. A machine that is restored from a snapshot
+    /// numbers its rounds again, but does not begin them in the same nanoseconds.
+    questions: VecDeque<Timestamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
     asked_at: Monotonic,
@@ -55,6 +61,7 @@ impl Witnesses {
             first_round: round,
             corrections: 0,
             round,
+            questions: VecDeque::new(),
             waiting: VecDeque::new(),
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
@@ -168,6 +175,10 @@ impl Witnesses {
     fn start_round(&mut self, lane: &mut Lane, own: Interval, witness: Endpoint) {
         self.drop_rounds_if_corrected(lane);
         self.round += 1;
+        if self.questions.len() == QUESTIONS_MAX {
+            self.questions.pop_front();
+        }
+        self.questions.push_back(own.latest);
         self.asked_at = lane.now;
         self.unanswered_since.get_or_insert(lane.now);
         lane.counters.witness_rounds += 1;
@@ -189,6 +200,11 @@ impl Witnesses {
         if round <= self.first_round || round > self.round || !lane.is_other_machine(from.node) {
             return None;
         }
+        let place =
+            self.questions.len().checked_sub(usize::try_from(self.round - round).ok()? + 1)?;
+        if self.questions[place] != asked.latest {
+            return None;
+        }
         if theirs.earliest > own.latest || theirs.latest < asked.earliest {
             self.contradict(lane, from.node);
             return None;
@@ -202,6 +218,7 @@ impl Witnesses {
         if lane.is_used_time(stamp, own) || !lane.is_remembered(own) {
             return None;
         }
+        self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND));
         if self.waiting.front().is_some_and(|&(first, _)| first <= round) || round == self.round {
             if let Some(since) = self.waiting_since.filter(|_| !self.has_hedged) {
                 let (old, new) = (self.round_trip.as_nanos(), (lane.now - since).as_nanos());

@@ -7,6 +7,8 @@
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
 
+mod presence;
+
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
@@ -17,12 +19,12 @@ use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
+pub use presence::LateFrame;
+use presence::{Held, Own, Trail};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
 const STREAM_FRAMES: u8 = 16;
-/// Of the numbers of frames. Another boot's must stay unlikely to be among ours.
-const SKIPPED_MAX: u64 = 1 << 40;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
@@ -31,12 +33,18 @@ struct Link {
     frame: Vec<u8>,
     /// Whether the frame holds a message that [`Message::is_urgent`].
     urgent: bool,
+    /// Whether it holds any but [`Message::Alive`].
+    has_news: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
     newest_sequence: Sequence,
     /// The newest frame of the boot that was last heard, whether or not that boot is believed.
     heard: (BootId, Sequence),
+    /// The same of the frames that are known to be from the present. Ours name this one.
+    taken: (BootId, Sequence),
+    trail: Trail,
+    held: Held,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
@@ -53,13 +61,26 @@ struct Link {
     fit_since: Option<Monotonic>,
 }
 
+impl Link {
+    #[inline]
+    fn take(&mut self, &Header { from_boot: boot, sequence, .. }: &Header) {
+        if boot == self.heard.0 && (boot != self.taken.0 || sequence > self.taken.1) {
+            self.taken = (boot, sequence);
+        }
+    }
+}
+
 pub struct Links {
+    node: NodeId,
     boot: BootId,
     silence: Span,
     /// The lane's time, less its own stalls, which are no evidence against a peer.
     listened: Span,
     pub lags: Lags,
     sequence: Sequence,
+    own: Own,
+    /// The peers whose frames we hold.
+    holding: Vec<Endpoint>,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
@@ -71,13 +92,16 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(boot: BootId, silence: Span) -> Self {
+    pub fn new(node: NodeId, boot: BootId, silence: Span) -> Self {
         Self {
+            node,
             boot,
             silence,
             listened: Span::ZERO,
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
+            own: Own::NEW,
+            holding: vec![],
             links: FxHashMap::default(),
             filling: vec![],
             streams: vec![],
@@ -89,12 +113,13 @@ impl Links {
 
     #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, message.is_urgent()), message);
+        let is_news = !matches!(message, Message::Alive);
+        wire::put(self.frame_for(to, message.is_urgent(), is_news), message);
     }
 
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, false), message);
+        wire::put(self.frame_for(to, false, true), message);
     }
 
     /// Puts the message first in each frame that is yet to leave.
@@ -113,7 +138,7 @@ impl Links {
         }
     }
 
-    fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
+    fn frame_for(&mut self, to: Endpoint, is_urgent: bool, is_news: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -122,8 +147,12 @@ impl Links {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
+            if link.trail.named < self.own.line {
+                wire::put(&mut link.frame, &Message::Break(self.own.line));
+            }
         }
         link.urgent |= is_urgent;
+        link.has_news |= is_news;
         prefetch_end(&link.frame);
         &mut link.frame
     }
@@ -137,12 +166,20 @@ impl Links {
 
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
-        let is_for_this_boot = header.knows_boot && self.has_sent(header.heard);
+        let names_ours = self.has_sent(from, header.heard);
+        let is_for_this_boot = header.knows_boot && names_ours;
         let link = self.links.entry(from).or_default();
+        if names_ours {
+            link.trail.forget_up_to(header.heard);
+            if from.node != self.node {
+                self.own.named = self.own.named.max(header.heard);
+            }
+        }
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
             return false;
         }
+        link.trail.is_doubted = header.presence.doubts;
         link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
@@ -164,7 +201,9 @@ impl Links {
     }
 
     /// `passed` is the time since the last turn. A lane that runs has one in every tick.
-    pub fn begin_turn(&mut self, passed: Span) {
+    pub fn begin_turn(&mut self, counter: Monotonic, passed: Span) {
+        self.own.counter = counter;
+        self.sequence += passed.as_nanos() as u64;
         self.listened += passed.min(timing::TICK);
     }
 
@@ -195,18 +234,6 @@ impl Links {
     #[inline]
     pub fn next_sequence(&self) -> Sequence {
         self.sequence + 1
-    }
-
-    /// A restored machine may have sent frames in the time that it has lost, and its peers take none
-    /// twice under one number. No lane sends one in every microsecond.
-    pub fn skip_frames_of(&mut self, lost: Span) {
-        self.sequence += (lost.as_micros() as u64).min(SKIPPED_MAX);
-    }
-
-    /// Whether it numbers a frame of this boot.
-    #[inline]
-    pub fn has_sent(&self, sequence: Sequence) -> bool {
-        self.boot >> 1 < sequence && sequence <= self.sequence
     }
 
     pub fn boot(&self) -> BootId {
@@ -344,6 +371,9 @@ impl Links {
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let link = self.links.get_mut(&to).expect("it has a frame");
+            let (has_news, doubts) = (link.has_news, now < link.held.doubts_until);
+            let presence = self.own.tell((to, self.sequence), has_news, &mut link.trail, doubts);
+            link.has_news = false;
             let gap = now - std::mem::replace(&mut link.sent_at, now);
             if link.streak < STREAM_FRAMES {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
@@ -352,13 +382,14 @@ impl Links {
             let header = Header {
                 from_boot: self.boot,
                 sequence: self.sequence,
-                heard: link.heard.1,
-                knows_boot: link.boot == link.heard.0,
+                heard: link.taken.1,
+                knows_boot: link.boot == link.taken.0,
                 time,
                 fitness,
                 vitals: link.trips.tell(vitals),
                 echo: link.round_trips.echo(now),
                 backlog_ms,
+                presence,
                 has_sequel: link.streak == STREAM_FRAMES,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
@@ -383,9 +414,11 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     };
     let meet = |links: &mut Links, header: Header| {
         links.receive(peer, &header, now);
+        links.take_on_time(peer, &header);
         links.welcomed(peer, &header, links.boot + links.links[&peer].adoptions);
     };
-    let [mut sender, mut old, mut new] = [1, 2, 3].map(|it| Links::new(it << 40, timing::QUORUM));
+    let [mut sender, mut old, mut new] =
+        [1, 2, 3].map(|it| Links::new(1, it << 50, timing::QUORUM));
     meet(&mut sender, frame_of(&mut old));
     meet(&mut old, frame_of(&mut sender));
     meet(&mut new, frame_of(&mut sender));
@@ -394,6 +427,7 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     let for_old = frame_of(&mut sender);
     assert!(old.receive(peer, &for_old, now) && !new.receive(peer, &for_old, now));
     sender.receive(peer, &greeting, now);
+    sender.take_on_time(peer, &greeting);
     let in_doubt = frame_of(&mut sender);
     assert!(!old.receive(peer, &in_doubt, now) && !new.receive(peer, &in_doubt, now));
     meet(&mut sender, greeting);

@@ -33,6 +33,7 @@ use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
 use joining::Joining;
+pub use links::LateFrame;
 use links::Links;
 use past::Past;
 use reckoning::Reckoning;
@@ -152,7 +153,7 @@ impl Lane {
             quarantined: BTreeMap::new(),
             copies_lost: BTreeMap::new(),
             roll_called_at: BTreeMap::new(),
-            links: Links::new(rng.random::<u64>() | 1, profile.silence),
+            links: Links::new(config.me.node, rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             past: Past::default(),
@@ -179,9 +180,12 @@ impl Lane {
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
         if let Some(lost) = self.reckoning.watch(reading) {
-            self.links.skip_frames_of(lost);
+            self.links.break_after(lost);
         }
-        self.links.begin_turn(passed);
+        self.links.begin_turn(reading.counter, passed);
+        if reading.interval.is_ok() {
+            self.links.note_check(reading.run.checked_at);
+        }
         self.health.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -294,7 +298,7 @@ impl Lane {
             self.time_hop(from.node, earliest, own);
         }
         let heard = match self.keeps(Safeguard::FreshReading) {
-            true if self.links.has_sent(header.heard) => header.heard,
+            true if self.links.has_sent(from, header.heard) => header.heard,
             false if self.clock.is_ok_and(|own| earliest <= own.latest) => Sequence::MAX,
             _ => return,
         };

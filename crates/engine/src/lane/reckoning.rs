@@ -7,7 +7,7 @@
 //!
 //! Both ends go by their last reading and their counter, so this holds while their clocks refuse too.
 
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span};
 
 use super::Lane;
 use crate::ports::{Reading, Safeguard};
@@ -22,7 +22,7 @@ pub struct Reckoning {
     /// The last reading that had a time.
     last: Option<(Monotonic, Interval)>,
     /// Of the frame that is being taken in, as its sender has it.
-    pub frame_left_after: Timestamp,
+    pub frame_left: Option<Interval>,
 }
 
 impl Reckoning {
@@ -52,16 +52,25 @@ impl Lane {
 
     #[inline]
     pub fn is_frame_from_the_future(&self) -> bool {
-        let is_ahead =
-            |now: Interval| self.reckoning.frame_left_after > now.latest + timing::LOST_TIME_MAX;
-        self.reckoning.at(self.counter()).is_some_and(is_ahead)
+        let times = self.reckoning.frame_left.zip(self.reckoning.at(self.counter()));
+        times.is_some_and(|(left, now)| left.earliest > now.latest + timing::LOST_TIME_MAX)
             && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// Whether its sender may be living in the past. A lane that has had no time cannot tell.
+    #[inline]
+    pub fn is_frame_late(&self) -> bool {
+        let is_late = |left: Interval| {
+            let now = self.reckoning.at(self.counter());
+            now.is_none_or(|now| now.earliest > left.latest + timing::LOST_TIME_MAX)
+        };
+        self.reckoning.frame_left.is_some_and(is_late) && self.keeps(Safeguard::FutureFrames)
     }
 
     /// For the frames of a turn whose header will have no time.
     pub(super) fn date_frames(&mut self) {
         if let Some(now) = self.reckoning.at(self.counter()) {
-            self.links.begin_frames_with(&Message::Reckoning(now.earliest));
+            self.links.begin_frames_with(&Message::Reckoning(now));
         }
     }
 }

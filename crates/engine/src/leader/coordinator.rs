@@ -23,7 +23,7 @@ use crate::ledger::{Posting, PrepareNumber, Record, Standing};
 use crate::ports::{Book, Decision, Serial};
 use crate::replica::may_have_lost_entries;
 use crate::timing;
-use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote};
+use crate::wire::{Answer, AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
 
 pub struct Attempt {
     prepare: PrepareNumber,
@@ -197,7 +197,7 @@ impl<B: Book> Leader<'_, B> {
         if attempt.ending.is_some() || attempt.participants[at].prepared {
             return;
         }
-        if matches!(vote, Vote::Prepared(_) | Vote::Claimed { .. })
+        if matches!(vote, Vote::Prepared(_) | Vote::Upheld(_) | Vote::Claimed { .. })
             && std::mem::take(&mut attempt.participants[at].is_payer_missing)
         {
             attempt.payers_missing -= 1;
@@ -222,8 +222,10 @@ impl<B: Book> Leader<'_, B> {
             }
             Vote::Claimed { .. } => {}
             // It can only be what a later attempt has posted.
-            Vote::Prepared(_) if attempt.is_trial => self.abort(serial, Ending::Retry),
-            Vote::Prepared(stamp) => {
+            Vote::Prepared(_) | Vote::Upheld(_) if attempt.is_trial => {
+                self.abort(serial, Ending::Retry)
+            }
+            Vote::Prepared(stamp) | Vote::Upheld(stamp) => {
                 attempt.participants[at].prepared = true;
                 attempt.votes_missing -= 1;
                 attempt.timestamp = attempt.timestamp.max(stamp);
@@ -499,10 +501,12 @@ impl Attempt {
         at: usize,
     ) {
         let (sharding, to) = (lane.config.topology.sharding, &mut self.participants[at]);
-        let leg = transfer.legs.iter().find(|leg| sharding.group_of(leg.wallet) == to.group);
-        let leg = *leg.expect("a leg made it a participant");
+        let legs = || transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == to.group);
+        let leg = *legs().next().expect("a leg made it a participant");
+        let digest = digest(self.identity, legs().copied());
         let may_have_ended = may_have_lost_entries(id.serial.term, term);
-        let trace = Trace { identity: self.identity, leg, stamp: self.stamp, may_have_ended };
+        let trace =
+            Trace { identity: self.identity, leg, stamp: self.stamp, may_have_ended, digest };
         to.sent = lane.ask_leader(to.group, LedgerMessage::Fence { attempt: id, trace });
     }
 

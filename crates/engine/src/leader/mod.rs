@@ -317,8 +317,11 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
-            // It answers a Prepare from before the write-off. We ask again, for the wallet's history.
+            // It may be for another transfer, if that term's leader was restored from a snapshot.
             LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
+                if serial.term != self.tenure.term => {}
+            // It answers a Fence from before the write-off. We ask again, for the wallet's history.
+            LedgerMessage::Vote { serial, vote: Vote::Upheld(_), .. }
                 if may_have_lost_entries(serial.term, self.tenure.term) => {}
             LedgerMessage::Vote { serial, participant, vote } => {
                 self.count(serial, participant, vote)

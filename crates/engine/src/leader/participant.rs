@@ -4,7 +4,7 @@
 //! owner's group tells it the result, and it asks if that takes long. A guest that rides gets
 //! its vote only once the credits that it spends are committed.
 
-use meridian_model::{Endpoint, Few, Invalid};
+use meridian_model::{Endpoint, Few, Invalid, Leg};
 use meridian_time::{Monotonic, Span, Timestamp};
 
 use super::escrow::{Age, Bid, Claimant, Place, Ruling, Waiter};
@@ -13,7 +13,7 @@ use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
 use crate::ports::Book;
 use crate::timing;
-use crate::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote};
+use crate::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
 
 /// An owner that says nothing is waiting for a third group, which more asking does not hurry.
 const INQUIRY_DOUBLINGS: u8 = 2;
@@ -27,6 +27,8 @@ const LEFT_OUT: &str =
 pub struct Guest {
     /// Who waits for our vote.
     coordinator: Option<Endpoint>,
+    /// The [`Trace::digest`] of a successor that has asked.
+    asked_about: Option<u64>,
     stage: Stage,
     pub place: Place,
 }
@@ -50,7 +52,7 @@ enum Stage {
 
 impl Guest {
     fn new(coordinator: Option<Endpoint>, stage: Stage) -> Self {
-        Self { coordinator, stage, place: Place::default() }
+        Self { coordinator, asked_about: None, stage, place: Place::default() }
     }
 
     pub fn inherited(prepare: PrepareNumber) -> Self {
@@ -89,8 +91,29 @@ impl<B: Book> Leader<'_, B> {
         self.lane.tell(to, attempt.owner, message);
     }
 
+    /// Whether an open Prepare is what a successor means. If not, that one's was never sent in the present.
+    pub(super) fn is_meant(&self, prepare: PrepareNumber, asked_about: u64) -> bool {
+        let (body, book) = (&self.ledger.prepared(prepare).body, &self.ledger.book);
+        let leg = |it: &Posting| Leg { wallet: book.account(it.slot).wallet, change: it.change };
+        digest(body.identity(), body.postings().iter().map(leg)) == asked_about
+    }
+
+    /// The vote for a Prepare that is committed.
+    fn prepared_vote(&self, attempt: AttemptId, stamp: Timestamp, asked: Option<u64>) -> Vote {
+        let Some(asked) = asked else { return Vote::Prepared(stamp) };
+        // One that is no longer open was ended by the owner's log, so its Begin is the one in that log.
+        match self.tenure.guests.get(&attempt).map(|guest| &guest.stage) {
+            Some(&Stage::Prepared { prepare, .. } | &Stage::Proposed { prepare, .. })
+                if !self.is_meant(prepare, asked) =>
+            {
+                Vote::Fenced
+            }
+            _ => Vote::Upheld(stamp),
+        }
+    }
+
     /// Repeats the durable vote if there is one. Returns whether the attempt is new to the log.
-    fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId) -> bool {
+    fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId, asked: Option<u64>) -> bool {
         match self.ledger.state.visitors.recall(attempt) {
             Memory::Unseen => return true,
             Memory::Past => self.lane.counters.late_prepares += 1,
@@ -100,7 +123,7 @@ impl<B: Book> Leader<'_, B> {
             Memory::Fenced => self.vote(from, attempt, Vote::Fenced),
             Memory::Prepared(stamp) => {
                 self.lane.counters.repeated_prepares += 1;
-                self.vote(from, attempt, Vote::Prepared(stamp));
+                self.vote(from, attempt, self.prepared_vote(attempt, stamp, asked));
             }
         }
         false
@@ -108,7 +131,7 @@ impl<B: Book> Leader<'_, B> {
 
     pub(super) fn prepare(&mut self, from: Endpoint, prepare: &Prepare) {
         let attempt = prepare.attempt;
-        if !self.is_unseen(from, attempt) || self.tenure.guests.contains_key(&attempt) {
+        if !self.is_unseen(from, attempt, None) || self.tenure.guests.contains_key(&attempt) {
             return;
         }
         if self.is_full_for_guests() {
@@ -166,7 +189,9 @@ impl<B: Book> Leader<'_, B> {
                 let mut claimant = Claimant { prepare, stamp, age: bid.age, is_funded, depth };
                 let place = self.claim(postings, &mut claimant, ruling);
                 let stage = Stage::Proposed { prepare, result: None };
-                self.tenure.guests.insert(attempt, Guest { coordinator, stage, place });
+                self.tenure
+                    .guests
+                    .insert(attempt, Guest { coordinator, asked_about: None, stage, place });
                 if is_careful {
                     let (depth, term) = (claimant.depth, self.tenure.term);
                     self.vote(from, attempt, Vote::Claimed { since, depth, term });
@@ -275,7 +300,8 @@ impl<B: Book> Leader<'_, B> {
         } else if self.ledger.state.rides.standing(prepare) != Standing::Covered(Timestamp::ZERO) {
             self.give_vote(attempt);
         } else if let Some(to) = guest.coordinator.take() {
-            self.vote(to, attempt, Vote::Prepared(stamp));
+            let asked = guest.asked_about;
+            self.vote(to, attempt, self.prepared_vote(attempt, stamp, asked));
         }
     }
 
@@ -285,12 +311,14 @@ impl<B: Book> Leader<'_, B> {
         if let Stage::Prepared { committed: committed @ Some(_), .. } = guest.stage {
             return self.resolve(attempt, committed);
         }
-        let vote = match self.ledger.state.visitors.recall(attempt) {
-            Memory::Prepared(stamp) => Vote::Prepared(stamp),
-            Memory::Fenced => Vote::Fenced,
+        let stamp = match self.ledger.state.visitors.recall(attempt) {
+            Memory::Prepared(stamp) => Some(stamp),
+            Memory::Fenced => None,
             Memory::Riding | Memory::Past | Memory::Unseen => return,
         };
         if let Some(to) = guest.coordinator.take() {
+            let asked = guest.asked_about;
+            let vote = stamp.map_or(Vote::Fenced, |it| self.prepared_vote(attempt, it, asked));
             self.vote(to, attempt, vote);
         }
     }
@@ -304,7 +332,9 @@ impl<B: Book> Leader<'_, B> {
         };
         if needs_history {
             return self.recall(from, attempt, trace);
-        } else if !self.is_unseen(from, attempt) {
+        }
+        self.tenure.guests.entry(attempt).and_modify(|it| it.asked_about = Some(trace.digest));
+        if !self.is_unseen(from, attempt, Some(trace.digest)) {
             return;
         }
         self.unpark_guest(attempt);

@@ -83,7 +83,8 @@ impl<B: Book> Leader<'_, B> {
         }
     }
 
-    fn end_search(&mut self, Search { to, attempt, open, .. }: Search, posted: Option<Timestamp>) {
+    fn end_search(&mut self, search: Search, posted: Option<Timestamp>) {
+        let Search { to, attempt, open, trace, .. } = search;
         let found = match (posted, open) {
             (_, None) => posted,
             // A later attempt has posted the transfer, so this one was aborted, and we missed that.
@@ -98,7 +99,9 @@ impl<B: Book> Leader<'_, B> {
                 if !is_open || self.ledger.state.rides.standing(prepare) == Standing::Waiting {
                     return;
                 }
-                self.ledger.earliest_commit(prepare)
+                self.ledger
+                    .earliest_commit(prepare)
+                    .filter(|_| self.is_meant(prepare, trace.digest))
             }
         };
         // Were an Abort of ours lost with this tenure, the next would post the attempt on this vote.

@@ -241,6 +241,8 @@ pub struct ReplicaState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+    /// The last term in which it was the leader, or 0.
+    pub led: u64,
     pub incarnations: Incarnations,
     /// The [`Config::era`](super::Config::era) in which it had rejoined, or else 0.
     pub rejoined_in: u32,

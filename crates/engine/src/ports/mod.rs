@@ -240,6 +240,8 @@ pub enum Safeguard {
     AskSpares,
     /// Without it a start that proves its disk asks nobody.
     Backers,
-    /// Without it replicas act on frames that show the node's clock to be behind.
+    /// Without it a lane acts on frames that show either end's clock to be behind, or that answer an undone time.
     FutureFrames,
+    /// Without it a replica that has led takes its last entries for its peers' if index and term are the same.
+    OwnTail,
 }

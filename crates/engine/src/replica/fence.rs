@@ -40,7 +40,9 @@ fn newest_on(incarnations: &Incarnations, node: NodeId) -> Option<(u64, Incarnat
 impl Replica {
     /// Begins an incarnation above `floor`, which must recover like any start.
     pub(super) fn start_anew(&mut self, lane: &mut Lane, floor: Incarnation) {
-        let incarnation = Incarnation { count: floor.count + 1, salt: lane.rng.random() };
+        // One snapshot that is restored twice draws the same number, but not in the same nanosecond.
+        let salt = lane.rng.random::<u32>() ^ lane.counter().as_nanos() as u32;
+        let incarnation = Incarnation { count: floor.count + 1, salt };
         let me = self.id;
         self.fence.incarnations.retain(|id| ReplicaId(id).node() != me.node());
         self.fence.incarnations.set(me.0, incarnation);
@@ -55,6 +57,7 @@ impl Replica {
         self.answers = Default::default();
         self.round += 1;
         self.shortcut = Default::default();
+        self.tail.compared.clear();
     }
 
     /// Takes in the vector of a message from `node`. Returns whether the message may be acted on.

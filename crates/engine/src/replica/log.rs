@@ -117,10 +117,7 @@ impl Log {
                 self.start.index < entry.index && entry.index <= self.last() + 1,
                 "a gap in the log"
             );
-            while self.last() >= entry.index {
-                self.bytes -= self.entries.pop_back().expect("it is above the start").1;
-                self.cache_bytes -= self.cache.pop_back().map_or(0, |old| cost(old.data.len()));
-            }
+            self.truncate(entry.index);
             let bytes = cost(entry.data.len());
             self.entries.push_back((entry.term, bytes));
             self.cache.push_back(entry.clone());
@@ -128,6 +125,14 @@ impl Log {
             self.cache_bytes += bytes;
             self.earned += CATCH_UP_SPEED * bytes;
             self.allow(CATCH_UP_SPEED * bytes);
+        }
+    }
+
+    /// Drops the entries from `index` on.
+    pub fn truncate(&mut self, index: u64) {
+        while self.last() >= index {
+            self.bytes -= self.entries.pop_back().expect("it is above the start").1;
+            self.cache_bytes -= self.cache.pop_back().map_or(0, |old| cost(old.data.len()));
         }
     }
 

@@ -18,6 +18,7 @@ mod rejoin;
 mod salvage;
 mod search;
 mod shortcut;
+mod tail;
 #[cfg(test)]
 mod tests;
 pub mod vetting;
@@ -35,7 +36,7 @@ use rand::Rng;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
-use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
+use crate::wire::{LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
 use fence::Fence;
 use handover::Handover;
 use healing::Healing;
@@ -47,6 +48,7 @@ use rejoin::Rejoin;
 use salvage::Salvage;
 pub use salvage::may_have_lost_entries;
 use shortcut::Shortcut;
+use tail::Tail;
 use words::Words;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -86,13 +88,14 @@ pub struct Replica {
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
     round: u64,
-    /// The nodes whose polls we have yet to answer, and their rounds.
-    pollers: Vec<(NodeId, u64)>,
+    /// The nodes whose polls we have yet to answer, and what they asked.
+    pollers: Vec<(NodeId, Poll)>,
     roster: Roster,
     healing: Healing,
     words: Words,
     salvage: Salvage,
     shortcut: Shortcut,
+    tail: Tail,
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
@@ -158,6 +161,7 @@ impl Replica {
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
         let is_proved = state.rejoined_in == lane.config.era;
+        let tail = Tail { term: state.led, ..Tail::default() };
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -180,6 +184,7 @@ impl Replica {
             words: Words::new(first),
             salvage: Salvage::default(),
             shortcut: Shortcut::default(),
+            tail,
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
@@ -219,6 +224,7 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Lane) {
         lane.write(self.group, LogWrite::Clear);
+        self.tail.is_forgotten = false;
         let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
@@ -227,12 +233,13 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
-        let is_whole = self.has_rejoined() || self.proof.is_held;
+        let is_whole = (self.has_rejoined() || self.proof.is_held) && !self.tail.is_forgotten;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
+            led: self.tail.term,
             incarnations: self.fence.incarnations.clone(),
             rejoined_in: if is_whole && has_all_voters { lane.config.era } else { 0 },
         }
@@ -281,6 +288,7 @@ impl Replica {
 
     pub fn propose(&mut self, lane: &mut Lane, entry: Vec<u8>) {
         lane.counters.entries_proposed += 1;
+        self.tail.proposed_before = lane.links.next_sequence();
         self.raft.propose(vec![], entry).expect("a serving leader may propose");
     }
 
@@ -289,6 +297,7 @@ impl Replica {
         if !lane.keeps(Safeguard::Rejoin) {
             self.rejoin = None;
         }
+        self.shield_tail(lane, &mut message);
         let from = ReplicaId(message.from);
         let mut copy_from = None;
         match message.msg_type {
@@ -355,6 +364,13 @@ impl Replica {
         }
         let entries = ready.take_entries();
         if !entries.is_empty() {
+            self.tail.is_forgotten = false;
+            if self.leads() {
+                if std::mem::replace(&mut self.tail.term, self.raft.raft.term) != self.term() {
+                    self.tail.announced = Some(0);
+                }
+                self.tail.proposed_before = lane.links.next_sequence();
+            }
             self.log_mut().append(&entries);
             lane.write(self.group, LogWrite::Append(entries));
         }

@@ -10,7 +10,9 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
 use crate::timing;
-use crate::wire::{LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{
+    LogEnd, Members, Message, NoCopy, Overlap, Poll, ReplicaId, ReplicaMessage, Report,
+};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -96,6 +98,7 @@ impl Replica {
     }
 
     pub(super) fn poll(&mut self, lane: &mut Lane) {
+        self.forget_uncounted(lane);
         let mut nodes: Vec<NodeId> =
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));
@@ -108,18 +111,20 @@ impl Replica {
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
         let claim = self.words.pending.is_some().then(|| self.log_end());
-        let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
+        let poll = Poll { from: self.id, is_recovering, round: self.round, claim, tail: None };
         // Only a search and a write-off need the spares, so an ordinary start does not ask them.
         let asks_spares = self.is_orphaned(lane) && !self.leads() || self.is_searching(lane);
         let spares = lane.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
+            let poll = Poll { tail: self.tail_to_compare(lane, to.node), ..poll };
             let (message, incarnations) =
                 (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
             lane.tell_spare(to, &Message::Replica { group: self.group, message, incarnations });
         }
         for node in nodes {
+            let poll = Poll { tail: self.tail_to_compare(lane, node), ..poll };
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
         self.weigh_answers(lane);
@@ -136,7 +141,8 @@ impl Replica {
         }
     }
 
-    pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
+    pub fn polled(&mut self, lane: &mut Lane, poll: Poll) {
+        let Poll { from, is_recovering, claim, .. } = poll;
         // An answer could let it rejoin beside us. Once the log has removed it, our report says so.
         if self.salvage.written_off.contains(&from) {
             return;
@@ -146,7 +152,7 @@ impl Replica {
         }
         if claim.is_none_or(|log| self.admits_claim(from, log)) {
             self.pollers.retain(|it| it.0 != from.node());
-            self.pollers.push((from.node(), round));
+            self.pollers.push((from.node(), poll));
             self.answer_polls(lane);
         }
         if is_recovering {
@@ -159,6 +165,7 @@ impl Replica {
         if self.pollers.is_empty() {
             return;
         }
+        self.forget_uncounted(lane);
         let can_report = self.fence.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
@@ -166,20 +173,25 @@ impl Replica {
         if !can_answer {
             return;
         }
-        for (node, round) in std::mem::take(&mut self.pollers) {
+        for (node, Poll { round, tail, .. }) in std::mem::take(&mut self.pollers) {
+            let overlap = tail.filter(|_| !is_unreadable).map(|tail| self.overlap(tail));
+            if !is_unreadable && self.log().is_damaged.get() {
+                return;
+            }
             let answer = match self.is_blank() || is_unreadable {
                 true => ReplicaMessage::NoCopy(lane.no_copy(self.group, round)),
-                false => ReplicaMessage::Report(Box::new(self.report(lane, round))),
+                false => ReplicaMessage::Report(Box::new(self.report(lane, round, overlap))),
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: &Lane, round: u64) -> Report {
+    fn report(&self, lane: &Lane, round: u64, overlap: Option<Overlap>) -> Report {
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
+            overlap,
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
             backing: self.backing(lane),
@@ -227,8 +239,11 @@ impl Replica {
             let Report { from, wanted, epoch, round, life, .. } = report;
             return self.has_no_copy(lane, from.node(), NoCopy { wanted, epoch, round, life });
         }
+        if !self.compare_tail(lane, &report) {
+            return;
+        }
         // The leader that committed a change may be gone, and the voters that it needed before too.
-        if !self.leads() {
+        if !self.leads() && !self.is_tail_unheard(lane) {
             let Members { changed_at, changed_in, .. } = report.members;
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.

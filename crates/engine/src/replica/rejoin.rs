@@ -251,6 +251,9 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
+        if !self.forget_tail(lane, 0) {
+            return;
+        }
         lane.counters.vouches += 1;
         if entry.term > self.term() {
             self.raft.raft.become_follower(entry.term, INVALID_ID);

@@ -29,6 +29,7 @@ impl Message {
             Self::Alive
             | Self::Ping
             | Self::Reckoning(_)
+            | Self::Break(_)
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
@@ -67,7 +68,7 @@ impl Recipient {
             }
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
-                    Vote::Prepared(at) | Vote::Declined { at, .. } => Some(at),
+                    Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),
                     Vote::Recalled(found) => found,
                     _ => None,
                 };

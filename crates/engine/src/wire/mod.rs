@@ -4,6 +4,7 @@
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
 mod fitting;
+mod header;
 mod packed;
 mod replication;
 
@@ -13,8 +14,10 @@ use meridian_model::{
     Transfer, WalletId,
 };
 use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Serial};
+pub use header::Presence;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -25,11 +28,11 @@ pub type CallId = u64;
 /// Numbers a lane's frames, to whomever they go. It starts at random in each boot, and above zero.
 pub type Sequence = u64;
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Header {
     pub from_boot: BootId,
     pub sequence: Sequence,
-    /// The receiver's newest frame that the sender had when it read its clock. Zero if it had none.
+    /// The receiver's newest frame that the sender had, and did not hold as late, when it read its clock. Or zero.
     pub heard: Sequence,
     /// Whether the sender believes the boot that sent `heard`. Each boot numbers its frames from
     /// a random start, so the two name the receiver's boot.
@@ -42,6 +45,7 @@ pub struct Header {
     pub backlog_ms: u16,
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
+    pub presence: Presence,
 }
 
 /// What a frame says of the time.
@@ -210,10 +214,12 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
-    /// From a lane with no reading for the header: by its counter alone, the frame left after this.
-    Reckoning(Timestamp),
+    /// From a lane with no reading for the header: when the frame left, by its counter alone.
+    Reckoning(Interval),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
+    /// The sender's frames below this number may be from a restored machine. It is said until one from there on is named.
+    Break(Sequence),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -361,6 +367,15 @@ pub struct Trace {
     pub stamp: Timestamp,
     /// The owner's log may have lost entries since its Begin, such as its Abort and a later attempt.
     pub may_have_ended: bool,
+    /// The [`digest`] of the participant's part. A leader that is restored from a snapshot gives out a serial twice.
+    pub digest: u64,
+}
+
+/// Tells apart two attempts of one serial. The order of the legs does not matter.
+pub fn digest(identity: Identity, legs: impl Iterator<Item = Leg>) -> u64 {
+    let seed = xxh3_64_with_seed(&{ identity.id }.to_le_bytes(), identity.owner);
+    let hash = |leg: Leg| xxh3_64_with_seed(&leg.change.to_le_bytes(), seed ^ leg.wallet);
+    legs.map(hash).fold(0, u64::wrapping_add)
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -391,9 +406,16 @@ pub enum Vote {
         at: Timestamp,
     },
     Invalid(Invalid),
+    /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].
+    Upheld(Timestamp),
 }
 
 impl Message {
+    /// Whether it could do harm if its sender had been restored from a snapshot, or if it answered the undone time.
+    pub fn needs_presence(&self) -> bool {
+        matches!(self, Self::Replica { .. } | Self::Ledger { .. } | Self::Answer { .. })
+    }
+
     /// An owner acts on these by what it remembers, and does not wait for its log.
     #[inline]
     pub fn decides_an_attempt(&self) -> bool {
@@ -419,6 +441,7 @@ impl Message {
                 }
                 | Self::Digests { .. }
                 | Self::Reckoning(_)
+                | Self::Break(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })

@@ -112,6 +112,24 @@ pub struct Poll {
     pub round: u64,
     /// The end of its log, if it may take over by the answers.
     pub claim: Option<LogEnd>,
+    /// Entries that it logged as leader, perhaps after a restore from a snapshot.
+    pub tail: Option<Stretch>,
+}
+
+/// The entries of one term from `first` to just before `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stretch {
+    pub term: u64,
+    pub first: u64,
+    pub end: u64,
+}
+
+/// The part of a poll's tail that the reporter has, and a checksum of its own entries there.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Overlap {
+    pub asked: Stretch,
+    pub found: Stretch,
+    pub checksum: u64,
 }
 
 /// The answer to a poll.
@@ -120,6 +138,7 @@ pub struct Report {
     pub from: ReplicaId,
     pub term: u64,
     pub log: LogEnd,
+    pub overlap: Option<Overlap>,
     pub members: Members,
     pub has_rejoined: bool,
     pub backing: Backing,

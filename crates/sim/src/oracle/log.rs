@@ -19,6 +19,10 @@ struct Written {
     content: u64,
     /// Of the entry before it. A replica that has just installed a copy has none in its log.
     previous_term: Option<u64>,
+    /// Whether any node but the leader of its term has written it.
+    has_spread: bool,
+    /// What that leader wrote in its place, after it was restored from a snapshot.
+    rival: Option<u64>,
 }
 
 pub struct GroupLog {
@@ -75,11 +79,29 @@ impl GroupLog {
 
     /// An index and a term name one content and one predecessor. So, by induction, two logs that
     /// agree on them agree on everything before.
-    pub fn write(&mut self, entry: &Entry, previous_term: Option<u64>) -> Judgement {
+    ///
+    /// A leader that `is_restored` from a snapshot cannot help writing a second content. That may spread
+    /// only if the first never did, and so went with the undone time.
+    pub fn write(
+        &mut self,
+        entry: &Entry,
+        previous_term: Option<u64>,
+        (node, is_restored): (NodeId, bool),
+    ) -> Judgement {
         let content = FxBuildHasher.hash_one((entry.entry_type as u8, &entry.data));
+        let is_author = self.leader_of(entry.term) == Some(node);
         let known = self.written.entry((entry.index, entry.term));
-        let known = known.or_insert(Written { content, previous_term });
+        let first = Written { content, previous_term, has_spread: false, rival: None };
+        let known = known.or_insert(first);
         known.previous_term = known.previous_term.or(previous_term);
+        if is_author && is_restored {
+            known.rival = Some(content).filter(|&it| it != known.content).or(known.rival);
+            return Ok(());
+        }
+        if known.rival == Some(content) && !known.has_spread {
+            known.content = content;
+        }
+        known.has_spread |= !is_author;
         require!(
             known.content == content
                 && previous_term.is_none_or(|it| Some(it) == known.previous_term),

@@ -22,6 +22,7 @@ use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
+use crate::world::Rehearsal;
 use crate::{
     Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
 };
@@ -80,14 +81,14 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     if time.violation.is_some() || only_time {
         return time;
     }
-    let mut verdict = run_ledger(Run::new(seed, options));
+    let mut verdict = run_ledger(Run::new, seed, options);
     let second: Option<fn(u64, Options) -> Run> = match seed {
         _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
         _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
         _ => None,
     };
     if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
-        let second = run_ledger(second(seed, options));
+        let second = run_ledger(second, seed, options);
         for (path, times) in second.coverage {
             let total = verdict.coverage.entry(path).or_default();
             *total = total.saturating_add(times);
@@ -98,8 +99,20 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     verdict
 }
 
-fn run_ledger(mut run: Run) -> Verdict {
-    let (violation, coverage) = (run.play().err(), run.world.coverage());
+fn run_ledger(begin: fn(u64, Options) -> Run, seed: u64, options: Options) -> Verdict {
+    let mut run = begin(seed, options);
+    run.world.rehearsal = Rehearsal::UnderWay;
+    let mut violation = run.play().err();
+    if let Rehearsal::EndedAt(node) = run.world.rehearsal {
+        let rehearsed = std::mem::replace(&mut run, begin(seed, options)).world;
+        let twin = rehearsed.give_up(node);
+        run.world.rehearsal = twin.map_or(Rehearsal::None, |it| Rehearsal::Gave(it.into()));
+        run.world.narrate(format_args!(
+            "that was to copy the process of node {node}; the story begins again"
+        ));
+        violation = run.play().err();
+    }
+    let coverage = run.world.coverage();
     let alarm = ALARMS.iter().find(|&name| coverage.get(name).is_some_and(|&count| count > 0));
     let alarm = alarm.map(|name| Violation { check: Check::Panic, what: format!("it has {name}") });
     // An alarm is the cause of a stall, but says less than a broken promise does.

@@ -116,7 +116,11 @@ impl World {
     }
 
     pub(super) fn take_reply(&mut self, from: Endpoint, id: CallId, reply: Reply) {
-        let call = &self.calls[id];
+        let (call, node) = (&self.calls[id], &self.nodes[usize::from(from.node)]);
+        // Its caller had an answer, or lost its connection, in the time that was undone.
+        if node.second_future == Some(node.life) && call.life != node.life && call.end.is_some() {
+            return;
+        }
         if call.end.is_some() || call.to != from {
             self.object(Check::OneReply, format!("{from:?} also answered {call:?} with {reply:?}"));
         }

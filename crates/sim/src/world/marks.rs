@@ -4,9 +4,9 @@ use meridian_model::NodeId;
 use meridian_store::{Mark, Moment};
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use super::{Loss, World};
-use crate::Safeguard;
+use super::{Loss, Rehearsal, World};
 use crate::dice::millis;
+use crate::{Check, Safeguard};
 
 /// The least time for which a machine stands still while it is restored from a snapshot.
 const RESTORING: Span = millis(150);
@@ -65,11 +65,25 @@ impl World {
         mark.era
     }
 
-    /// The process stays in the snapshot, as a frozen twin. What the machine goes on to do is played by
-    /// another, which proves the same disk and so keeps the incarnation.
+    /// Without a rehearsal the process stays in the snapshot, as a frozen twin. What the machine goes on to do
+    /// is then played by another, which proves the same disk and so keeps the incarnation.
     pub(super) fn take_snapshot(&mut self, node: NodeId) {
-        self.leave_mark(node);
-        self.start_twin(node, Loss::Unsynced);
+        match std::mem::take(&mut self.rehearsal) {
+            Rehearsal::UnderWay => {
+                self.set_aside(node);
+                self.rehearsal = Rehearsal::EndedAt(node);
+                self.object(Check::Progress, "the rehearsal is over".into());
+            }
+            Rehearsal::Gave(twin) => {
+                self.count("snapshots of a process that runs on");
+                self.keep_as_snapshot(node, *twin);
+            }
+            unchanged => {
+                self.rehearsal = unchanged;
+                self.leave_mark(node);
+                self.start_twin(node, Loss::Unsynced);
+            }
+        }
     }
 
     pub(super) fn revert(&mut self, node: NodeId) {

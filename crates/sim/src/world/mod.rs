@@ -47,6 +47,7 @@ pub use network::{Cut, Weather};
 use node::Node;
 pub(crate) use queue::Queue;
 pub use sickness::Sickness;
+pub(crate) use twin::Rehearsal;
 
 /// Round, so that a timestamp can be read against the trace by eye.
 pub const START: Timestamp = Timestamp::from_nanos(1_800_000_000_000_000_000);
@@ -160,6 +161,7 @@ pub struct World {
     /// Calls that have ended, and have not been passed on by [`World::next_reply`].
     ended: VecDeque<CallId>,
     violation: Option<Violation>,
+    pub(crate) rehearsal: Rehearsal,
     coverage: BTreeMap<&'static str, u64>,
     turns: u64,
     digest: FxHasher,
@@ -213,6 +215,7 @@ impl World {
             calls: Vec::new(),
             ended: VecDeque::new(),
             violation: None,
+            rehearsal: Rehearsal::None,
             coverage: BTreeMap::new(),
             turns: 0,
             digest: FxHasher::default(),

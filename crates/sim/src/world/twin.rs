@@ -21,6 +21,16 @@ pub struct Twin {
     since: Timestamp,
 }
 
+/// A seed is played up to its first snapshot, only to get a copy of that process, and then again.
+#[derive(Default)]
+pub enum Rehearsal {
+    #[default]
+    None,
+    UnderWay,
+    EndedAt(NodeId),
+    Gave(Box<Twin>),
+}
+
 impl World {
     pub fn has_twin(&self, node: NodeId) -> bool {
         self.nodes[usize::from(node)].twin.is_some()
@@ -45,11 +55,25 @@ impl World {
     /// No process can be copied, so it is taken from `copy`, a world that has had the same story so far.
     pub fn take_snapshot_from(&mut self, id: NodeId, mut copy: World) {
         assert_eq!((self.now, self.turns), (copy.now, copy.turns), "the worlds are alike");
-        copy.start_twin(id, Loss::Unsynced);
-        copy.crash(id, Loss::Unsynced, Span::MAX);
-        // All that the process was waiting for comes due meanwhile.
-        let _ = copy.run_for(Span::from_secs(2));
-        let twin = copy.nodes[usize::from(id)].twin.take().expect("the node is up");
+        copy.set_aside(id);
+        self.keep_as_snapshot(id, copy.give_up(id).expect("the node is up"));
+    }
+
+    pub(super) fn set_aside(&mut self, id: NodeId) {
+        self.start_twin(id, Loss::Unsynced);
+        self.crash(id, Loss::Unsynced, Span::MAX);
+    }
+
+    /// The process that was set aside. All that it was waiting for comes due first.
+    pub(crate) fn give_up(mut self, id: NodeId) -> Option<Twin> {
+        let end = self.now + Span::from_secs(2);
+        (self.stops_at_moments, self.spite) = (false, 0);
+        self.moments.clear();
+        while self.run_for(end - self.now).is_err() {}
+        self.nodes[usize::from(id)].twin.take()
+    }
+
+    pub(super) fn keep_as_snapshot(&mut self, id: NodeId, twin: Twin) {
         let node = &mut self.nodes[usize::from(id)];
         node.starts += 1;
         node.second_future = Some(node.starts);

@@ -184,11 +184,8 @@ impl Watch<'_> {
                     for step in Step::proposing(entry).into_iter().filter(|_| !log.knows(entry)) {
                         self.note(group, step);
                     }
-                    let judgement = log.write(entry, tail.append(entry.index, entry.term));
-                    // No other replica may take such an entry, and the books show if this one applies it.
-                    if !self.is_second_future() || log.leader_of(entry.term) != Some(self.node) {
-                        judgement?;
-                    }
+                    let writer = (self.node, self.is_second_future());
+                    log.write(entry, tail.append(entry.index, entry.term), writer)?;
                 }
             }
             LogWrite::State(state) => {

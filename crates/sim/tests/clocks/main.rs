@@ -43,17 +43,20 @@ fn a_reading_from_an_earlier_fault_is_no_second_clock_in_the_next() {
 
 #[test]
 fn two_clocks_that_are_wrong_in_turn_put_no_future_time_in_a_log() {
-    let pays_afterwards = |without| {
+    let pays_afterwards = |without, gap| {
         let mut bank = Bank::open(Shape::default(), without)?;
         let (payer, payee) = (bank.wallet_at(1), bank.wallet_at(2));
         bank.go_wrong_in_turn()?;
         bank.send(2, read(payer));
+        bank.world.run_for(gap)?;
         bank.send(1, bank.payment(payer, payee));
         bank.world.run_for(ms(3_000))?;
         Ok::<_, Violation>(matches!(bank.ask(2, bank.payment(payer, payee))?, Reply::Transfer(_)))
     };
-    assert_eq!(pays_afterwards(None), Ok(true));
-    assert_eq!(pays_afterwards(Some(FreshReading)), Ok(false));
+    assert_eq!(pays_afterwards(None, Span::ZERO), Ok(true));
+    // To node 1 the read seems late, so it is held for a poll. The payment has its clock corrected.
+    assert_eq!(pays_afterwards(None, ms(80)), Ok(true));
+    assert_eq!(pays_afterwards(Some(FreshReading), ms(80)), Ok(false));
 }
 
 /// The read meets two wrong clocks, so nothing is promised to it. Others must not pay for that.

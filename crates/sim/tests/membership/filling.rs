@@ -33,7 +33,8 @@ fn a_half_filled_learner_is_added_again_after_a_write_off() {
 fn so_is_one_that_had_more_than_the_survivor() -> Ending {
     let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
     let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
-    assert!(story.wait_until(secs(1), |it| last_index(it, learner) == last_index(it, leader))?);
+    let has_saved = |it: &Story| it.replica(learner).unwrap().saved_index == last_index(it, leader);
+    assert!(story.wait_until(secs(1), has_saved)?);
     [leader, second, learner].into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(9))?;

@@ -16,5 +16,6 @@ mod second_futures;
 mod snapshots;
 mod story;
 mod terms;
+mod undone_answers;
 mod voters;
 mod written_off;

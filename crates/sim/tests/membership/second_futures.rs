@@ -1,5 +1,5 @@
 //! A machine is put back to a snapshot of a process that ran on, so the same boot, term and numbers
-//! have a second future. `Fault::Snapshot` cannot show that, since it plays the first with a new process.
+//! have a second future. Outside a seed, `Fault::Snapshot` plays the first with a new process.
 
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
@@ -46,10 +46,11 @@ fn deafen_the_third(story: &mut Story) {
     story.mute(&[leader, second], &[third]);
 }
 
-/// Its peers have another leader by then. By index and term its log is a part of that one's, so it takes
-/// the entries that follow, and finds that they do not fit.
+/// Its peers have another leader by then. By index and term its log is a part of that one's, but it
+/// must apply nothing on top of its own entry.
 #[test]
-fn a_restored_leader_that_has_displaced_a_transfer_in_its_own_log_is_refilled() -> Ending {
+fn a_restored_leader_that_has_displaced_a_transfer_in_its_own_log_never_applies_its_own_entry()
+-> Ending {
     let pause = |story: &mut Story| {
         story.then(Fault::Pause { node: story.nodes::<3>()[0], length: UNDONE });
     };
@@ -59,7 +60,7 @@ fn a_restored_leader_that_has_displaced_a_transfer_in_its_own_log_is_refilled() 
         story.wait(Span::from_millis(20))?;
         story.read(restored);
     }
-    assert_eq!(story.world.coverage()["replicas_damaged"], 1);
+    assert_eq!(story.world.coverage()["replicas_damaged"], 0);
     story.end(&[])
 }
 
@@ -127,31 +128,32 @@ fn a_restored_node_is_heard_again_however_much_it_had_sent() -> Ending {
 
 /// To the follower that was cut off, its frames are merely late.
 #[test]
-#[should_panic(expected = "a confirmed transfer must outlast a restored leader")]
-fn known_bug_a_follower_takes_a_restored_leaders_second_entry() {
-    let ending = || {
-        let mut story = with_two_futures(deafen_the_third, |_| {})?;
-        story.then(Fault::Mend);
-        story.end(&[])
-    };
-    assert_eq!(ending(), Ok(()), "a confirmed transfer must outlast a restored leader");
+fn no_follower_takes_a_restored_leaders_second_entry() -> Ending {
+    let mut story = with_two_futures(deafen_the_third, |_| {})?;
+    story.then(Fault::Mend);
+    story.end(&[])
 }
 
-/// No other has been elected, and its log looks as good as any.
+/// No other has been elected, and its log looks as good as any. It may be restarted before it compares that.
 #[test]
-#[should_panic(expected = "a confirmed transfer must outlast a restored leader")]
-fn known_bug_a_restored_leader_is_elected_again_with_its_second_entry() {
-    let ending = || {
+fn a_restored_leader_drops_its_second_entry_before_it_is_elected_again() -> Ending {
+    for restarts in [false, true] {
         let stop_the_peers = |story: &mut Story| {
             story.nodes::<3>()[1..].iter().for_each(|&node| story.stop(node));
         };
         let mut story = with_two_futures(deafen_the_third, stop_the_peers)?;
+        let [restored, second, third] = story.nodes();
         story.then(Fault::Mend);
         story.wait(secs(3))?;
-        story.nodes::<3>()[1..].iter().for_each(|&node| story.start(node));
-        story.end(&[])
-    };
-    assert_eq!(ending(), Ok(()), "a confirmed transfer must outlast a restored leader");
+        if restarts {
+            story.restart(restored, Loss::Unsynced);
+        }
+        [second, third].into_iter().for_each(|node| story.start(node));
+        story.wait(secs(10))?;
+        assert_eq!(story.world.coverage()["tails_forgotten"], u64::from(restarts));
+        story.end(&[])?;
+    }
+    Ok(())
 }
 
 /// The leader and the second node confirm a transfer, and the leader goes down. The second is put back.
@@ -170,16 +172,14 @@ fn with_the_only_copy_undone(mut story: Story, then: impl Fn(&mut Story)) -> End
 
 /// The frames that ask for its vote are as late as it is, so they left before its now.
 #[test]
-#[should_panic(expected = "late frames hide the restore")]
-fn known_bug_a_restored_machine_votes_if_frames_and_masters_are_both_late() {
+fn a_restored_machines_vote_does_not_count_although_frames_and_masters_are_both_late() -> Ending {
     let all_late = |story: &mut Story| {
         let [_, node, laggard] = story.nodes();
         story.then(Fault::SlowTime { node, lag: secs(100), length: secs(10) });
         let sickness = Sickness::Late(Span::from_millis(100));
         story.then(Fault::Sick { node: laggard, sickness, length: secs(10) });
     };
-    let ending = with_the_only_copy_undone(with_a_snapshot(1, |_| Ok(())).unwrap(), all_late);
-    assert_eq!(ending, Ok(()), "late frames hide the restore");
+    with_the_only_copy_undone(with_a_snapshot(1, |_| Ok(()))?, all_late)
 }
 
 /// It has no moment from before the restore, so its first reading shows no break.

@@ -56,9 +56,11 @@ fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
 }
 
 /// The learner had no more than the survivor when it was asked. Then the lost leader's last append came.
+/// So late a frame is held and never taken, unless the learner's clock is behind too. Here no frame is held.
 #[test]
 fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
-    let mut story = Story::begin(3, 3, Options::default())?;
+    let without = "future-frames".parse().ok();
+    let mut story = Story::begin(3, 3, Options { without, ..Options::default() })?;
     let ([source, replaced, survivor], ms) = (story.nodes(), Span::from_millis);
     let learner = story.replace(replaced);
     assert!(story.wait_for(learner, Step::Fetches { from: source }, secs(15))?);

@@ -120,8 +120,9 @@ impl Frame {
     }
 
     pub fn state(&mut self, group: GroupId, state: &ReplicaState) {
-        let ReplicaState { replica, term, vote, commit, ref incarnations, rejoined_in } = *state;
-        self.put(STATE, [group.into(), replica, term, vote, commit, rejoined_in.into()]);
+        let ReplicaState { replica, term, vote, commit, led, ref incarnations, rejoined_in } =
+            *state;
+        self.put(STATE, [group.into(), replica, term, vote, commit, led, rejoined_in.into()]);
         borsh::to_writer(&mut self.0, incarnations).expect("it encodes");
     }
 
@@ -238,10 +239,11 @@ fn record<'a>(kind: u8, input: &mut Input<'a>, frame_bytes: usize) -> io::Result
         STATE => {
             let (replica, term) = (input.unsigned()?, input.unsigned()?);
             let (vote, commit) = (input.unsigned()?, input.unsigned()?);
-            let rejoined_in = narrow(input.unsigned()?)?;
+            let (led, rejoined_in) = (input.unsigned()?, narrow(input.unsigned()?)?);
             let incarnations = borsh::BorshDeserialize::deserialize(&mut input.0)
                 .map_err(|_| damaged("a replica's state is cut short"))?;
-            let state = ReplicaState { replica, term, vote, commit, incarnations, rejoined_in };
+            let state =
+                ReplicaState { replica, term, vote, commit, led, incarnations, rejoined_in };
             Record::State(first, state)
         }
         COMPACT => Record::Compact(first, input.unsigned()?),
@@ -283,6 +285,7 @@ mod tests {
                 term: 3,
                 vote: 1,
                 commit: 8,
+                led: 2,
                 incarnations,
                 rejoined_in: 9,
             },

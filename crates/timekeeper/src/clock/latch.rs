@@ -10,7 +10,7 @@ use meridian_time::{Interval, Monotonic, Run, Span, Timestamp};
 
 use crate::os::counter::raw_counter;
 
-const WORDS: usize = 13;
+const WORDS: usize = 14;
 
 #[derive(Default)]
 #[repr(align(64))]
@@ -39,9 +39,10 @@ impl Latch {
     /// Callers must take turns.
     pub fn publish(&self, oscillator: Oscillator, estimate: Option<Estimate>, standing: Standing) {
         let ([a, b, c], d) = (oscillator.to_words(), standing.may_witness.into());
-        let Run { number, step, fresh_until, apart, holdover } = standing.run;
+        let Run { number, step, fresh_until, checked_at, apart, holdover } = standing.run;
         let [step, apart, holdover] = [step, apart, holdover].map(Span::as_nanos);
-        let run = [number as i64, fresh_until.as_nanos(), step, apart, holdover];
+        let run =
+            [number as i64, fresh_until.as_nanos(), checked_at.as_nanos(), step, apart, holdover];
         let words = match estimate {
             Some(Estimate { at, interval: Interval { earliest, latest }, drift }) => {
                 [a, b, c, d, drift.to_word(), at.as_nanos(), earliest.as_nanos(), latest.as_nanos()]
@@ -66,7 +67,7 @@ impl Latch {
         loop {
             let version = self.version.load(Ordering::Acquire);
             let copy = &self.copies[version as usize % 2];
-            let [a, b, c, may_witness, drift, at, earliest, latest, number, fresh, spans @ ..] =
+            let [a, b, c, may_witness, drift, at, earliest, latest, number, fresh, rest @ ..] =
                 std::array::from_fn::<_, WORDS, _>(|word| copy[word].load(Ordering::Relaxed));
             let raw = raw_counter();
             fence(Ordering::Acquire);
@@ -77,9 +78,11 @@ impl Latch {
             let (at, interval) = (Monotonic::from_nanos(at), Interval { earliest, latest });
             let estimate = Drift::from_word(drift).map(|drift| Estimate { at, interval, drift });
             let oscillator = Oscillator::from_words([a, b, c]);
+            let [checked_at, spans @ ..] = rest;
             let [step, apart, holdover] = spans.map(Span::from_nanos);
+            let checked_at = Monotonic::from_nanos(checked_at);
             let (number, fresh_until) = (number as u64, Monotonic::from_nanos(fresh));
-            let run = Run { number, step, fresh_until, apart, holdover };
+            let run = Run { number, step, fresh_until, checked_at, apart, holdover };
             let standing = Standing { may_witness: may_witness != 0, run };
             return View { raw, oscillator, estimate, standing };
         }

@@ -83,6 +83,7 @@ impl Scene {
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,
+            presence: Default::default(),
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
@@ -123,6 +124,7 @@ impl Scene {
             from,
             term,
             log,
+            overlap: None,
             members,
             has_rejoined: true,
             backing: wire::Backing::Given,
@@ -235,7 +237,10 @@ impl Scene {
     }
 
     fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
-        self.replica.polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, claim });
+        self.replica.polled(
+            &mut self.lane,
+            Poll { from, is_recovering: true, round: 0, claim, tail: None },
+        );
     }
 
     fn say(&mut self, lost: &[NodeId]) {

@@ -208,3 +208,21 @@ fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
         assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
     }
 }
+
+/// Both have the same memory, and so the same random numbers.
+#[test]
+fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
+    let [first, second] = [70_000_001, 70_000_002].map(|nanos| {
+        let Scene { mut lane, mut replica } = Scene::new(&[ME, B, C], &[]);
+        lane.begin_turn(crate::ports::Reading {
+            counter: Monotonic::from_nanos(nanos),
+            interval: Err(meridian_time::ClockRefusal::Unsynchronised),
+            may_witness: true,
+            run: Default::default(),
+            load: Default::default(),
+        });
+        replica.begin_era(&mut lane);
+        replica.fence.incarnations.of(ME.0)
+    });
+    assert_ne!(first, second);
+}

@@ -1,0 +1,130 @@
+//! The entries that a leader logged itself and has not seen committed: its *tail*.
+//!
+//! A leader that is restored from a snapshot logs other entries under indexes that it has used, and Raft would take
+//! the two for the same. No peer takes them, since it holds the frames (see `lane::links`). So they are only in the
+//! leader's own log, and these rules keep them from passing for the first ones there:
+//!
+//! - It lets no later leader build on its tail until a peer has taken a frame that left after it.
+//! - When it recovers, it forgets those for which it knows that nobody has counted its copy.
+//! - It counts a node's reports only once that node has compared the rest with its own entries.
+//!   If they differ, ours are the second ones, and it forgets them.
+//! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
+//!
+//! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
+//! last commits. It may then have one of only two copies.
+
+use meridian_model::NodeId;
+use raft::GetEntriesContext;
+use raft::eraftpb::{Message, MessageType};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Replica;
+use crate::lane::Lane;
+use crate::ports::Safeguard;
+use crate::sizes::APPEND_BYTES;
+use crate::wire::{Overlap, Report, Sequence, Stretch};
+
+#[derive(Default)]
+pub struct Tail {
+    /// The last term that we led.
+    pub term: u64,
+    /// The first frame to leave after our last proposal.
+    pub proposed_before: Sequence,
+    /// The last entry that it has told followers is on its disk. None unless it was this process that led.
+    pub announced: Option<u64>,
+    /// The nodes that have compared it since this start.
+    pub compared: Vec<NodeId>,
+    /// The disk still has it, until the next entry takes its place.
+    pub is_forgotten: bool,
+}
+
+impl Replica {
+    fn own_tail(&self, lane: &Lane) -> Option<Stretch> {
+        let (log, end) = (&self.raft.raft.raft_log, self.log_end());
+        if end.term != self.tail.term || !lane.keeps(Safeguard::OwnTail) {
+            return None;
+        }
+        let first = (log.committed + 1..=end.index).find(|&at| log.match_term(at, end.term))?;
+        Some(Stretch { term: end.term, first, end: end.index + 1 })
+    }
+
+    /// Whether we may have been restored, and have proposed since.
+    pub(super) fn is_tail_unheard(&self, lane: &Lane) -> bool {
+        !lane.links.is_present_at(self.tail.proposed_before) && self.own_tail(lane).is_some()
+    }
+
+    /// Leaves only its term of a message that could commit the tail. The answer to a heartbeat brings an append again.
+    #[inline]
+    pub(super) fn shield_tail(&self, lane: &Lane, message: &mut Message) {
+        if message.term > self.tail.term && self.is_tail_unheard(lane) {
+            if matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot) {
+                (message.msg_type, message.entries) = (MessageType::MsgHeartbeat, Vec::new());
+            }
+            if message.msg_type != MessageType::MsgTimeoutNow {
+                (message.commit, message.commit_term) = (0, 0);
+            }
+        }
+    }
+
+    fn doubted_tail(&self, lane: &Lane) -> Option<Stretch> {
+        let is_doubted = self.is_recovering() && !self.proof.is_held && !self.has_withdrawn;
+        is_doubted.then(|| self.own_tail(lane))?
+    }
+
+    pub(super) fn tail_to_compare(&self, lane: &Lane, node: NodeId) -> Option<Stretch> {
+        self.doubted_tail(lane).filter(|_| !self.tail.compared.contains(&node))
+    }
+
+    /// What our log has of a peer's tail.
+    pub(super) fn overlap(&self, asked: Stretch) -> Overlap {
+        let log = &self.raft.raft.raft_log;
+        let first = asked.first.max(log.first_index());
+        let places = first..asked.end.min(log.last_index() + 1);
+        let end = first + places.take_while(|&at| log.match_term(at, asked.term)).count() as u64;
+        let (mut next, mut checksum) = (first, 0);
+        while next < end {
+            let (max, context) = (APPEND_BYTES as u64, GetEntriesContext::empty(false));
+            for entry in log.slice(next, end, max, context).expect("the log has them") {
+                checksum = xxh3_64_with_seed(&entry.data, checksum ^ entry.entry_type as u64);
+                next += 1;
+            }
+        }
+        Overlap { asked, found: Stretch { first, end, ..asked }, checksum }
+    }
+
+    /// Returns whether the report may count.
+    pub(super) fn compare_tail(&mut self, lane: &mut Lane, report: &Report) -> bool {
+        let node = report.from.node();
+        if !self.forget_uncounted(lane) {
+            return false;
+        }
+        let Some(tail) = self.tail_to_compare(lane, node) else { return true };
+        let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
+        let differs = self.overlap(theirs.found).checksum != theirs.checksum;
+        if self.log().is_damaged.get() || differs && !self.forget_tail(lane, 0) {
+            return false;
+        } else if differs {
+            lane.counters.tails_forgotten += 1;
+            lane.note(self.group, self.term(), "dropping entries that it logged after a restore");
+        }
+        self.tail.compared.push(node);
+        true
+    }
+
+    pub(super) fn forget_uncounted(&mut self, lane: &Lane) -> bool {
+        self.tail.announced.is_none_or(|kept| self.forget_tail(lane, kept))
+    }
+
+    /// Returns whether none of it is left after `kept`. A write that is under way would pass for that of a later entry.
+    pub(super) fn forget_tail(&mut self, lane: &Lane, kept: u64) -> bool {
+        let Some(Stretch { first, end, .. }) = self.doubted_tail(lane) else { return true };
+        let (log, first) = (&mut self.raft.raft.raft_log, first.max(kept + 1));
+        if first >= end || log.persisted + 1 < end {
+            return first >= end;
+        }
+        log.store.truncate(first);
+        (log.unstable.offset, log.persisted) = (first, first - 1);
+        self.tail.is_forgotten = true;
+        true
+    }
+}
