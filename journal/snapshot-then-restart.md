@@ -21,19 +21,17 @@ A lane whose clock refuses sends the time that it reckons from its counter inste
 - A freeze of a virtual machine, a jump of a counter, a step of all sources, or so long without a clock that drift adds up to 100 ms, now makes replicas recover. That is brief while their peers are up.
   If a voter is down, the group waits for it or for `meridian release`.
 - The replicas of a node whose clock is wrong by over 100 ms are cut off one way until it is corrected.
-- Nine more bytes go with each frame while the sender's clock refuses.
+- Seventeen more bytes go with each frame while the sender's clock refuses.
 
 ## What is left
 
 - A host that sets the counter forward to the present hides the restore. It then looks like a pause. To recover after every pause would catch it, but any busy moment beside a node that is down would then stop a group.
-- A restored *leader* can log [a second entry for one place](two-futures-of-a-term.md).
 - A node that has never had a time since it started can neither be judged nor warn a peer.
-- Frames that are as late as the machine is do not seem to come from its future. If its masters are silent too, it votes by them.
 
 Each of these can lose a confirmed transfer, and has a `known_bug_` test in `snapshots.rs` or `second_futures.rs`.
 
 ## Tests
 
 `models/mark.pml` now has a process that goes on inside the snapshot, and finds the old rule with `KEEPS_ITS_ERA`. The stories are in `sim/tests/membership/snapshots.rs`, and lose the transfer with `--without mark-time` or `future-frames`.
-The seeds put running machines back, but they play the undone time with a new process, in another boot and term. Only the stories of `second_futures.rs` undo one and the same process.
+The seeds put running machines back too. What a restored machine *says* meanwhile, as a leader or behind a late link, is [held by its peers](two-futures-of-a-term.md).
 `cluster/marks.rs` makes a real node's counter lose time. No real hypervisor was tried.
