@@ -15,7 +15,7 @@ But it is the *receiver* that judges, by its own clock, and a wrong clock there 
 ## The fix
 
 **A late frame is held** (`lane/links/presence.rs`). A restored machine dates its frames by a clock that has lost the undone time, so all of them seem over 100 ms late.
-Nothing for a replica, a ledger or a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
+No message between replicas, no Prepare, no result and no answer to a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
 A lane that finds that it has lost time declares a *break*, and its peers drop what they hold from before. So neither a second entry nor a second vote reaches anyone.
 
 **A leader's own log is checked** (`replica/tail.rs`). The second entries are now only there, in its uncommitted *tail*. It lets no later leader build on that until a peer has taken a frame that left after it.
@@ -37,6 +37,8 @@ The counter is in the nonce of a question to the masters too.
 
 - After a stall of over 100 ms in a link or at either end, what waited there is acted on only with the next frame that is on time. If none is coming, that is a round trip.
 - On a link that stays over 100 ms slow one way, or from a clock that is so far behind, each frame waits for the sender's next poll of its masters. If those are silent too, the link carries nothing.
+- A starved node's frames are all late, and the frames that bear them out took CPU that it lacked. So a slow link that is doubted carries ten frames a second, and the hold counts in its lag.
+  In `a_few_starved_payers_do_not_block_the_merchants_reads` only 81% of the reads were served without that. Some other seeds still lose a second more of them than before.
 - A lane holds up to 32 MiB for each such peer, for up to 10 s.
 - A new leader does not count votes that were sent to the old one, or by followers. It asks each participant at once, as it did before.
 - Eight more bytes go with each frame while the sender's clock refuses, and a replica's saved state has the last term that it led.

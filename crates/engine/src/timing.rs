@@ -112,6 +112,8 @@ pub const LOST_TIME_MAX: Span = ms(100);
 pub const DOUBTING: Span = ms(5_000);
 /// The longest that the sender then waits for a frame that would leave anyway.
 pub const FOLLOW_UP_MAX: Span = ms(400);
+/// The least time between two frames to such a lane, while the round trip to it is long too.
+pub const DOUBTED_GAP: Span = ms(100);
 /// A frame that nothing has borne out by then is lost.
 pub const HELD_MAX: Span = ms(10_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits

@@ -47,7 +47,8 @@ impl<D: Disk> Engine<D> {
             }
             return;
         }
-        let (mut messages, has_news) = self.take_harmless(from, &header, fresh, rest);
+        let is_harmful = if is_undone { Message::needs_true_past } else { Message::needs_presence };
+        let (mut messages, has_news) = self.take_harmless(from, &header, fresh, rest, is_harmful);
         messages.retain(|_| !is_undone);
         if is_late {
             let (bytes, arrived) = (frame.len(), self.lane.now);
@@ -121,15 +122,16 @@ impl<D: Disk> Engine<D> {
         header: &Header,
         fresh: bool,
         mut rest: Unpacker,
+        is_harmful: fn(&Message) -> bool,
     ) -> (Vec<Message>, bool) {
         let (mut others, mut has_news) = (Vec::new(), false);
         loop {
-            let message = self.last_unpacked();
+            let (_, message) = self.lane.inbox.last().expect("it was just pushed");
             has_news |= !matches!(message, Message::Alive);
-            if message.needs_presence() {
-                others.push(message);
+            if is_harmful(message) {
+                others.push(self.last_unpacked());
             } else {
-                self.take_at_once(from, header, fresh, message);
+                self.take_unpacked(from, header, fresh);
             }
             if !self.unpack(from, &mut rest) {
                 return (others, has_news);

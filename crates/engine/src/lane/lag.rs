@@ -101,6 +101,12 @@ impl Lags {
         now: Monotonic,
     ) -> Option<Span> {
         let sample = round_trips.hear(header.echo, now);
+        // A peer that finds our frames late holds each until the next, and the echo does not show that.
+        let slow = sample.filter(|&it| header.presence.doubts && it > timing::LOST_TIME_MAX * 2);
+        if let Some(slow) = slow {
+            let with_hold = (slow + slow.min(timing::FOLLOW_UP_MAX)).min(timing::LAG_MAX);
+            round_trips.round_trip = round_trips.round_trip.max(with_hold);
+        }
         if let Some(sample) = sample {
             self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
         }

@@ -35,6 +35,8 @@ struct Link {
     urgent: bool,
     /// Whether it holds any but [`Message::Alive`].
     has_news: bool,
+    /// Whether it says when it left, and so must leave in this turn.
+    is_dated: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
@@ -62,6 +64,15 @@ struct Link {
 }
 
 impl Link {
+    /// The peer holds each frame until a later one bears it out, which takes a poll of our masters. So more
+    /// frames would gain little, and their headers would lengthen the queue that makes them late.
+    #[inline]
+    fn is_paced(&self, lags: &Lags, now: Monotonic) -> bool {
+        self.trail.is_doubted
+            && now - self.sent_at < timing::DOUBTED_GAP
+            && lags.of(Some(&self.round_trips), now) > timing::LOST_TIME_MAX
+    }
+
     #[inline]
     fn take(&mut self, &Header { from_boot: boot, sequence, .. }: &Header) {
         if boot == self.heard.0 && (boot != self.taken.0 || sequence > self.taken.1) {
@@ -134,7 +145,9 @@ impl Links {
         self.filling.sort_unstable();
         self.filling.dedup();
         for to in &self.filling {
-            put_first(&mut self.links.get_mut(to).expect("it has a frame").frame);
+            let link = self.links.get_mut(to).expect("it has a frame");
+            put_first(&mut link.frame);
+            link.is_dated = true;
         }
     }
 
@@ -359,13 +372,18 @@ impl Links {
         if now >= self.streams_at {
             self.end_dry_streams(now);
         }
-        for to in self.filling.drain(..) {
+        self.filling.retain(|&to| {
             let link = self.links.get_mut(&to).expect("it has a frame");
-            if !link.frame.is_empty() {
-                let direct = std::mem::take(&mut link.urgent);
-                self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            if link.frame.is_empty() {
+                return false;
+            } else if !std::mem::take(&mut link.is_dated) && link.is_paced(&self.lags, now) {
+                link.streak = 0;
+                return true;
             }
-        }
+            let direct = std::mem::take(&mut link.urgent);
+            self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            false
+        });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {

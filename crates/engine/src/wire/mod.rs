@@ -411,9 +411,19 @@ pub enum Vote {
 }
 
 impl Message {
-    /// Whether it could do harm if its sender had been restored from a snapshot, or if it answered the undone time.
-    pub fn needs_presence(&self) -> bool {
+    /// Whether it could do harm if it answered a time that was undone.
+    pub fn needs_true_past(&self) -> bool {
         matches!(self, Self::Replica { .. } | Self::Ledger { .. } | Self::Answer { .. })
+    }
+
+    /// Whether it could do harm if its sender had been restored from a snapshot. A question could as well
+    /// be a late copy, and a vote binds no one or is in a committed entry, of which that sender gets no more.
+    pub fn needs_presence(&self) -> bool {
+        use LedgerMessage::{Prepare, Resolve};
+        match self {
+            Self::Ledger { message, .. } => matches!(message, Prepare(_) | Resolve { .. }),
+            _ => self.needs_true_past(),
+        }
     }
 
     /// An owner acts on these by what it remembers, and does not wait for its log.

@@ -204,7 +204,12 @@ impl Links {
         self.break_above(self.sequence + (lost.as_nanos() as u64).min(SKIPPED_MAX / 2) * 2);
     }
 
+    /// What has yet to leave was said before the break, and must not pass for later.
     pub fn break_above(&mut self, used: Sequence) {
+        self.closed.clear();
+        for to in self.filling.drain(..) {
+            self.links.entry(to).and_modify(|link| link.frame.clear());
+        }
         self.sequence = self.sequence.max(used.min(SKIPPED_TO_MAX));
         self.own.line = self.next_sequence();
     }
