@@ -1,9 +1,15 @@
-# A disk that hangs during an install pauses its node
+# A disk that hung during an install paused its node
 
-**This is open.**
+**How it showed.** It was found by reading. A lane itself waited for the disk when it installed, erased or quarantined a replica. It put the first two off while its disk seemed to hang. But if the disk began to hang just then,
+or during a quarantine, the whole node was as if paused until the disk returned.
 
-**How it shows.** It was found by reading. A lane itself waits for the disk when it installs, erases or quarantines a replica. It puts the first two off while its disk seems to hang. But if the disk begins to hang just then, or during a quarantine, the whole node is as if paused until the disk returns. Its peers take over as they would after any pause.
+**The cause.** Those calls of the store were durable on return, and the engine relied on that.
 
-**The cause.** Those calls of the store are durable on return, and the engine relies on that.
+**The fix.** They now leave an *errand* in the queue of the log's writer, and return. An errand is durable after every batch before it, and before every batch behind it. So a crash leaves the same states on disk as it did.
 
-**The test** is `known_bug_a_lane_does_not_wait_for_the_disk_to_quarantine_or_replace_a_replica` in `crates/store/src/testing/upkeep.rs`. It counts what the calls do to the disk on the caller's thread.
+What must not happen is that a peer acts on a change that a crash then undoes. So the lane writes a batch behind the errand, and answers no peer about that group until the batch is durable. To the peer that is a lost message.
+
+**What it costs.** The few syncs of an errand hold up the log of every lane of the node, where they held up all the work of one lane. The replica is silent for one more sync.
+
+**The tests.** `a_lane_does_not_wait_for_the_disk_to_quarantine_or_replace_a_replica` in `crates/store/src/testing/upkeep.rs` counts what the calls do to the disk on the caller's thread, and checks the order.
+`a_damaged_replica_answers_no_peer_until_its_quarantine_is_durable` in `crates/sim/tests/damage.rs` shows the silence. The seeds crash inside errands, but run each at once.

@@ -267,3 +267,24 @@ fn a_release_does_without_a_damaged_replica_that_has_the_longest_log() -> Result
     scene.0.inject(Fault::Release { node: restarted, group: 0 });
     scene.heals(1)
 }
+
+/// A crash could still undo the quarantine, and bring back a replica that its peers had given up.
+#[test]
+fn a_damaged_replica_answers_no_peer_until_its_quarantine_is_durable() -> Result<(), Violation> {
+    let mut scene = Scene::new()?;
+    let [_, damaged, asking] = scene.nodes(0);
+    let is_silent = |scene: &Scene| {
+        let replicas = scene.0.replicas_on(asking);
+        replicas.iter().any(|it| it.group == 0 && it.waiting_for.contains(&damaged))
+    };
+    scene.0.inject(Fault::SlowDisk { node: damaged, length: Span::from_secs(7) });
+    scene.rot(damaged, 0, Damage::Book, 0);
+    scene.0.run_for(Span::from_secs(1))?;
+    assert_eq!(scene.role(damaged, 0), Some(Role::Damaged));
+    scene.restart(asking);
+    scene.0.run_for(Span::from_secs(5))?;
+    assert!(is_silent(&scene), "it has answered");
+    scene.0.run_for(Span::from_secs(4))?;
+    assert!(!is_silent(&scene), "it stays silent");
+    scene.heals(1)
+}

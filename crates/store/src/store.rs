@@ -432,7 +432,12 @@ impl meridian_engine::Disk for Disk {
     fn install(&mut self, group: GroupId, book: &mut Book) {
         self.make_own(group, book);
         if let Some(staging) = self.0.stagings.lock().remove(&group) {
-            self.0.services.background.disposal.run(move || staging.remove_list());
+            // Until the manifest is durable, it is the list that keeps the runs across a crash.
+            let services = self.0.services.clone();
+            self.0.services.log.run(move |_| {
+                services.background.disposal.run(move || staging.remove_list());
+                Ok(())
+            });
         }
     }
 
@@ -449,17 +454,21 @@ impl meridian_engine::Disk for Disk {
     }
 
     fn discard_quarantined(&mut self, group: GroupId) {
-        for path in self.0.services.quarantine.release(group) {
-            let Services { host, closing, background, .. } = &*self.0.services;
-            let (host, closing) = (host.clone(), closing.clone());
-            // What stays only wastes room, and the next start finds it again.
-            background.long_merges.run(move || _ = quarantine::delete(&*host, &path, &closing));
-        }
+        let services = self.0.services.clone();
+        self.0.services.log.run(move |_| {
+            for path in services.quarantine.release(group) {
+                let (host, closing) = (services.host.clone(), services.closing.clone());
+                // What stays only wastes room, and the next start finds it again.
+                let delete = move || _ = quarantine::delete(&*host, &path, &closing);
+                services.background.long_merges.run(delete);
+            }
+            Ok(())
+        });
     }
 
     fn preserve_quarantined(&mut self, group: GroupId) {
-        let services = &self.0.services;
-        services.quarantine.preserve(group).unwrap_or_else(|error| services.stop(&error));
+        let services = self.0.services.clone();
+        self.0.services.log.run(move |_| services.quarantine.preserve(group));
     }
 }
 
@@ -467,7 +476,6 @@ impl Disk {
     fn make_own(&self, group: GroupId, book: &Book) {
         assert_eq!(book.shelf().group, group, "a book is installed for another group");
         let old = self.0.shelves.lock().insert(group, book.shelf().clone());
-        book.shelf().replace(old.as_deref()).unwrap_or_else(|error| self.0.services.stop(&error));
-        self.0.services.background.dispose(old);
+        book.shelf().replace(old);
     }
 }

@@ -199,6 +199,7 @@ impl<B: Book> Group<B> {
             return lane.note(self.id(), self.replica.term(), what);
         }
         install(&mut book);
+        lane.await_book(self.id());
         self.copying = Copying::default();
         lane.counters.installs += 1;
         lane.note(self.id(), self.replica.term(), "installed a copied checkpoint");

@@ -14,7 +14,7 @@ use crate::timing;
 use crate::wire::{Members, Poll, ReplicaId, ReplicaMessage};
 
 impl<B: Book> Group<B> {
-    /// It is durable on return, so a restart does not bring the replica back.
+    /// It is durable before any peer is told, so a restart does not bring back a replica that was given up.
     #[cold]
     pub fn quarantine(&mut self, lane: &mut Lane, damage: Damage) {
         if self.damage.is_some() {
@@ -22,6 +22,7 @@ impl<B: Book> Group<B> {
         }
         self.damage = Some(damage);
         self.ledger.book.quarantine(damage);
+        lane.await_book(self.id());
         self.replica.withdraw(lane);
         self.dissolve(lane);
         self.checkpoints = Default::default();

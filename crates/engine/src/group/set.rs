@@ -73,7 +73,7 @@ impl<D: Disk> Groups<D> {
     }
 
     fn drop_replica(&mut self, lane: &mut Lane, id: GroupId, why: &'static str) {
-        // This waits for the disk, and whatever called for it will come again.
+        // It would not get done, and whatever called for it will come again.
         if lane.may_disk_hang() {
             return;
         }
@@ -89,6 +89,7 @@ impl<D: Disk> Groups<D> {
         lane.end_life_of(id);
         lane.note(id, 0, why);
         lock(&self.disk).reset(id);
+        lane.await_book(id);
         lane.write(id, LogWrite::Clear);
     }
 
@@ -185,7 +186,7 @@ impl<D: Disk> Groups<D> {
     pub fn fetched(&mut self, lane: &mut Lane, id: GroupId, book: Option<D::Book>) {
         let (reader, disk) = (self.reader.clone(), self.disk.clone());
         if let Some(group) = self.stir(id) {
-            // To install it would hold up the lane. It stays staged for the next round.
+            // To install it would only silence the replica. It stays staged for the next round.
             let book = book.filter(|_| !lane.may_disk_hang());
             let progress = lock(&disk).copy_progress(id);
             group.fetched(lane, reader, book, progress, |book| lock(&disk).install(id, book));
@@ -202,6 +203,9 @@ impl<D: Disk> Groups<D> {
     ) {
         if !vetting::is_well_formed(&message, from.node, lane.config.me.node) {
             return vetting::refuse(lane, id);
+        }
+        if lane.awaits_book(id) {
+            return;
         }
         if let ReplicaMessage::SeekRoom(size) = message
             && self.offer_room(lane, id, size)

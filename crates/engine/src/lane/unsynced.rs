@@ -19,6 +19,8 @@ pub struct Unsynced {
     batches: VecDeque<(u64, Monotonic, u64)>,
     bytes: u64,
     confirmed_at: Monotonic,
+    /// The groups whose books have been swapped or put in quarantine, each with the batch that makes that durable.
+    books: VecDeque<(u64, GroupId)>,
 }
 
 impl Unsynced {
@@ -37,6 +39,7 @@ impl Unsynced {
             self.bytes -= bytes;
             self.confirmed_at = now;
         }
+        while self.books.pop_front_if(|it| it.0 <= number).is_some() {}
     }
 }
 
@@ -50,12 +53,28 @@ impl super::Lane {
     /// hangs, so a lane that has nothing to write makes one that changes nothing.
     pub fn probe_disk(&mut self, since: Monotonic, group: GroupId) {
         if self.now - since > timing::TICK && self.unsynced.batches.is_empty() {
-            self.write(group, LogWrite::Compact(0));
-            self.batch.sync = true;
+            self.sync_for(group);
         }
     }
 
-    /// Whether a call that waits for the disk might never return. One that is only slow is always
+    fn sync_for(&mut self, group: GroupId) -> u64 {
+        self.batch.sync = true;
+        self.write(group, LogWrite::Compact(0))
+    }
+
+    /// The group's book has been erased, installed or put in quarantine. A crash could still undo that,
+    /// so its peers get no answer until this turn's batch is durable.
+    pub fn await_book(&mut self, group: GroupId) {
+        let batch = self.sync_for(group);
+        self.unsynced.books.push_back((batch, group));
+    }
+
+    #[inline]
+    pub fn awaits_book(&self, group: GroupId) -> bool {
+        self.unsynced.books.iter().any(|it| it.1 == group)
+    }
+
+    /// Whether work for the disk might never end. One that is only slow is always
     /// stalled under load, but keeps finishing writes.
     pub fn may_disk_hang(&self) -> bool {
         self.is_disk_stalled() && self.now - self.unsynced.confirmed_at > timing::DISK_STALLED

@@ -227,7 +227,7 @@ pub trait Book {
     /// What has been found wrong with this replica's book or log, by anyone. It is asked at every
     /// turn. A book that is damaged at start may hold nothing but what [`Book::saved`] returns.
     fn damage(&self) -> Option<Damage>;
-    /// Durably marks the replica as damaged, until the group gets another book. The book is then never saved or copied again, and its
+    /// Marks the replica as damaged until the group gets another book, as durably as [`Disk::reset`]. The book is then never saved or copied again, and its
     /// files outlast [`Disk::reset`] until [`Disk::discard_quarantined`].
     fn quarantine(&mut self, damage: Damage);
     /// Whether a peer has fetched a whole checkpoint of this book since the last call.
@@ -324,9 +324,10 @@ pub trait Disk: Send + 'static {
         high: u64,
         bytes_max: u64,
     ) -> Result<Vec<Entry>, Unreadable>;
-    /// Durably drops whatever book the group has here, and returns an empty one in its place.
+    /// Drops whatever book the group has here, and returns an empty one in its place. It does not wait
+    /// for the disk: the change is durable before any batch of the log that is handed over later.
     fn reset(&mut self, group: GroupId) -> Self::Book;
-    /// Durably and atomically makes a fetched book the group's own.
+    /// Atomically makes a fetched book the group's own, as durably as [`Disk::reset`].
     fn install(&mut self, group: GroupId, book: &mut Self::Book);
     /// Why files of an earlier or the present replica of the group are kept, if any are.
     fn quarantined(&self, group: GroupId) -> Option<Damage>;

@@ -183,7 +183,7 @@ impl Book for NodeBook {
         if let Some(RealBook { book, store, .. }) = self.real.as_deref_mut() {
             self.model.note_damage(damage);
             store.come_to_rare_step();
-            store.change(None, |_| book.quarantine(damage));
+            store.change_through_log(None, |_| book.quarantine(damage));
         }
         self.model.quarantine(damage);
     }
@@ -259,7 +259,8 @@ impl Disk for NodeDisk {
         };
         let model = MemoryBook::default();
         store.come_to_rare_step();
-        let book = store.change(Some((group, &model)), |it| it.disk.lock().reset(group));
+        let book =
+            store.change_through_log(Some((group, &model)), |it| it.disk.lock().reset(group));
         self.model.swap_book(group, model.clone());
         store.follow_books();
         self.paired(group, model, book)
@@ -271,7 +272,7 @@ impl Disk for NodeDisk {
             return self.model.install(group, model);
         };
         store.come_to_rare_step();
-        store.change(Some((group, model)), |it| it.disk.lock().install(group, book));
+        store.change_through_log(Some((group, model)), |it| it.disk.lock().install(group, book));
         self.model.swap_book(group, model.clone());
         self.model.0.lock().copies.remove(&group);
         store.count("store: copies installed");
@@ -295,7 +296,9 @@ impl Disk for NodeDisk {
     }
 
     fn discard_quarantined(&mut self, group: GroupId) {
-        self.running().inspect(|(_, running)| running.disk.lock().discard_quarantined(group));
+        if let Some(store) = self.real() {
+            store.change_through_log(None, |it| it.disk.lock().discard_quarantined(group));
+        }
         self.model.discard_quarantined(group);
     }
 
@@ -303,7 +306,7 @@ impl Disk for NodeDisk {
         self.model.preserve_quarantined(group);
         if let Some(store) = self.real() {
             store.come_to_rare_step();
-            store.change(None, |it| it.disk.lock().preserve_quarantined(group));
+            store.change_through_log(None, |it| it.disk.lock().preserve_quarantined(group));
             store.follow_books();
         }
     }

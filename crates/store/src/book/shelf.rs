@@ -77,8 +77,10 @@ pub struct Shelf {
     pub group: GroupId,
     pub services: Arc<Services>,
     /// Held across the write of a manifest, which puts those writes in order.
-    standing: Mutex<Standing>,
+    amending: Mutex<()>,
     /// Never held across I/O, because the lane takes it.
+    standing: Mutex<Standing>,
+    /// Likewise.
     edition: Mutex<Edition>,
     edition_number: AtomicU64,
     /// The levels at which a merge is under way.
@@ -98,6 +100,7 @@ impl Shelf {
         Arc::new(Self {
             group,
             services: services.clone(),
+            amending: Mutex::default(),
             standing: Mutex::new(Standing::Staged),
             edition: Mutex::new(Edition { number: 0, checkpoints: 0, archive }),
             edition_number: AtomicU64::new(0),
@@ -153,12 +156,21 @@ impl Shelf {
     }
 
     /// See `Book::quarantine`.
-    pub fn quarantine(&self, damage: Damage) {
+    pub fn quarantine(self: &Arc<Self>, damage: Damage) {
         self.note_damage(damage, "its state differs from that of the other replicas".into());
         *self.standing.lock() = Standing::Retired;
-        let (reason, manifest) = (&self.damage.wait().1, self.edition().archive.manifest());
-        let entered = self.services.quarantine.enter(self.group, damage, reason, &manifest);
-        entered.unwrap_or_else(|error| self.services.stop(&error));
+        let shelf = self.clone();
+        self.services.log.run(move |_| {
+            let (reason, manifest) = (&shelf.damage.wait().1, shelf.last_archive().manifest());
+            shelf.services.quarantine.enter(shelf.group, damage, reason, &manifest)
+        });
+    }
+
+    /// For an errand that was queued after the book was retired. Any manifest of the book's is ahead
+    /// of that errand, so whoever is amending it no longer waits for the log.
+    fn last_archive(&self) -> RunArchive {
+        let _amending = self.amending.lock();
+        self.edition().archive
     }
 
     /// For a book whose manifest is already the one in the log.
@@ -169,35 +181,42 @@ impl Shelf {
         self.start_merges();
     }
 
-    /// Durably makes this the group's book.
-    pub fn replace(self: &Arc<Self>, old: Option<&Shelf>) -> io::Result<()> {
-        let old = old.map(|old| {
-            *old.standing.lock() = Standing::Retired;
-            old.edition().archive
+    /// Makes this the group's book. That is durable before any batch or manifest that is queued later.
+    pub fn replace(self: &Arc<Self>, old: Option<Arc<Shelf>>) {
+        old.as_ref().inspect(|old| *old.standing.lock() = Standing::Retired);
+        let (shelf, new) = (self.clone(), self.edition().archive);
+        self.services.log.run(move |tail| {
+            let (Self { group, services, .. }, archive) =
+                (&*shelf, old.as_ref().map(|it| it.last_archive()));
+            services.quarantine.take_runs(*group, archive.iter().flat_map(RunArchive::paths))?;
+            let manifest = new.manifest();
+            // A node that starts on an empty disk resets thousands of books that it never had.
+            if !manifest.is_empty() || archive.as_ref().is_some_and(|it| it.state.is_some()) {
+                tail.write_manifest(*group, &manifest)?;
+            }
+            services.quarantine.note_replaced(*group)?;
+            archive.as_ref().inspect(|it| it.set_kept(false));
+            // A copy may share runs with the book that it replaces.
+            new.set_kept(true);
+            services.background.dispose((old, archive, new, shelf.clone()));
+            Ok(())
         });
-        let quarantine = &self.services.quarantine;
-        quarantine.take_runs(self.group, old.iter().flat_map(RunArchive::paths))?;
-        let manifest = self.edition().archive.manifest();
-        // A node that starts on an empty disk resets thousands of books that it never had.
-        if !manifest.is_empty() || old.as_ref().is_some_and(|old| old.state.is_some()) {
-            self.services.log.set_manifest(self.group, manifest)?;
-        }
-        quarantine.note_replaced(self.group)?;
-        old.inspect(|old| old.set_kept(false));
         self.resume();
-        Ok(())
     }
 
     fn amend(&self, change: impl FnOnce(&mut Edition)) -> io::Result<()> {
-        let standing = self.standing.lock();
+        let _amending = self.amending.lock();
+        let old = self.edition();
+        let mut new = Edition { number: old.number + 1, ..old.clone() };
+        change(&mut new);
+        let (manifest, standing) = (new.archive.manifest(), self.standing.lock());
         assert!(*standing != Standing::Staged, "a book is installed before it is checkpointed");
         if *standing == Standing::Retired {
             return Ok(());
         }
-        let old = self.edition();
-        let mut new = Edition { number: old.number + 1, ..old.clone() };
-        change(&mut new);
-        self.services.log.set_manifest(self.group, new.archive.manifest())?;
+        let written = self.services.log.queue_manifest(self.group, manifest);
+        drop(standing);
+        written()?;
         old.archive.set_kept(false);
         new.archive.set_kept(true);
         *self.edition.lock() = new;
@@ -241,7 +260,7 @@ impl Shelf {
     fn unite(&self) {
         self.finish(self.edition().archive.unite(|union| {
             // No manifest changes, but `amend` must not put back the edition that it started from.
-            let _standing = self.standing.lock();
+            let _amending = self.amending.lock();
             let mut edition = self.edition.lock();
             (edition.archive.union, edition.number) = (Some(union), edition.number + 1);
             self.edition_number.store(edition.number, Ordering::Release);

@@ -75,7 +75,7 @@ impl Life {
         let replica = self.replicas.get_mut(&group).unwrap();
         if random.random_ratio(1, 8) {
             replica.manifest = vec![random.random(); 900];
-            return self.writer.set_manifest(group, replica.manifest.clone()).unwrap();
+            return self.writer.queue_manifest(group, replica.manifest.clone())().unwrap();
         }
         replica.state.term += 1;
         let end = replica.entries.last().map_or(1, |last| last.index + 1);

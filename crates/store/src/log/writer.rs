@@ -27,6 +27,9 @@ const FRAME_BYTES_MAX: usize = 4 << 20;
 /// Called with the number of a lane's newest written batch.
 pub type Persisted = Arc<dyn Fn(u64) + Send + Sync>;
 
+/// Work on other files that must be durable after all the jobs before it, and before all those behind it.
+type Errand = Box<dyn FnOnce(&mut Tail) -> io::Result<()> + Send>;
+
 enum Job {
     /// With how long it may wait for others to share its sync.
     Batch(LogBatch, Duration, Persisted),
@@ -39,15 +42,16 @@ enum Job {
         carry: Carry,
         written: SyncSender<()>,
     },
+    Errand(Errand),
     /// Only wakes the writer, which then leaves a file that is condemned.
     Nudge(SyncSender<()>),
     Close,
 }
 
 /// The end of the log: the file being written, and the frame that goes in next.
-pub(super) struct Tail {
+pub struct Tail {
     log: Arc<LogFiles>,
-    pub frame: Frame,
+    pub(super) frame: Frame,
     file: Arc<LogFile>,
     offset: u32,
     /// How long the file was when it was taken.
@@ -56,7 +60,11 @@ pub(super) struct Tail {
 
 impl Tail {
     /// Starts a file, after one whose frames take `previous_bytes`. The next write opens it.
-    pub fn begin(log: Arc<LogFiles>, number: FileNumber, previous_bytes: u32) -> io::Result<Self> {
+    pub(super) fn begin(
+        log: Arc<LogFiles>,
+        number: FileNumber,
+        previous_bytes: u32,
+    ) -> io::Result<Self> {
         let file = Arc::new(log.files.create(number)?);
         let (mut frame, mut index) = (Frame::default(), log.index.lock());
         index.files.insert(number, file.clone());
@@ -78,6 +86,11 @@ impl Tail {
                 LogWrite::Clear => self.frame.clear(group),
             }
         }
+    }
+
+    pub fn write_manifest(&mut self, group: GroupId, manifest: &[u8]) -> io::Result<()> {
+        self.frame.manifest(group, manifest);
+        self.write()
     }
 
     /// Makes the frame durable, and then known to readers.
@@ -150,8 +163,9 @@ impl Scribe {
                     tail.frame.manifest(group, &manifest);
                     waiting.push(written);
                 }
-                // It goes by the index, which knows nothing yet of the jobs in this frame.
-                Job::Carry { .. } if place > 0 => *put_off = Some(job),
+                // The jobs in this frame are not durable yet, nor in the index, which a carry goes by.
+                Job::Carry { .. } | Job::Errand(_) if place > 0 => *put_off = Some(job),
+                Job::Errand(errand) => errand(tail)?,
                 Job::Carry { carry, written } => {
                     carry.spell(&mut tail.log.index.lock(), &mut tail.frame);
                     waiting.push(written);
@@ -236,25 +250,36 @@ impl Writer {
         self.send(Job::Batch(batch, patience, persisted));
     }
 
-    /// Returns once the manifest is durable, and with it every batch queued before.
-    pub fn set_manifest(&self, group: GroupId, manifest: Vec<u8>) -> io::Result<()> {
-        self.wait_for(|written| Job::Manifest { group, manifest, written })
+    /// Queues the errand and returns. If it fails, the process stops.
+    pub fn run(&self, errand: impl FnOnce(&mut Tail) -> io::Result<()> + Send + 'static) {
+        self.send(Job::Errand(Box::new(errand)));
+    }
+
+    /// The result waits until the manifest is durable, and with it every batch queued before.
+    pub fn queue_manifest(
+        &self,
+        group: GroupId,
+        manifest: Vec<u8>,
+    ) -> impl FnOnce() -> io::Result<()> {
+        self.queue(move |written| Job::Manifest { group, manifest, written })
     }
 
     pub(super) fn carry(&self, carry: Carry) -> io::Result<()> {
-        self.wait_for(|written| Job::Carry { carry, written })
+        self.queue(|written| Job::Carry { carry, written })()
     }
 
     pub(super) fn nudge(&self) -> io::Result<()> {
-        self.wait_for(Job::Nudge)
+        self.queue(Job::Nudge)()
     }
 
-    /// Fails only after [`Host::stop`](crate::Host::stop) has returned.
-    fn wait_for(&self, job: impl FnOnce(SyncSender<()>) -> Job) -> io::Result<()> {
+    /// The result waits for the job, and fails only after [`Host::stop`](crate::Host::stop) has returned.
+    fn queue(&self, job: impl FnOnce(SyncSender<()>) -> Job) -> impl FnOnce() -> io::Result<()> {
         let (written, wait) = sync_channel(1);
         self.send(job(written));
-        while self.step() {}
-        wait.recv().map_err(|_| io::Error::other("the log's writer has stopped"))
+        move || {
+            while self.step() {}
+            wait.recv().map_err(|_| io::Error::other("the log's writer has stopped"))
+        }
     }
 
     pub fn close(&self) {

@@ -209,6 +209,20 @@ impl RealStore {
         None
     }
 
+    /// For a call that leaves an errand to the log, which is done at once. The engine says nothing of it
+    /// before its next batch is written, so a crash that comes sooner is one inside this call.
+    pub fn change_through_log<T>(
+        &self,
+        incoming: Option<(GroupId, &MemoryBook)>,
+        call: impl FnOnce(&Running) -> T,
+    ) -> Option<T> {
+        self.change(incoming, |running| {
+            let result = call(running);
+            while running.store.step_log() {}
+            result
+        })
+    }
+
     pub fn queue(&self, batch: LogBatch) {
         self.change(None, |it| it.log.persist(batch));
     }
