@@ -5,7 +5,8 @@
 //! longer needed, or else one that was filled with zeros.
 //!
 //! So until its first write, all that a file holds may be a client's choice. Only its name can be
-//! trusted, and that has the secret by which its frames are known (`record.rs`).
+//! trusted, and that has the secret by which its frames are known (`record.rs`). Under another secret
+//! a file would seem unwritten, and be deleted, so the name has a checksum.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::index::Place;
 use crate::background::Closing;
 use crate::cache::{Bypass, PAGE_BYTES, Patience, Piece};
-use crate::failure::Outcome;
+use crate::failure::{Outcome, damaged};
 use crate::folder::LOG;
 use crate::host::{Access, File, Host, name_of};
 
@@ -34,9 +35,16 @@ pub struct FileName {
 }
 
 impl FileName {
+    fn spell(self) -> String {
+        let stem = format!("{:010}-{:016x}", self.number, self.secret);
+        format!("{stem}-{:08x}{ENDING}", crc32fast::hash(stem.as_bytes()))
+    }
+
     fn parse(name: &str) -> Option<Self> {
-        let (number, secret) = name.strip_suffix(ENDING)?.split_once('-')?;
-        Some(Self { number: number.parse().ok()?, secret: u64::from_str_radix(secret, 16).ok()? })
+        let mut fields = name.split('-');
+        let number = fields.next()?.parse().ok()?;
+        let secret = u64::from_str_radix(fields.next()?, 16).ok()?;
+        Some(Self { number, secret }).filter(|parsed| parsed.spell() == name)
     }
 }
 
@@ -83,8 +91,12 @@ impl Files {
     /// In order.
     pub fn names(&self) -> io::Result<Vec<FileName>> {
         let files = self.host.list(&self.folder).in_file(&self.folder)?;
-        let mut names: Vec<_> =
-            files.iter().filter_map(|(file, _)| FileName::parse(name_of(file)?)).collect();
+        let mut names = Vec::new();
+        for (file, _) in &files {
+            let Some(name) = name_of(file).filter(|it| it.ends_with(ENDING)) else { continue };
+            let name = FileName::parse(name).ok_or_else(|| damaged("its name fails its checksum"));
+            names.push(name.in_file(file)?);
+        }
         names.sort_unstable();
         Ok(names)
     }
@@ -96,8 +108,8 @@ impl Files {
         Ok(files.iter().filter_map(|(file, _)| name_of(file)).any(is_later))
     }
 
-    fn path(&self, FileName { number, secret }: FileName) -> PathBuf {
-        self.folder.join(format!("{number:010}-{secret:016x}{ENDING}"))
+    fn path(&self, name: FileName) -> PathBuf {
+        self.folder.join(name.spell())
     }
 
     pub fn open(&self, name: FileName) -> io::Result<LogFile> {

@@ -118,3 +118,27 @@ fn a_staged_run_is_not_whole_if_it_has_lost_bytes_that_a_crc_does_not_miss() {
     assert!(receiver.copy_from(&source).is_err(), "a spoilt run passed for whole");
     model.check_all(&receiver.copy_from(&source).unwrap());
 }
+
+/// Under another secret the file seems to have no frames, like one that a kill left unwritten.
+#[test]
+fn a_log_file_whose_name_is_altered_is_damaged_and_is_kept() {
+    // In the number, in the secret, and to what is no digit.
+    for (at, letters) in [(9, "01"), (9, "78"), (11, "01"), (26, "01"), (20, "xx")] {
+        let folder = create();
+        let (mut node, _) = Node::open(folder.path());
+        append(&mut node, 1, b"the only copy");
+        drop(node);
+        let file = newest_log(folder.path());
+        let (written, old) = (fs::read(&file).unwrap(), file.file_name().unwrap());
+        let mut name = old.to_str().unwrap().to_owned();
+        let other = usize::from(name[at..=at] == letters[..1]);
+        name.replace_range(at..=at, &letters[other..=other]);
+        fs::rename(&file, file.with_file_name(&name)).unwrap();
+
+        let (node, _) = Node::try_open(folder.path()).unwrap();
+        let is_it = |kept: &PathBuf| fs::read(kept).is_ok_and(|bytes| bytes == written);
+        assert!(files(folder.path(), ".raftlog").iter().any(is_it), "a start deleted {name}");
+        node.store.expect_replicas(&[GROUP]);
+        assert_eq!(node.store.disk().quarantined(GROUP), Some(Damage::Log), "{name}");
+    }
+}
