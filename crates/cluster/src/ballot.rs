@@ -10,7 +10,7 @@ use meridian_model::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::file::{read_sealed, write_sealed};
-use crate::{Change, ClusterFile, Error, Result};
+use crate::{Change, ClusterFile, Error, Result, pieces};
 
 const VOTES: &str = "votes";
 /// Whoever has the lock may be paused, so nobody waits for it for long.
@@ -26,6 +26,13 @@ pub struct Vote {
     /// The ballot under which it took `change`.
     pub accepted: u64,
     pub change: Option<Change>,
+}
+
+/// What a later piece of a long vote has.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Rest {
+    change: Change,
 }
 
 /// The nodes that decide what follows an epoch, each with its number of votes.
@@ -76,9 +83,10 @@ impl ClusterFile {
             path: path.clone(),
             cause: std::io::Error::other(problem),
         };
-        let saved = read_sealed(&path)?.map(|text| toml::from_str(&text));
-        let mut vote: Vote =
-            saved.transpose().map_err(|it| faulty(it.to_string()))?.unwrap_or_default();
+        let extend =
+            |vote: &mut Vote, rest: Rest| vote.change.get_or_insert_default().extend(rest.change);
+        let saved = read_sealed(&path)?.map(|text| pieces::parse(&text, extend));
+        let mut vote = saved.transpose().map_err(faulty)?.unwrap_or_default();
         if ballot >= vote.promised {
             vote.promised = ballot;
             if let Some(change) = change {

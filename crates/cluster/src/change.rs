@@ -7,11 +7,11 @@ use std::fs::File;
 use meridian_model::{GroupId, NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterFile, Error, Node, Pin, Result};
+use crate::{ClusterFile, Error, Node, Pin, Result, pieces};
 
 /// What one epoch changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Change {
     pub add: Vec<Node>,
     pub retire: Vec<String>,
@@ -63,7 +63,13 @@ impl Change {
     }
 
     pub fn parse(text: &str) -> std::result::Result<Self, String> {
-        toml::from_str(text).map_err(|error| error.to_string())
+        pieces::parse(text, Self::extend)
+    }
+
+    pub(crate) fn extend(&mut self, more: Self) {
+        self.add.extend(more.add);
+        self.retire.extend(more.retire);
+        self.pin.extend(more.pin);
     }
 }
 

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use meridian_model::{CommitWait, GroupId, NodeId, Sharding, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Error, Result, Secrets, placement, validate};
+use crate::{Address, Error, Result, Secrets, pieces, placement, validate};
 
 const HEADER: &str = "\
 # A Meridian cluster. Paths are relative to this file, so it can be copied to every host.
@@ -39,11 +39,23 @@ pub struct ClusterFile {
     /// Three, or none when every master is an external NTP server.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub references: Vec<Reference>,
+    #[serde(default)]
     pub masters: Vec<Master>,
     /// Indexed by [`NodeId`]: a node is retired, never removed.
+    #[serde(default)]
     pub nodes: Vec<Node>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub pins: Vec<Pin>,
+}
+
+/// What a later piece of a long file may have.
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Lists {
+    references: Vec<Reference>,
+    masters: Vec<Master>,
+    nodes: Vec<Node>,
+    pins: Vec<Pin>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -178,8 +190,14 @@ impl ClusterFile {
     }
 
     pub fn parse(text: &str, path: &Path) -> Result<Self> {
-        let mut cluster: Self = toml::from_str(text)
-            .map_err(|error| Error::Faulty { path: path.to_owned(), problem: error.to_string() })?;
+        let extend = |cluster: &mut Self, more: Lists| {
+            cluster.references.extend(more.references);
+            cluster.masters.extend(more.masters);
+            cluster.nodes.extend(more.nodes);
+            cluster.pins.extend(more.pins);
+        };
+        let mut cluster = pieces::parse(text, extend)
+            .map_err(|problem| Error::Faulty { path: path.to_owned(), problem })?;
         cluster.path = path.to_owned();
         cluster.validate()?;
         Ok(cluster)

@@ -11,6 +11,7 @@ mod fixed;
 mod history;
 mod layout;
 mod lookup;
+mod pieces;
 mod placement;
 mod secrets;
 mod validate;

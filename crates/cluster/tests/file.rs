@@ -177,3 +177,24 @@ fn a_new_node_is_on_the_machine_of_whatever_shares_its_host() {
     assert_eq!(cluster.next_node(0, "guest").machine, "rack");
     assert_eq!(cluster.next_node(0, "other").machine, "other");
 }
+
+#[test]
+fn a_file_a_change_and_a_vote_of_many_pieces_read_back_whole() {
+    let (folder, founding) = created();
+    let lead = |n: u16| Lead { group: u32::from(n % 8), node: n % 3, extra_load: n };
+    let mut add: Vec<_> = vec![founding.next_node(0, meridian_cluster::LOOPBACK)];
+    // A line of a string is no header.
+    add[0].machine = "\n[[pins]]".repeat(60_000);
+    let change = Change { add, retire: vec!["node0".into()], pin: (0..9_000).map(lead).collect() };
+    assert!(Change::parse(&change.to_text().unwrap()).unwrap() == change);
+
+    let change = Change { retire: Vec::new(), ..change };
+    founding.vote(folder.path(), 1, Some(&change)).unwrap();
+    assert!(founding.vote(folder.path(), 2, None).unwrap().change.unwrap() == change);
+
+    let next = founding.with(&change).unwrap();
+    let text = next.to_text().unwrap();
+    assert!(ClusterFile::parse(&text, &next.path).unwrap() == next);
+    let error = ClusterFile::parse(&(text + "nod = 1"), &next.path).unwrap_err().to_string();
+    assert!(error.contains("as line 1") && error.contains("unknown field `nod`"), "{error}");
+}

@@ -57,12 +57,27 @@ fn files_that_are_offered_and_cancelled_do_not_pile_up() {
 }
 
 #[test]
-#[should_panic(expected = "reading one file took")]
-fn known_bug_a_file_of_many_tables_takes_more_memory_than_its_connection_may() {
+fn no_file_takes_more_memory_than_its_connection_may() {
     let cluster = Cluster::start();
     let (before, operator) = (resident(&cluster), token(&cluster, Role::Operator));
-    let offer = pb::OfferClusterFileRequest { text: format!("a=[{}]", "{a=1},".repeat(250_000)) };
-    call(&cluster, "/meridian.v1.Admin/OfferClusterFile", Some(&operator), offer).unwrap_err();
-    let grown = peak(&cluster) - before;
-    assert!(grown < CONNECTION_BYTES + SLACK, "reading one file took {} MiB", grown >> 20);
+    let full = |unit: &str| unit.repeat((MESSAGE_BYTES_MAX - (16 << 10)) / unit.len());
+    let dotted: String = (0..300).map(|key| format!("k{key}{}=1\n", ".a".repeat(70))).collect();
+    let ours = cluster.fleet.cluster().to_text().unwrap();
+    for text in [
+        format!("a=[{}]", full("{a=1},")),
+        full(&format!("[[pins]]\n{dotted}")),
+        full("\n"),
+        // Only its last check finds this one faulty, since there is no such group.
+        ours.clone() + &full("[[pins]]\nepoch=0\ngroup=99\nnode=''\n"),
+    ] {
+        let (base, change) = (ours.clone(), Some(text.clone()));
+        let vote = pb::VoteOnChangeRequest { node: 0, base, ballot: 1, change };
+        _ = call(&cluster, "/meridian.v1.Admin/VoteOnChange", Some(&operator), vote);
+        let offer = pb::OfferClusterFileRequest { text };
+        call(&cluster, "/meridian.v1.Admin/OfferClusterFile", Some(&operator), offer).unwrap_err();
+        let grown = peak(&cluster) - before;
+        assert!(grown < CONNECTION_BYTES + SLACK, "reading one file took {} MiB", grown >> 20);
+    }
+    let offer = pb::OfferClusterFileRequest { text: ours };
+    call(&cluster, "/meridian.v1.Admin/OfferClusterFile", Some(&operator), offer).unwrap();
 }
