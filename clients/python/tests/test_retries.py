@@ -1,5 +1,6 @@
 """The rules of retrying, against stand-in nodes that fail on demand."""
 
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -31,6 +32,12 @@ class StandIn(ledger_pb2_grpc.LedgerServicer):
         if (failure := self.failures.pop(0)) is not LOST:
             context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
         context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+    def Lookup(self, request, context):
+        return ledger.LookupReply()
+
+    def OpenWallets(self, request, context):
+        return ledger.OpenWalletsReply(timestamp=9, created=1)
 
     def Journal(self, request, context):
         """Five commits, but never more than two before the stream ends without its marker."""
@@ -109,6 +116,38 @@ def test_a_request_leaves_nodes_that_are_cut_off_together(node, tmp_path, region
     finally:
         server.stop(None)
     assert len(cut_off.arrivals) == 2
+
+
+class CutOff(StandIn):
+    """It is alive, and gives up what needs other nodes after 5 s."""
+
+    def Lookup(self, request, context):
+        ended = threading.Event()
+        if context.add_callback(ended.set):
+            ended.wait(5)
+        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+    def OpenWallets(self, request, context):
+        self.arrivals.append(request)
+        self.Lookup(request, context)
+
+
+def test_an_opening_is_not_sent_to_nodes_that_are_cut_off_together(node, tmp_path):
+    cut_off, server = CutOff(), grpc.server(ThreadPoolExecutor(8))
+    ledger_pb2_grpc.add_LedgerServicer_to_server(cut_off, server)
+    ports = [server.add_insecure_port("127.0.0.1:0")] * 2 + [node.port]
+    server.start()
+    nodes = "".join(
+        f'[[nodes]]\nname="n{n}"\nregion=0\napi="127.0.0.1:{port}"\n'
+        for n, port in enumerate(ports)
+    )
+    (tmp_path / "cluster.toml").write_text(f"regions=1\nshards=3\ngroups=1\n{nodes}")
+    try:
+        with meridian.Client(tmp_path / "cluster.toml", timeout=60) as client:
+            assert client.open_wallets([1], "EUR").created == 1
+    finally:
+        server.stop(None)
+    assert not cut_off.arrivals
 
 
 def test_a_transfer_that_never_left_is_refused(tmp_path):

@@ -62,8 +62,7 @@ async fn a_lookup_gets_past_two_nodes_that_are_cut_off_together() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the opening never reached the node that serves")]
-async fn known_bug_an_opening_gets_past_two_nodes_that_are_cut_off_together() {
+async fn an_opening_gets_past_two_nodes_that_are_cut_off_together() {
     let mut cluster = StandIn { is_cut_off: true, ..Default::default() }.serve();
     let topology = cluster.topology();
     let last = topology.placement[topology.sharding.group_of(1) as usize].wanted[2];

@@ -93,8 +93,9 @@ class Client:
                 wallets=chunk,
                 job_wallets=job_wallets,
             )
+            lookup = ledger.LookupRequest(owner=chunk[0], id=_wire.encode_id(random.getrandbits(128)))
             try:
-                reply = self._tries(chunk[0], writes=True).call("OpenWallets", request, short=False)
+                reply = self._tries(chunk[0], writes=True).call("OpenWallets", request, lookup)
             except Refused as refused:
                 if opened.timestamp:
                     raise Unknown(f"only some of the wallets are open: {refused}") from None

@@ -120,23 +120,32 @@ class Tries:
         if self._failures <= FREE_MOVES:
             self._deadline = time.monotonic() + self._timeout
 
-    def call(self, method: str, request: Any, short: bool = True) -> Any:
-        """Makes a unary call until it is answered. A `short` one is not waited for long."""
+    def call(self, method: str, request: Any, lookup: Any = None) -> Any:
+        """Makes a unary call until it is answered. It is not waited for long, but for one that
+        may rightly take seconds. That is sent only to a node which has just answered `lookup`, and
+        so is not cut off.
+        """
         while True:
-            node = self.next_node()
-            rpc = getattr(node.ledger, method).future(request, metadata=self._cluster.metadata)
+            node, is_sent = self.next_node(), False
+            limit = PATIENCE * 2 ** min(self._failures, 4)
             try:
-                reply = self.wait(
-                    node, rpc, PATIENCE * 2 ** min(self._failures, 4) if short else None
-                )
+                if lookup is not None:
+                    self._ask(node, "Lookup", lookup, limit)
+                is_sent = True
+                reply = self._ask(node, method, request, limit if lookup is None else None)
             except TryFailed as failed:
-                self._in_doubt |= self._writes and not failed.no_effect
+                self._in_doubt |= is_sent and self._writes and not failed.no_effect
                 self.failed(node, failed)
             else:
                 self._budget.succeeded(self._paid)
                 return reply
-            finally:
-                rpc.cancel()
+
+    def _ask(self, node: Node, method: str, request: Any, limit: float | None) -> Any:
+        rpc = getattr(node.ledger, method).future(request, metadata=self._cluster.metadata)
+        try:
+            return self.wait(node, rpc, limit)
+        finally:
+            rpc.cancel()
 
     def next_node(self) -> Node:
         """A node that is known to answer, so that a dead one leaves no doubt."""

@@ -115,15 +115,14 @@ impl Client {
     /// An interval that contains true time, with `earliest` above every transfer confirmed before.
     pub async fn now(&self) -> Result<Interval, Error> {
         let anywhere = self.0.routes.to_read(rand::random());
-        let now = self.call(anywhere, Effect::None, |mut to| async move {
-            to.ledger.now(pb::NowRequest {}).await
-        });
+        let now =
+            self.call(anywhere, |mut to| async move { to.ledger.now(pb::NowRequest {}).await });
         Ok(now.await?.into())
     }
 
     pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
         let owner = self.0.routes.to_write(identity.owner);
-        let found = self.call(owner, Effect::None, |mut to| async move {
+        let found = self.call(owner, |mut to| async move {
             to.ledger.lookup(pb::LookupRequest::from(identity)).await
         });
         Found::try_from(found.await?).map_err(|malformed| Error::Refused(malformed.into()))

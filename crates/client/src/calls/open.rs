@@ -8,7 +8,6 @@ use meridian_model::{Terms, WalletId};
 use meridian_time::Timestamp;
 
 use super::Client;
-use super::tries::Effect;
 use crate::{Cause, Error};
 
 /// A call makes a log entry in every group, so it should be large, but must end well within the
@@ -69,7 +68,7 @@ impl Client {
         job_wallets: u64,
     ) -> Result<(u64, pb::OpenWalletsReply), Error> {
         let count = ranges.iter().map(|range| range.last - range.first + 1).sum();
-        let destination = self.0.routes.to_read(ranges[0].first);
+        let first = ranges[0].first;
         let request = pb::OpenWalletsRequest {
             currency: terms.currency.to_string(),
             opening_balance: terms.opening_balance,
@@ -78,7 +77,7 @@ impl Client {
             wallets: Vec::new(),
             job_wallets,
         };
-        let reply = self.call(destination, Effect::Writes, |mut to| {
+        let reply = self.call_after_lookup(first, |mut to| {
             let request = request.clone();
             async move { to.ledger.open_wallets(request).await }
         });

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use meridian_api::pb;
-use meridian_model::NodeId;
+use meridian_model::{Identity, NodeId, WalletId};
 use meridian_time::Span;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tonic::{Response, Status};
@@ -67,6 +67,8 @@ pub struct Tries<'a> {
     may_move: bool,
     /// Whether a healthy node answers it at once, so that a live one which does not is left too.
     is_short: bool,
+    /// Each try begins by looking this up: see [`Client::call_after_lookup`].
+    lookup: Option<Identity>,
     tried: Tried,
     last: Option<Cause>,
 }
@@ -83,6 +85,7 @@ impl<'a> Tries<'a> {
             in_doubt: false,
             may_move: true,
             is_short: false,
+            lookup: None,
             tried: Tried::default(),
             last: None,
         }
@@ -116,10 +119,8 @@ impl<'a> Tries<'a> {
     {
         loop {
             let node = self.pick();
-            let connected =
-                timeout_at(self.deadline, timeout(self.patience(), self.client.connection(node)));
-            let cause = match connected.await {
-                Ok(Ok(Ok(connection))) => {
+            let cause = match self.reach(node).await {
+                Ok(connection) => {
                     match self.watch(node, &connection, call(connection.clone())).await {
                         Ok(response) => {
                             let is_sick =
@@ -136,11 +137,26 @@ impl<'a> Tries<'a> {
                         }
                     }
                 }
-                Ok(Ok(Err(cause))) => cause,
-                Ok(Err(_)) | Err(_) => Cause::NoAnswer,
+                Err(cause) => cause,
             };
             self.failed(node, cause).await?;
         }
+    }
+
+    /// All that comes before the request is sent.
+    async fn reach(&self, node: NodeId) -> Result<Connection, Cause> {
+        let connected = timeout(self.patience(), self.client.connection(node));
+        let Ok(Ok(connection)) = timeout_at(self.deadline, connected).await else {
+            return Err(Cause::NoAnswer);
+        };
+        let connection = connection?;
+        if let Some(identity) = self.lookup {
+            let mut ledger = connection.ledger.clone();
+            let found =
+                self.watch(node, &connection, ledger.lookup(pb::LookupRequest::from(identity)));
+            timeout(self.short_wait(), found).await.unwrap_or(Err(Cause::NoAnswer))?;
+        }
+        Ok(connection)
     }
 
     fn pick(&mut self) -> NodeId {
@@ -161,6 +177,11 @@ impl<'a> Tries<'a> {
         PATIENCE * (1 << self.failures.min(4))
     }
 
+    /// For what a healthy node answers at once.
+    fn short_wait(&self) -> Duration {
+        (retry::PATIENCE * (1 << self.failures.min(4))).to_duration()
+    }
+
     /// Waits for `work` while `node` shows signs of life and the deadline has not passed.
     pub async fn watch<R>(
         &self,
@@ -175,12 +196,11 @@ impl<'a> Tries<'a> {
                 sleep(PROBE_GAP).await;
             }
         };
-        let overdue = retry::PATIENCE * (1 << self.failures.min(4));
         tokio::select! {
             biased;
             result = work => result.map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
             () = silence, if self.may_move => Err(Cause::NoAnswer),
-            () = sleep(overdue.to_duration()), if self.is_short => Err(Cause::NoAnswer),
+            () = sleep(self.short_wait()), if self.is_short => Err(Cause::NoAnswer),
             () = sleep_until(self.deadline) => Err(Cause::NoAnswer),
         }
     }
@@ -215,17 +235,33 @@ impl<'a> Tries<'a> {
 }
 
 impl Client {
+    /// For a short read.
     pub(super) async fn call<R, F>(
         &self,
         destination: Destination,
-        effect: Effect,
         call: impl Fn(Connection) -> F,
     ) -> Result<R, Error>
     where
         F: Future<Output = Result<Response<R>, Status>>,
     {
-        let is_short = effect == Effect::None;
-        let mut tries = Tries { is_short, ..Tries::new(self, destination, effect) };
+        let mut tries = Tries { is_short: true, ..Tries::new(self, destination, Effect::None) };
+        Ok(tries.until_answered(call).await?.2)
+    }
+
+    /// For a write that may rightly take seconds, as it also would at a node that is cut off. A
+    /// lookup is short, and needs the group of `wallet` to commit. So only a node that has just
+    /// answered one is sent the write.
+    pub(super) async fn call_after_lookup<R, F>(
+        &self,
+        wallet: WalletId,
+        call: impl Fn(Connection) -> F,
+    ) -> Result<R, Error>
+    where
+        F: Future<Output = Result<Response<R>, Status>>,
+    {
+        let lookup = Some(Identity { owner: wallet, id: rand::random() });
+        let mut tries =
+            Tries { lookup, ..Tries::new(self, self.0.routes.to_read(wallet), Effect::Writes) };
         Ok(tries.until_answered(call).await?.2)
     }
 
