@@ -6,6 +6,6 @@
 
 **The fix.** A node already asks itself for a timestamp when it gives its status or its metrics. If it gets none for want of a witness, it now reports its leaders as stalled. That costs nothing more.
 
-**What is left.** The gRPC health check asks for no timestamp, so [it still says that such a node serves](health-without-a-witness.md).
+The gRPC health check [had the same fault](health-without-a-witness.md).
 
 **The test** is `shards_whose_leader_has_no_witness_count_as_stopped` in `crates/cli/tests/cluster/misleading.rs`.

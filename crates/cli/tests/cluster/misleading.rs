@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use meridian_api::pb::CutLinksRequest;
+use meridian_api::pb::ledger_server::SERVICE_NAME;
 use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, block_on};
 use tonic_health::pb::health_check_response::ServingStatus;
@@ -76,27 +77,34 @@ fn shards_whose_leader_has_no_witness_count_as_stopped() {
     cluster.pay(1, &[(1, -1), (2, 1)]);
 }
 
-/// It fails at the first look in which the check passes between two surveys that say otherwise.
+/// The check is some looks behind a survey. Once it has failed, it must not pass while the fault lasts.
 #[test]
-#[should_panic(expected = "a leader with no witness passes its health check")]
-fn known_bug_a_leader_with_no_witness_fails_its_health_check() {
+fn a_leader_with_no_witness_fails_its_health_check() {
     let mut layout = LocalLayout { lanes: 1, ..small() };
     layout.shape.regions = 3;
     let cluster = Cluster::start_with(&layout);
-    for master in cluster.fleet.cluster().masters.iter().filter(|it| it.region > 0) {
-        cluster.run(&format!("fault {} lose-reference 30ms", master.name)).succeeds();
-    }
+    let fault = |fault| {
+        for master in cluster.fleet.cluster().masters.iter().filter(|it| it.region > 0) {
+            cluster.run(&format!("fault {} {fault}", master.name)).succeeds();
+        }
+    };
+    fault("lose-reference 30ms");
     let surveyor = cluster.surveyor();
     let leads_in_vain = || {
         let survey = surveyor.survey();
         survey.nodes.iter().all(|it| it.as_ref().is_ok_and(|it| !it.serving))
             && (0..survey.cluster.groups).all(|it| survey.leader(it).is_some_and(|it| it.0 == 0))
     };
-    eventually("no node serves, and node0 leads every group", leads_in_vain);
-    for _ in 0..20 {
+    let checks = || ["", SERVICE_NAME].map(|service| cluster.health_of(service));
+    eventually("node0 leads every group in vain, and fails both checks", || {
+        leads_in_vain() && checks() == [ServingStatus::NotServing; 2]
+    });
+    for _ in 0..4 {
         std::thread::sleep(Duration::from_millis(500));
         let misleads =
-            leads_in_vain() && cluster.health() == ServingStatus::Serving && leads_in_vain();
+            leads_in_vain() && checks().contains(&ServingStatus::Serving) && leads_in_vain();
         assert!(!misleads, "a leader with no witness passes its health check");
     }
+    fault("heal");
+    eventually("it passes again", || checks() == [ServingStatus::Serving; 2]);
 }

@@ -38,10 +38,15 @@ impl Cluster {
     }
 
     pub fn health(&self) -> ServingStatus {
+        self.health_of("")
+    }
+
+    pub fn health_of(&self, service: &str) -> ServingStatus {
+        let request = HealthCheckRequest { service: service.into() };
         meridian_fleet::block_on(async {
             let bearer = Bearer::new(&token(self, Role::Auditor)).unwrap();
             let mut health = HealthClient::with_interceptor(channel(self).await, bearer);
-            health.check(HealthCheckRequest::default()).await.unwrap().into_inner().status()
+            health.check(request).await.unwrap().into_inner().status()
         })
     }
 

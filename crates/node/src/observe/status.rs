@@ -196,7 +196,7 @@ impl Node {
     }
 
     /// The surest way to know whether the node gives timestamps is to ask it for one.
-    pub(super) async fn serving(&self) -> Result<(), String> {
+    pub(crate) async fn serving(&self) -> Result<(), String> {
         self.readiness()?;
         self.last_serving.get(Duration::ZERO, self.ask_for_a_timestamp()).await
     }

@@ -312,16 +312,18 @@ fn tell_if_sick<B>(response: &mut Response<B>, is_sick: bool) {
     }
 }
 
-/// The `Ledger` service is healthy while the node is of use as a front. The node as a whole is so only
-/// if its groups take transfers too.
+/// The `Ledger` service is healthy while the node is of use as a front, which takes a timestamp. The
+/// node as a whole is so only if its groups take transfers too.
 async fn report_health(node: Arc<Node>, reporter: HealthReporter) {
     let status = |is_well| if is_well { ServingStatus::Serving } else { ServingStatus::NotServing };
     let (mut reported, mut reported_whole) = (None, None);
     loop {
-        let now = node.readiness().is_ok();
+        let next = tokio::time::sleep(HEALTH_PERIOD);
+        let serving = node.serving().await;
+        let now = serving.is_ok();
         if reported.replace(now) != Some(now) {
             reporter.set_service_status(ledger_server::SERVICE_NAME, status(now)).await;
-            match node.readiness() {
+            match serving {
                 Ok(()) => tracing::info!("ready for requests"),
                 Err(why) => tracing::warn!(why, "not ready for requests"),
             }
@@ -330,6 +332,6 @@ async fn report_health(node: Arc<Node>, reporter: HealthReporter) {
         if reported_whole.replace(whole) != Some(whole) {
             reporter.set_service_status("", status(whole)).await;
         }
-        tokio::time::sleep(HEALTH_PERIOD).await;
+        next.await;
     }
 }
