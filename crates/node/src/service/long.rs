@@ -32,6 +32,8 @@ use crate::lane::Lanes;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A client's deadline runs from the last part, and adding up totals has no parts of its own.
 pub const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+/// A part is promised every second, and none can be sent without the timestamp.
+pub const TIMESTAMP_WAIT: Duration = Duration::from_millis(900);
 
 pub type Parts<T> = stream::BoxStream<'static, Result<T, Status>>;
 
@@ -129,6 +131,15 @@ pub async fn pick_timestamp(
     }
 }
 
+/// An answer whose timestamp has not been `picked` when it is `due` is refused, so that it is not silent.
+pub async fn in_time<T>(
+    due: Instant,
+    picked: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let picked = tokio::time::timeout_at(due, picked).await;
+    picked.unwrap_or_else(|_| Err(status_of(Refusal::Unavailable)))
+}
+
 pub struct LongReads {
     lanes: Arc<Lanes>,
     sharding: Sharding,
@@ -162,7 +173,12 @@ impl LongReads {
         let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
         let began = Instant::now();
         // Every part names the timestamp, and none may do so before it has passed.
-        let at = pick_timestamp(&self.lanes, caller.as_ref(), at).await?;
+        let ahead = match (at, &caller) {
+            (ReadAt::Timestamp(at), Some(caller)) => caller.time_until(at),
+            _ => Duration::ZERO,
+        };
+        let due = began + TIMESTAMP_WAIT.max(ahead + SIGN_OF_LIFE);
+        let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), at)).await?;
         Ok(LongRead {
             reader,
             at,
@@ -322,4 +338,12 @@ pub fn empty_audit_part(timestamp: i64) -> pb::AuditPart {
 pub fn last_audit_part(at: Timestamp, totals: Vec<Total>, rows: u64) -> pb::AuditPart {
     let totals = totals.into_iter().map(Into::into).collect();
     pb::AuditPart { totals, end: Some(pb::End { rows }), ..empty_audit_part(at.as_nanos()) }
+}
+
+#[test]
+fn an_answer_that_gets_no_timestamp_is_refused_so_that_it_may_be_tried_again() {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let picked =
+        runtime.block_on(async { in_time::<()>(Instant::now(), std::future::pending()).await });
+    assert_eq!(meridian_api::failure_of(&picked.unwrap_err()), Some(Refusal::Unavailable.into()));
 }

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use meridian_cluster::Role;
 use meridian_model::limits::{self, Limit, Meter, Metered};
 use meridian_model::{Refusal, Reply, Request};
+use meridian_time::Timestamp;
 use meridian_timekeeper::Clock;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -167,6 +168,13 @@ impl Caller {
             let kind = Metered::of(request, is_ahead);
             kind.filter(|&kind| kind != Metered::Small || self.role == Role::Auditor)
         }
+    }
+
+    /// How long until `at` has passed, as far as this node's clock can tell.
+    pub fn time_until(&self, at: Timestamp) -> Duration {
+        let ahead =
+            self.meters.clock.read().interval.map(|now| at.max(now.earliest) - now.earliest);
+        ahead.map_or(Duration::ZERO, |ahead| ahead.to_duration())
     }
 
     pub async fn ask(&self, request: Request) -> Reply {

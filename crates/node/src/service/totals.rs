@@ -18,7 +18,8 @@ use tokio::sync::Semaphore;
 use tonic::Status;
 
 use super::long::{
-    LongReads, Parts, SIGN_OF_LIFE, empty_audit_part, last_audit_part, stream_parts,
+    LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, last_audit_part,
+    stream_parts,
 };
 
 /// After a scan the next waits twice as long as that one took, within these bounds. So audits take
@@ -55,7 +56,7 @@ impl Totals {
     pub async fn audit(self: &Arc<Self>) -> Result<Parts<pb::AuditPart>, Status> {
         let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
-        let (at, totals) = next.await?;
+        let (at, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
         Ok(stream_parts(
             &Handle::current(),
             None,
