@@ -8,13 +8,22 @@ A flood from many addresses shared a line with every payer, known or not.
 
 **The fix** is in `crates/node/src/port/turns.rs`. An address is *familiar* once a payer, an operator or a peer has called from it. An auditor's token does not count.
 Familiar addresses have lines of their own. A flood from an unfamiliar one is held back in the kernel's queue for 0.4 s of every 1.7 s.
-A payer that gets in then makes its address familiar, and from then on the flood is always held back.
+A payer that gets in then makes its address familiar, and from then on the flood is always held back, as follows.
 
-**What it costs.** While a flood is held back, new connections from other addresses wait with it, and some have to try again.
+**A flood from a payer's address** was at first held back in the kernel's queue too. One that never waited for its connections kept that queue full, and so kept out every address.
+Now the port goes on accepting, and a crowd from a familiar address waits in a queue of its own (`screen.rs`). While 1,024 wait there, or a quarter of a small port, a packet filter on the listening socket drops that address's requests to connect.
+One whose caller has left by its turn gets no handshake. So a flood must keep its connections open to keep the queue full.
+And the curve P-384 is gone, with which a caller could make a handshake take over a millisecond. Every TLS 1.3 client has P-256.
 
-**What is still wrong.** A flood that opens connections far faster than the node can answer them, and never waits for one, fills the kernel's queue whenever it is held back.
-If it comes from a payer's address, new connections from anywhere can fail for as long as it lasts. Connections that are open go on. Before strangers took turns, such a flood did that from any address.
-Before its handshake an honest caller cannot be told from a flood at its own address. For the other addresses, a packet filter on the listening socket might do. We have not tried one.
+We tried floods of about 10,000 to 17,000 greetings a second from a payer's address, which closed each connection at once or kept 900 or 5,000 open. Before, most callers from any address got no handshake within 4 s.
+Now those from another address got one within 30 ms, and those from the flood's own within 1.2 s.
 
-**The tests** are `a_flood_from_its_own_address_does_not_keep_out_a_caller_that_the_port_has_never_seen` and
-`known_bug_a_flood_from_a_payers_address_that_waits_for_nothing_keeps_out_other_addresses` in `crates/node/src/port/tests.rs`, and `a_flood_from_many_addresses_does_not_bury_a_familiar_one` beside the lines.
+**What it costs.** While an unfamiliar flood is held back, new connections from other addresses wait with it, and some have to try again.
+At a familiar flood's own address a caller may wait for 1,024 handshakes. Where the kernel refuses the filter, the queue is bounded only by the port's places.
+
+**What is still wrong.** A flood that opens connections far faster than the node can answer them, never waits for one, and keeps thousands open, can keep out new connections from its own address. Those that are open go on.
+Take two runs in which the same greetings come from one address, and the honest one is the first in one run and the last in the other. The node sees the same bytes in both until it answers, since a token is sent only after the handshake.
+It cannot answer all, so in some such run it passes over the honest one. Waiting does not help, since the greetings that wait grow without end. Only a credential in the greeting would, which ordinary gRPC clients cannot send.
+
+**The tests** are in `crates/node/src/port/tests.rs`, and `a_flood_from_many_addresses_does_not_bury_a_familiar_one` is beside the lines.
+What is still wrong is `known_bug_a_flood_that_keeps_its_connections_open_keeps_out_callers_at_its_own_address`.

@@ -17,6 +17,6 @@ Then the node accepted the flood as fast as it came, and a payer at the same add
 **What it costs.** Each step of a handshake takes one more round of the thread's scheduler.
 
 **What is left.** [Floods of greetings that do not end](greeting-floods.md) have a page of their own.
-There are 32 lines of each kind, chosen by a keyed hash, so a flood from many addresses shares a line with every address that is not familiar. A handshake takes over a millisecond, most of it for the curve P-384.
+There are 32 lines of each kind, chosen by a keyed hash, so a flood from many addresses shares a line with every address that is not familiar. A handshake took over a millisecond, most of it for the curve P-384, which has since gone.
 
 **The tests** are `a_strangers_headers_count_as_they_are_decoded`, in `crates/cli/tests/cluster/strangers.rs`, and the one beside the lines.

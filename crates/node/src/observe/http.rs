@@ -46,7 +46,7 @@ pub async fn listen(node: Arc<Node>, listener: TcpListener, tls: Option<Arc<Serv
     });
     let port = node.ports.http.clone();
     let site = Arc::new(Site { node, console: Console::default(), tls });
-    let serve = |socket, accepted: Accepted| {
+    let serve = move |socket, accepted: Accepted| {
         let site = site.clone();
         async move {
             let place = &accepted.place;

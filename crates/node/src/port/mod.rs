@@ -4,10 +4,11 @@
 //! the thread that accepts them, which carries no payments, and get little time and few bytes.
 //! After that a connection may move to another thread, and its memory counts against its token.
 //!
-//! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`] and [`usage`].
+//! The numbers are in [`meridian_model::limits`], and the rules in [`places`], [`turns`], [`screen`] and [`usage`].
 
 mod places;
 mod refusals;
+mod screen;
 mod socket;
 mod turns;
 mod usage;
@@ -30,9 +31,13 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use places::{Key, Places};
 pub use refusals::Refusals;
+use screen::{Queued, Screen};
 pub use socket::{Connection, Socket, adopt, buffered, secure};
 use turns::{Origin, Stage, Turns};
 use usage::Usage;
+
+/// An honest caller at a flood's address may wait for so many handshakes.
+const QUEUE_MAX: usize = 1_024;
 
 pub struct Ports {
     pub api: Arc<Port>,
@@ -56,6 +61,8 @@ pub struct Port {
     /// The strangers that are costly have one of these places too.
     costly: Mutex<Places<Arc<Place>>>,
     turns: Turns,
+    /// How many from one familiar address may wait to be greeted.
+    queue_max: usize,
     descriptors: Arc<Semaphore>,
     /// Indexed by role.
     token_bytes: [AtomicUsize; Role::ALL.len()],
@@ -108,6 +115,7 @@ impl Port {
             places: Mutex::new(Places::new(places)),
             costly: Mutex::new(Places::new(limits::COSTLY_STRANGERS)),
             turns: Turns::default(),
+            queue_max: (places / 4).clamp(2, QUEUE_MAX),
             descriptors: Arc::new(Semaphore::new(places + limits::CLOSING_CONNECTIONS)),
             token_bytes: Default::default(),
             refusals,
@@ -119,13 +127,14 @@ impl Port {
     pub async fn listen<F>(
         self: Arc<Self>,
         listener: TcpListener,
-        serve: impl Fn(Socket, Accepted) -> F,
+        serve: impl Fn(Socket, Accepted) -> F + Send + Sync + 'static,
     ) where
         F: Future<Output = ()> + Send + 'static,
     {
+        let (screen, serve) = (Screen::new(listener, self.queue_max), Arc::new(serve));
         for serial in 0.. {
             let descriptor = self.descriptors.clone().acquire_owned().await;
-            let (stream, address) = accept(&listener).await;
+            let (stream, address) = accept(&screen.listener).await;
             let key = Key::new(address.ip(), serial);
             let is_familiar = self.places.lock().knows(key.address());
             let place = Arc::new(Place {
@@ -149,11 +158,21 @@ impl Port {
             displaced.inspect(|stranger| stranger.close(Limit::Strangers));
             let socket = Socket::new(stream, place.clone());
             let _descriptor = descriptor.expect("the semaphore is never closed");
-            let work = Box::pin(serve(socket, Accepted { place: place.clone(), _descriptor }));
-            let origin = place.origin();
-            tokio::spawn(place.in_turns(work));
-            if self.turns.holds_back(origin, self.millis()) {
-                self.turns.let_lines_move().await;
+            let accepted = Accepted { place: place.clone(), _descriptor };
+            let (origin, serve) = (place.origin(), serve.clone());
+            let is_crowded = self.turns.is_crowded(origin);
+            let queued = (is_familiar && (is_crowded || screen.has_queue(origin.address)))
+                .then(|| screen.enqueue(origin.address));
+            tokio::spawn(async move {
+                if let Some(queued) = queued
+                    && !place.wait_in_queue(&socket, queued).await
+                {
+                    return;
+                }
+                place.in_turns(Box::pin(serve(socket, accepted))).await;
+            });
+            if !is_familiar && is_crowded && turns::holds_back(self.millis()) {
+                turns::let_lines_move().await;
             }
         }
     }
@@ -204,6 +223,24 @@ async fn accept(listener: &TcpListener) -> (tokio::net::TcpStream, SocketAddr) {
 }
 
 impl Place {
+    /// The queue moves no faster than handshakes are answered, so that none is buried in its line.
+    /// Returns whether it is still to be served. One whose caller has left costs the queue nothing,
+    /// and a flood that waits for nothing must soon close what it has opened.
+    async fn wait_in_queue(&self, socket: &Socket, _queued: Queued) -> bool {
+        let turn = async {
+            let _turn = self.port.turns.come_first(self.origin(), Stage::Queued).await;
+            let is_wanted = !socket.has_ended();
+            if is_wanted {
+                turns::let_lines_move().await;
+            }
+            is_wanted
+        };
+        tokio::select! {
+            is_wanted = turn => is_wanted,
+            _ = self.closed() => false,
+        }
+    }
+
     /// While it is a stranger, it waits for a turn whenever `work` can go on. One that must close
     /// does not, since a newcomer may be waiting for its descriptor.
     async fn in_turns(self: Arc<Self>, mut work: impl Future<Output = ()> + Unpin) {

@@ -10,6 +10,7 @@ use bytes::{Buf, BytesMut};
 use meridian_model::limits::{
     PLAIN_STRANGER_BYTES, STRANGER_BYTES, STRANGER_CALLS, STRANGER_READ_BYTES,
 };
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustls::ServerConfig;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, BufReader, ReadBuf};
 use tokio::net::{TcpListener, TcpStream};
@@ -80,6 +81,14 @@ impl Socket {
         let mut first = [0];
         self.stream()?.peek(&mut first).await?;
         Ok(first[0])
+    }
+
+    /// Whether the caller has closed its end, whatever is still to be read.
+    pub(super) fn has_ended(&self) -> bool {
+        self.stream.as_ref().is_none_or(|stream| {
+            let mut asked = [PollFd::new(stream, PollFlags::RDHUP)];
+            poll(&mut asked, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
+        })
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {

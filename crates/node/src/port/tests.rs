@@ -22,6 +22,7 @@ struct Scene {
     /// How many honest callers have been served.
     served: Arc<AtomicUsize>,
     open: VecDeque<std::net::TcpStream>,
+    began: Instant,
 }
 
 impl Scene {
@@ -45,7 +46,7 @@ impl Scene {
         };
         let port = Port::new("test", PLACES, Arc::default());
         tokio::spawn(port.listen(adopt(listener).unwrap(), serve));
-        Self { to, served, open: VecDeque::new() }
+        Self { to, served, open: VecDeque::new(), began: Instant::now() }
     }
 
     /// False if the kernel's queue had no room for it.
@@ -60,6 +61,12 @@ impl Scene {
         self.open.extend(is_in.then_some(stream));
         self.open.drain(..self.open.len().saturating_sub(2 * PLACES));
         is_in
+    }
+
+    /// For a loop that waits for the port.
+    async fn breathe(&self) {
+        assert!(self.began.elapsed() < Duration::from_secs(120), "the port never got that far");
+        yield_now().await;
     }
 
     async fn become_familiar(&mut self) {
@@ -108,18 +115,87 @@ fn a_flood_from_its_own_address_does_not_keep_out_a_caller_that_the_port_has_nev
 }
 
 #[test]
-#[should_panic(expected = "the kernel's queue had no room")]
-fn known_bug_a_flood_from_a_payers_address_that_waits_for_nothing_keeps_out_other_addresses() {
+fn a_flood_from_a_payers_address_that_waits_for_nothing_keeps_out_no_other_address() {
+    play(async |mut scene| {
+        scene.become_familiar().await;
+        scene.flood(200).await;
+        let (before, mut others) = (scene.served.load(Relaxed), Vec::new());
+        let mut turned_away = 0;
+        for _ in 0..100 {
+            (0..48).for_each(|_| _ = scene.greet(1, 0));
+            match scene.greet(2, HONEST) {
+                true => others.extend(scene.open.pop_back()),
+                false => turned_away += 1,
+            }
+            yield_now().await;
+        }
+        assert!(turned_away < 50, "the kernel's queue had no room for {turned_away} of 100");
+        // They are served, and once the flood is over its address is let in again.
+        while scene.served.load(Relaxed) < before + 100 - turned_away {
+            scene.breathe().await;
+        }
+        while !scene.greet(1, HONEST) {
+            scene.breathe().await;
+        }
+    });
+}
+
+#[test]
+fn a_greeting_that_waits_behind_a_crowd_is_not_answered_if_its_caller_has_left() {
+    play(async |mut scene| {
+        scene.become_familiar().await;
+        for _ in 0..4 {
+            (0..30).for_each(|_| _ = scene.greet(1, 0));
+            yield_now().await;
+        }
+        let before = scene.served.load(Relaxed);
+        for _ in 0..20 {
+            assert!(scene.greet(1, HONEST));
+            scene.open.pop_back().unwrap().shutdown(std::net::Shutdown::Write).unwrap();
+        }
+        assert!(scene.greet(1, TRUSTED));
+        while scene.served.load(Relaxed) == before {
+            scene.breathe().await;
+        }
+        assert_eq!(scene.served.load(Relaxed), before + 1);
+    });
+}
+
+#[test]
+#[should_panic(expected = "its own address had no room")]
+fn known_bug_a_flood_that_keeps_its_connections_open_keeps_out_callers_at_its_own_address() {
     play(async |mut scene| {
         scene.become_familiar().await;
         scene.flood(200).await;
         let mut turned_away = 0;
         for _ in 0..100 {
             (0..48).for_each(|_| _ = scene.greet(1, 0));
-            turned_away += usize::from(!scene.greet(2, HONEST));
+            turned_away += usize::from(!scene.greet(1, HONEST));
             yield_now().await;
         }
-        assert!(turned_away < 50, "the kernel's queue had no room for {turned_away} of 100");
+        assert!(turned_away < 50, "its own address had no room for {turned_away} of 100");
+    });
+}
+
+#[test]
+fn a_full_queue_keeps_out_new_connections_of_either_family_and_spares_those_that_are_open() {
+    play(async |_| {
+        for host in ["127.0.0.1", "::1"] {
+            // Not every machine has IPv6.
+            let Ok(listener) = TcpListener::bind((host, 0)).await else { continue };
+            let (to, screen) = (listener.local_addr().unwrap(), Screen::new(listener, 2));
+            let connect =
+                |millis| std::net::TcpStream::connect_timeout(&to, Duration::from_millis(millis));
+            let fill = |address| [(); 2].map(|()| screen.enqueue(Key::new(address, 0).address()));
+            let _others = ["192.0.2.1", "2001:db8::1"].map(|it| fill(it.parse().unwrap()));
+            let mut open = connect(60_000).unwrap();
+            let full = fill(to.ip());
+            assert!(connect(50).is_err(), "{host}");
+            open.write_all(&[HONEST]).unwrap();
+            assert_eq!(screen.listener.accept().await.unwrap().0.read_u8().await.unwrap(), HONEST);
+            drop(full);
+            connect(60_000).unwrap();
+        }
     });
 }
 

@@ -31,6 +31,8 @@ pub struct Origin {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
+    /// It is from a familiar address whose greetings were a crowd when it came.
+    Queued,
     /// Its handshake has not been answered. That is the dearest step, and costs a caller nothing
     /// to ask for. The newest goes first: in a flood the oldest is about to lose its place anyway.
     Greeting,
@@ -47,7 +49,7 @@ struct Line {
 }
 
 /// Passes the turn on, or leaves the line, when it is dropped.
-struct Ticket<'a> {
+pub struct Ticket<'a> {
     line: &'a Mutex<Line>,
     number: u64,
     stage: Stage,
@@ -60,7 +62,7 @@ impl Drop for Ticket<'_> {
         if line.called == Some(self.number) {
             let next = match self.stage {
                 Stage::Greeting => line.waiting.pop_last(),
-                Stage::Plain | Stage::Costly => line.waiting.pop_first(),
+                Stage::Queued | Stage::Plain | Stage::Costly => line.waiting.pop_first(),
             };
             line.called = next.as_ref().map(|(number, _)| *number);
             next.inspect(|(_, waker)| waker.wake_by_ref());
@@ -71,7 +73,7 @@ impl Drop for Ticket<'_> {
 #[derive(Default)]
 pub struct Turns {
     /// Indexed by whether the address is familiar, and by stage.
-    lines: [[[Mutex<Line>; LINES]; 3]; 2],
+    lines: [[[Mutex<Line>; LINES]; 4]; 2],
     hasher: RandomState,
 }
 
@@ -81,31 +83,24 @@ impl Turns {
         &lines[self.hasher.hash_one(from.address) as usize % LINES]
     }
 
-    /// Whether to accept no faster than handshakes are answered, after a connection from there.
-    ///
-    /// A flood that is accepted as fast as it comes drowns the honest callers in its line. One that
-    /// is held back fills the kernel's queue, which all addresses share. An unfamiliar address may
-    /// have honest callers or not, so it gets each treatment in turn.
-    pub fn holds_back(&self, from: Origin, millis: u64) -> bool {
+    pub fn is_crowded(&self, from: Origin) -> bool {
         self.line(from, Stage::Greeting).lock().waiting.len() >= CROWD
-            && (from.is_familiar || millis % PERIOD_MILLIS < HELD_MILLIS)
-    }
-
-    /// Lets each line move on by a handshake. That takes two turns, and a turn takes two rounds.
-    pub async fn let_lines_move(&self) {
-        for _ in 0..4 {
-            tokio::task::yield_now().await;
-        }
     }
 
     pub async fn wait(&self, from: Origin, stage: Stage) {
+        let _ticket = self.come_first(from, stage).await;
+        // Whoever else is ready joins the line meanwhile, and does not run ahead of other lines.
+        tokio::task::yield_now().await;
+    }
+
+    pub async fn come_first(&self, from: Origin, stage: Stage) -> Ticket<'_> {
         let line = self.line(from, stage);
         let number = {
             let mut line = line.lock();
             line.tickets += 1;
             line.tickets
         };
-        let _ticket = Ticket { line, number, stage };
+        let ticket = Ticket { line, number, stage };
         std::future::poll_fn(|context| {
             let mut line = line.lock();
             if *line.called.get_or_insert(number) == number {
@@ -115,7 +110,22 @@ impl Turns {
             Poll::Pending
         })
         .await;
-        // Whoever else is ready joins the line meanwhile, and does not run ahead of other lines.
+        ticket
+    }
+}
+
+/// Whether to accept no faster than handshakes are answered, after one of an unfamiliar crowd.
+///
+/// A flood that is accepted as fast as it comes drowns the honest callers in its line. One that
+/// is held back fills the kernel's queue, which all addresses share. An unfamiliar address may
+/// have honest callers or not, so it gets each treatment in turn.
+pub fn holds_back(millis: u64) -> bool {
+    millis % PERIOD_MILLIS < HELD_MILLIS
+}
+
+/// Lets each line move on by a handshake. That takes two turns, and a turn takes two rounds.
+pub async fn let_lines_move() {
+    for _ in 0..4 {
         tokio::task::yield_now().await;
     }
 }
