@@ -17,7 +17,7 @@ An offer from an empty wallet is declined there, and never touches the merchant'
 **The cost.** A transfer with a large credit and a payer outside the owner's group takes one more round of replication. It takes three more if the credit is outside that group too.
 For a wallet that is far from full, large means over about 8.8 × 10^12. A Prepare has two more flags in a byte that it already had, and there is a new kind of vote.
 
-**What is left.** A payer who really holds a good part of a wallet's room can pass many trials with the same money, and so delay other payments to it.
+**What is left.** A payer who really holds a good part of a wallet's room can pass many trials with the same money, and so delay large payments to it. [Small ones now have room of their own](rich-payer-fills-a-wallet.md).
 And a payment of over seven eighths of the room can be kept waiting by small offers. Neither gets a wrong answer.
 
 **Tests.** `crates/sim/tests/commit/overflow.rs` has the attack, and each of the four ways in which an undecided leg can end. The unit test in `money.rs` tries every ending.

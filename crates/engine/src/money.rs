@@ -80,6 +80,16 @@ impl Funds {
         i128::from(change) * SMALL_CREDITS > self.room()
     }
 
+    /// Whether a large credit would join another, and leave less than the small ones may need. Payers
+    /// can be seen to hold the same money many times, so together they could fill any wallet.
+    #[inline(always)]
+    pub fn crowds_out_small(self, change: i64) -> bool {
+        let credits = self.undecided.credits;
+        self.is_large(change)
+            && 8 * credits > self.room()
+            && 8 * (credits + i128::from(change)) > 7 * self.room()
+    }
+
     #[inline(always)]
     pub fn fit(self, change: i64) -> Fit {
         let change = i128::from(change);

@@ -76,3 +76,41 @@ fn a_credit_overflows_only_once_the_undecided_legs_have_ended_so() -> Ending {
     assert_eq!(story.world.unsettled(), None);
     story.world.judge()
 }
+
+/// Each large offer also needs the one coin of a purse, which is taken out once they have passed
+/// their trials. So all are declined, but first they claim the merchant's room. An empty wallet's
+/// small offers take what they leave.
+#[test]
+fn a_rich_payer_whose_offers_pass_their_trials_holds_up_no_small_payment() -> Ending {
+    let mut story = Story::begin(1)?;
+    let ([merchant], [honest]) = (story.open(0, [0]), story.open(2, [100]));
+    let [rich, purse, broke] = story.open(1, [1 << 62, 0, 0]);
+    story.wait(SECOND)?;
+    let mut payments = vec![story.send(&[(honest, -1), (merchant, 1)])];
+    for _ in 0..3 {
+        story.send(&[(purse, 1), (rich, -1)]);
+        story.wait(MOMENT)?;
+        for bit in (0..200).flat_map(|_| [61; 4].into_iter().chain((43..61).rev())) {
+            story.send(&[(merchant, 1 << bit), (rich, 1 - (1 << bit)), (purse, -1)]);
+        }
+        story.send(&[(merchant, 0), (purse, -1), (rich, 1)]);
+        for step in 0..120 {
+            for bit in (0..43).rev() {
+                story.send(&[(merchant, 1 << bit), (broke, -1 << bit)]);
+            }
+            payments.extend((step % 4 == 0).then(|| story.send(&[(honest, -1), (merchant, 1)])));
+            story.wait(Span::from_micros(200))?;
+        }
+    }
+    let mut calm = None;
+    for call in payments {
+        assert_eq!(story.verdict(call), Verdict::Confirmed);
+        let call = &story.world.calls()[call];
+        let took = call.end.as_ref().unwrap().0 - call.start;
+        assert!(took < *calm.get_or_insert(took) * 2, "{call:?} took {took}");
+    }
+    story.wait(SECOND * 5)?;
+    assert_eq!(story.balances(&[honest]), [9]);
+    assert_eq!(story.world.unsettled(), None);
+    story.world.judge()
+}

@@ -191,6 +191,7 @@ impl Escrow {
                     Ruling::Unbacked
                 }
                 Fit::MayOverflow => Ruling::Yield,
+                Fit::Fits if funds.crowds_out_small(change) => Ruling::Yield,
                 Fit::Fits
                     if change > 0 && crowd.is_some_and(|it| it.pauses_credits_of(bid.age)) =>
                 {
