@@ -93,7 +93,9 @@ class Client:
                 wallets=chunk,
                 job_wallets=job_wallets,
             )
-            lookup = ledger.LookupRequest(owner=chunk[0], id=_wire.encode_id(random.getrandbits(128)))
+            lookup = ledger.LookupRequest(
+                owner=chunk[0], id=_wire.encode_id(random.getrandbits(128))
+            )
             try:
                 reply = self._tries(chunk[0], writes=True).call("OpenWallets", request, lookup)
             except Refused as refused:
