@@ -23,4 +23,4 @@ A node that always takes over 0.9 s to get a timestamp gives no long answers.
 We keep the first. The caller chose the time, and so knows how long the silence will be. A new field could let it ask for something else, but would mend nothing for the callers that there are.
 
 **The tests** are `known_bug_a_long_answer_shows_life_while_it_waits_for_its_timestamp`, for what is left, and `an_audit_that_waits_for_another_ones_scan_shows_life`, in `crates/cli/tests/cluster/long_reads.rs`.
-The refusal has a test beside `in_time`.
+The refusal is in `a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent`.

@@ -5,7 +5,7 @@ use futures_util::{FutureExt, Stream, StreamExt};
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, failure_of, pb};
 use meridian_cluster::Role;
-use meridian_model::{Failure, ReadAt};
+use meridian_model::{Failure, ReadAt, Refusal};
 use tonic::Status;
 
 use crate::access::{channel, token};
@@ -96,6 +96,36 @@ fn no_part_names_a_timestamp_that_has_not_passed() {
 fn known_bug_a_long_answer_shows_life_while_it_waits_for_its_timestamp() {
     let (ahead, _, latest) = first_part_of_an_audit_ahead();
     assert!(latest < ahead, "no part came before the timestamp");
+}
+
+/// A short read that came first is the clock: the node must still be waiting with that one.
+#[test]
+fn a_long_answer_whose_timestamp_cannot_be_proved_past_is_refused_and_not_silent() {
+    let cluster = Cluster::start();
+    let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+    let peers = ["node1", "node2"];
+    let play = async || {
+        let ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
+        let now = async || ledger.clone().now(pb::NowRequest {}).await.ok();
+        let ahead = now().await?.get_ref().earliest + 1_000_000_000;
+        let at = Some(ReadAt::Timestamp(meridian_time::Timestamp::from_nanos(ahead)).into());
+        let (mut first, mut second) = (ledger.clone(), ledger.clone());
+        let read = pb::BalancesRequest { at, wallets: Vec::new() };
+        let read = tokio::spawn(async move { first.balances(read).await });
+        now().await?;
+        let audit = pb::AuditRequest { at, every_balance: false };
+        let audit = tokio::spawn(async move { second.audit(audit).await.map(drop) });
+        now().await?;
+        now().await?;
+        peers.iter().for_each(|it| cluster.fleet.pause(it).unwrap());
+        let audit = audit.await.unwrap();
+        peers.iter().for_each(|it| cluster.fleet.resume(it).unwrap());
+        read.await.unwrap().ok()?;
+        failure_of(&audit.err()?)
+    };
+    eventually("the audit is refused while the read waits", || {
+        meridian_fleet::block_on(play()) == Some(Refusal::Unavailable.into())
+    });
 }
 
 /// The first audit's signs of life are the clock, so it is the node's time that is judged.

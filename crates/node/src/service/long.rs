@@ -339,11 +339,3 @@ pub fn last_audit_part(at: Timestamp, totals: Vec<Total>, rows: u64) -> pb::Audi
     let totals = totals.into_iter().map(Into::into).collect();
     pb::AuditPart { totals, end: Some(pb::End { rows }), ..empty_audit_part(at.as_nanos()) }
 }
-
-#[test]
-fn an_answer_that_gets_no_timestamp_is_refused_so_that_it_may_be_tried_again() {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    let picked =
-        runtime.block_on(async { in_time::<()>(Instant::now(), std::future::pending()).await });
-    assert_eq!(meridian_api::failure_of(&picked.unwrap_err()), Some(Refusal::Unavailable.into()));
-}
