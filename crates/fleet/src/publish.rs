@@ -66,7 +66,7 @@ impl Canvass {
         Ok(())
     }
 
-    pub(crate) fn has_answered(&self, node: NodeId) -> bool {
+    pub fn has_answered(&self, node: NodeId) -> bool {
         self.answered.binary_search(&node).is_ok()
     }
 

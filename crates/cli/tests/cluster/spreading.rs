@@ -67,7 +67,15 @@ fn a_drain_reaches_every_node_and_one_that_was_down_gets_it_from_a_peer() {
 #[test]
 fn of_two_writers_one_is_refused_and_only_an_operator_may_write() {
     let hosts = Hosts::start(&small());
-    let canvass = |name| Canvass::of(&copy_of(&hosts.cluster, name)).unwrap().catch_up().unwrap();
+    // A node that is too slow for a canvass is rightly passed over, which is not this story.
+    let canvass = |name| {
+        let mut canvass = None;
+        eventually("every node answers a canvass", || {
+            let heard = canvass.insert(Canvass::of(&copy_of(&hosts.cluster, name)).unwrap());
+            (0..3).all(|node| heard.has_answered(node))
+        });
+        canvass.unwrap().catch_up().unwrap()
+    };
     let (first, second) = (canvass("first"), canvass("second"));
     let (winner, missed) = first.publish(&pin(0, 1)).unwrap();
     assert!(missed.is_empty());
