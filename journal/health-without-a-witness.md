@@ -7,5 +7,6 @@
 **The fix.** The check asks for one, as `status` does (`report_health` in `crates/node/src/service/mod.rs`). Without it both services are `NOT_SERVING`, since the node is of no use as a front either.
 
 **What it costs.** Each node asks a witness twice a second, even when it is idle. A node that takes over half a second to get a timestamp fails its check until the next look, unless it says that it is overloaded.
+Those questions at first counted as reads, which a test of sick nodes noticed. So `Now` has a counter of its own, `times_told`.
 
 **The test** is `a_leader_with_no_witness_fails_its_health_check` in `crates/cli/tests/cluster/misleading.rs`.

@@ -485,9 +485,9 @@ fn reply(lane: &mut Lane, ticket: Ticket, reply: Reply) {
         Reply::Transfer(_) => &mut counters.declined,
         Reply::Opened { .. } => &mut counters.openings,
         Reply::Conflict => &mut counters.conflicts,
-        Reply::Now(_) | Reply::Lookup(_) | Reply::Balances { .. } | Reply::Page(_) => {
-            &mut counters.reads
-        }
+        // The health check asks all the time, which must not look like load.
+        Reply::Now(_) => &mut counters.times_told,
+        Reply::Lookup(_) | Reply::Balances { .. } | Reply::Page(_) => &mut counters.reads,
         Reply::Failed(Failure::Invalid(_)) => &mut counters.invalid,
         Reply::Failed(Failure::Refused(refusal)) => {
             counters.refused += 1;

@@ -17,7 +17,7 @@ macro_rules! counters {
 }
 
 counters! {
-    confirmed declined openings reads refused queued unknown conflicts invalid
+    confirmed declined openings reads times_told refused queued unknown conflicts invalid
     refused_lasting refused_waited shed_for_delay refused_full refused_expired expired_at_leader
     refused_clock refused_no_witness refused_unavailable
     batches transfer_nanos stamp_wait_nanos commit_wait_nanos
