@@ -35,8 +35,8 @@ struct Link {
     urgent: bool,
     /// Whether it holds any but [`Message::Alive`].
     has_news: bool,
-    /// Whether it says when it left, and so must leave in this turn.
-    is_dated: bool,
+    /// In this turn, since it says when it left, or has a message whose delay could cost an election.
+    must_leave: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
@@ -124,13 +124,12 @@ impl Links {
 
     #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
-        let is_news = !matches!(message, Message::Alive);
-        wire::put(self.frame_for(to, message.is_urgent(), is_news), message);
+        wire::put(self.frame_for(to, message, message.is_urgent()), message);
     }
 
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, false, true), message);
+        wire::put(self.frame_for(to, message, false), message);
     }
 
     /// Puts the message first in each frame that is yet to leave.
@@ -147,11 +146,11 @@ impl Links {
         for to in &self.filling {
             let link = self.links.get_mut(to).expect("it has a frame");
             put_first(&mut link.frame);
-            link.is_dated = true;
+            link.must_leave = true;
         }
     }
 
-    fn frame_for(&mut self, to: Endpoint, is_urgent: bool, is_news: bool) -> &mut Vec<u8> {
+    fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -165,7 +164,8 @@ impl Links {
             }
         }
         link.urgent |= is_urgent;
-        link.has_news |= is_news;
+        link.has_news |= !matches!(message, Message::Alive);
+        link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
     }
@@ -376,7 +376,7 @@ impl Links {
             let link = self.links.get_mut(&to).expect("it has a frame");
             if link.frame.is_empty() {
                 return false;
-            } else if !std::mem::take(&mut link.is_dated) && link.is_paced(&self.lags, now) {
+            } else if !std::mem::take(&mut link.must_leave) && link.is_paced(&self.lags, now) {
                 link.streak = 0;
                 return true;
             }
