@@ -1,16 +1,7 @@
-# Four ways past joining, all open
+# Two ways past joining, both open
 
-[Joining](two-time-lines.md) leaves four wrong answers after a step of all sources. Each has a test in `sim/tests/clocks/known_bugs.rs` that is expected to fail.
-
-## A node that restarts does not see a small step
-One region's masters step by 30 ms, and the others' 4 s later. The regions are 80 ms apart. Two nodes of the first region restart meanwhile.
-A running clock would measure the step against its old line and wait. These have none, so they join on answers that are too slow to show it, and then witness for each other.
-Timestamps are out of order by the size of the step, until the other masters follow.
-
-It can be fixed. The plain way is to trust no slow answer for 6.1 s after a start. That would stop every restart across regions for so long, unless two near machines serve.
-A cheaper way is to let such a node serve at once, but for that time take as its second clock only machines that are not in the same state. Neither is built.
-
-The test is `known_bug_nodes_that_restart_do_not_see_a_step_that_hides_in_a_round_trip`.
+[Joining](two-time-lines.md) leaves two wrong answers after a step of all sources. Each has a test in `sim/tests/clocks/known_bugs.rs` that is expected to fail.
+Three others are fixed: [a small step after a restart](small-step-after-a-restart.md), [a forgotten time](time-told-by-two.md) and [a brief return to the old line](brief-return.md).
 
 ## A frozen machine bears out the one that was left behind
 A node hears no master and no peer, so a step forward of 2 s leaves it on the old line. A leader follows the step, and is then frozen with its counter for 2 s, which puts it on the old line too.
@@ -21,18 +12,11 @@ Strong reads that a group's majority confirms would end the stale read, as for t
 
 The test is `known_bug_a_frozen_machine_bears_out_one_that_missed_a_step`.
 
-## A time that only two missing machines told is forgotten
-Three nodes of five are down for 80 s, and the other two answer `Now`. Those stop, the sources step back by 70 s, and the three start. They hold a majority of every group, so they serve after
-their wait, from below that answer. No transfer is concerned, since none could commit meanwhile.
+## A time that only a retired node and a missing one told is forgotten
+This is [the forgotten time](time-told-by-two.md), when one of the two that go on is retired and still runs. No transfer is concerned unless the retired nodes still hold a group.
 
-The three cannot tell this from a run with no step, in which the two died first. So either they wait for an operator whenever two machines are missing at a start, or `Now` must need a majority too.
+A retired node counts as support, although no new line waits for it. Without that, a cluster whose nodes are all being replaced would stop until their successors were started.
+The cluster file does not say whether a retired node still holds a group. A fix needs each node to say so for all its lanes: only one that does would be support, and a new line would wait until most of each group's wanted nodes were voters.
+Stopping a node once it is drained avoids the bug.
 
-The test is `known_bug_a_time_that_only_two_missing_machines_told_is_forgotten`.
-
-## A brief return to the old line outlasts the wait for missing machines
-Two nodes are cut off and hear no master when the sources step forward. The other three wait until those two clocks must have aged past 10 ms. Halfway through, the sources return to the old line for a second.
-The two hear only that second, and the three miss just that one. So the two still serve the old line when the three begin the new, and their `Now` is 2 s low.
-
-The wait could start again whenever a clock misses a few polls. That would only shorten the return that does it, and on a busy machine the wait might never end.
-
-The test is `known_bug_a_brief_return_to_the_old_line_outlasts_the_wait_for_missing_machines`.
+The test is `known_bug_a_time_that_only_a_retired_node_and_a_missing_one_told_is_forgotten`.

@@ -16,4 +16,4 @@ By then its masters have stepped or count as liars.
 Nothing while every region that has a retired node also has a node that answers. Otherwise a step, or a start that two serving machines cannot bear out, takes 6 s more if two machines are then missing.
 
 ## The test
-`a_retired_node_whose_masters_step_late_is_no_witness_for_the_old_line`, in `sim/tests/clocks/old_lines.rs`.
+`a_retired_node_whose_masters_step_late_is_no_witness_for_the_old_line`, in `sim/tests/clocks/old_lines.rs`. `models/late.pml` has the rule, and finds the bug with `RETIRED_IS_NEVER_MISSED`.

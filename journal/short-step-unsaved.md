@@ -15,4 +15,4 @@ When a clock leaps over 350 ms ahead of its line, the lane takes and witnesses n
 After such a step, or a freeze of that length, the first timestamp may wait up to 200 ms for the next save. It is up to 700 ms on a node whose disk hangs.
 
 ## The test
-`a_short_step_forward_is_saved_before_it_is_served`, in `sim/tests/clocks/old_lines.rs`.
+`a_short_step_forward_is_saved_before_it_is_served`, in `sim/tests/clocks/old_lines.rs`. `models/leap.pml` has the rule, and finds the bug with `LEAP_IS_UNSAVED`.

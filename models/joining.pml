@@ -11,8 +11,9 @@
  * Without SLOW a machine joins by two that have joined, or by all but one. The sources do anything.
  * With SLOW it may also join by a majority that waits. The sources then step once, runs begin only on their line, and no other run
  * outlasts the step by HOLDOVER. Any two machines are then a majority of every group, and every bar covers the old line up to the step.
+ * That is the wait for the holdover, which also covers a wrong counter in the majority. support.pml has the rest of the third rule.
  *
- * Left out: widths and round trips, and so the rule for slow answers; how lane/past.rs keeps a bar; progress.
+ * Left out: widths and round trips, which are in late.pml; how lane/past.rs keeps a bar; progress.
  * BAR_IS_UNSAVED lets a restart forget the bar. REACH must fail too: it shows that a lower line does come to serve.
  */
 #define N 4

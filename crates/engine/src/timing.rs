@@ -178,6 +178,18 @@ pub const JOINING_ROUND: Span = ms(350);
 pub const ANSWERS_KEPT: Span = ms(2_800);
 /// Between two questions to a node, in a large cluster or once a lane has waited for long.
 pub const ASKING_GAP: Span = ms(150);
+/// The same while no stamp waits for the answer.
+pub const ASKING_GAP_MAX: Span = ms(1_000);
+/// A clock serves for this long after the nodes without which no line can begin last agreed with it.
+pub const UNSUPPORTED_MAX: Span = ms(13_000);
+/// It asks them again after this long.
+pub const SUPPORT_RENEWAL: Span = ms(4_000);
+/// A quorum that has supported no other line for this long may begin its own. Its answers may be old.
+pub const SUPPORT_OUTLASTED: Span = ms(16_000);
+const _: () = assert!(
+    UNSUPPORTED_MAX.as_nanos() + ANSWERS_KEPT.as_nanos() + 2 * STAMP_AHEAD_MAX.as_nanos()
+        < SUPPORT_OUTLASTED.as_nanos()
+);
 /// An answer within this hides no more of a step than an interval may.
 pub const QUICK_ANSWER: Span = ERROR_BOUND_MAX;
 

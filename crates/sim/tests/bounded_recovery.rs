@@ -19,7 +19,8 @@ impl Stage {
     fn new() -> Result<Self, Violation> {
         let shape = Shape { regions: 3, nodes: NODES, groups: NODES.into(), ..Shape::default() };
         let mut world = World::new(shape, 1, Options::default());
-        world.run_for(Span::from_secs(5))?;
+        // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
+        world.run_for(Span::from_secs(7))?;
         let sharding = world.topology().sharding;
         let wallet_in = |group| (1..).find(|&wallet| sharding.group_of(wallet) == group).unwrap();
         let mut stage = Self { world, wallets: (0..sharding.groups).map(wallet_in).collect() };

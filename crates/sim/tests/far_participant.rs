@@ -19,7 +19,8 @@ fn leader(world: &World, wallet: WalletId) -> Endpoint {
 fn opened(replicas: u32) -> Result<World, Violation> {
     let shape = Shape { regions: 3, nodes: 12, groups: 12, replicas, ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
-    world.run_for(Span::from_secs(5))?;
+    // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
+    world.run_for(Span::from_secs(7))?;
     let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
     for wallet in [PAYER, PAYEE] {
         world.ask(leader(&world, wallet), Request::Open { terms, wallets: vec![wallet] });

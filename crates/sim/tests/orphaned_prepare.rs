@@ -16,7 +16,8 @@ fn searches(world: &World) -> u64 {
 
 fn story(shape: Shape) -> Result<(), Violation> {
     let mut world = World::new(shape, 1, Options { without: None, trace: 0 });
-    world.run_for(Span::from_secs(5))?;
+    // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
+    world.run_for(Span::from_secs(7))?;
     let topology = world.topology().clone();
     let replicas = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
     // Groups with no node in common, so that no other traffic tells one of the other's new leader.

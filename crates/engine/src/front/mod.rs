@@ -150,7 +150,7 @@ impl Front {
         } else if is_hasty {
             self.stamp(lane, id, lane.first_stamp(own));
         } else if lane.needs_second_clock() {
-            self.witnesses.enqueue(id);
+            self.witnesses.enqueue(lane, id);
         } else {
             self.stamp(lane, id, own.latest);
         }
@@ -260,7 +260,7 @@ impl Front {
                 }
                 lane.counters.hasty_returned += 1;
                 (call.is_hasty, call.stage) = (false, Stage::Restamping);
-                return self.witnesses.enqueue(id);
+                return self.witnesses.enqueue(lane, id);
             }
             Answer::Again | Answer::NeedsWitness => {
                 part.tries = part.tries.saturating_add(1);
@@ -329,7 +329,8 @@ impl Front {
     /// Lets out all that has waited long enough.
     pub fn open_gate(&mut self, lane: &mut Lane) {
         let Ok(own) = lane.clock else { return };
-        for (id, earliest) in lane.gate.release(own.earliest, lane.needs_second_clock()) {
+        let passed = own.earliest - lane.clock_doubt();
+        for (id, earliest) in lane.gate.release(passed, lane.needs_second_clock()) {
             self.leave(lane, id, Interval { earliest, ..own });
         }
     }
@@ -365,8 +366,9 @@ impl Front {
     /// Asks for the readings that stamps and the gate lack. Returns how long the lane may sleep.
     pub fn consult_witnesses(&mut self, lane: &mut Lane) -> Span {
         let Ok(own) = lane.clock else { return Span::MAX };
-        let own_wait =
-            lane.gate.next().map_or(Span::MAX, |next| next - own.earliest + Span::NANOSECOND);
+        let passed = own.earliest - lane.clock_doubt();
+        let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
+        let own_wait = own_wait.min(self.witnesses.release_held(lane));
         if !lane.needs_second_clock() {
             return own_wait;
         }
@@ -437,11 +439,10 @@ fn read_at(request: &Request) -> Option<Timestamp> {
 fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
     let age = lane.now - call.arrived;
     let has_expired = lane.clock.is_ok_and(|own| call.deadline < own.earliest);
+    let patience = timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 + lane.clock_doubt();
     match (&call.stage, lane.clock) {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
-        (Stage::Stamping, _) if age > timing::STAMP_DEADLINE + lane.links.lags.usual() * 2 => {
-            Some(Refusal::NoWitness.into())
-        }
+        (Stage::Stamping, _) if age > patience => Some(Refusal::NoWitness.into()),
         (Stage::Stamping, _) if has_expired => Some(Refusal::Expired.into()),
         // A leader may have begun a write by now, and will resolve it whether or not anyone waits.
         // With our gate shut, the client does better to ask another node.

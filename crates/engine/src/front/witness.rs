@@ -35,6 +35,8 @@ pub struct Witnesses {
     round: u64,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
+    /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
+    held: VecDeque<(Monotonic, CallId)>,
     asked_at: Monotonic,
     ping_after: Monotonic,
     /// Since the last answer or hedge, if a round is unanswered.
@@ -56,6 +58,7 @@ impl Witnesses {
             corrections: 0,
             round,
             waiting: VecDeque::new(),
+            held: VecDeque::new(),
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
             waiting_since: None,
@@ -119,12 +122,27 @@ impl Witnesses {
         }
     }
 
-    pub fn enqueue(&mut self, call: CallId) {
-        self.waiting.push_back((self.round + 1, call));
+    pub fn enqueue(&mut self, lane: &Lane, call: CallId) {
+        if lane.clock_doubt() > Span::ZERO {
+            self.held.push_back((lane.now, call));
+        } else {
+            self.waiting.push_back((self.round + 1, call));
+        }
+    }
+
+    /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
+    #[inline]
+    pub fn release_held(&mut self, lane: &Lane) -> Span {
+        let came_by = lane.now - lane.clock_doubt();
+        while let Some((_, call)) = self.held.pop_front_if(|(came, _)| *came <= came_by) {
+            self.waiting.push_back((self.round + 1, call));
+        }
+        self.held.front().map_or(Span::MAX, |&(came, _)| came - came_by)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
+        self.held.retain(|&(_, call)| keep(call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.

@@ -1,5 +1,5 @@
 //! A clock that has started or stepped serves only once other machines bear it out. It has then
-//! *joined*, and needs nobody new for as long as it keeps to its line.
+//! *joined*, and stays so for as long as it keeps to its line and has [support](super::support).
 //!
 //! Invariant: all right machines that have joined are on one line, and no line serves below an
 //! answer that was given on another. `models/joining.pml` has the rules.
@@ -11,8 +11,12 @@
 //! 2. All nodes agree but those of one machine, within a span that is shorter than the pause. So all
 //!    were on our line at one moment, and one machine alone can serve no other. Two machines let out
 //!    each earlier answer, so one of them has agreed, from above its bar.
-//! 3. A majority of every group agrees, and does so again when no clock that we cannot reach can
-//!    still serve another line. That majority has a replica of every confirmed transfer.
+//! 3. A quorum agrees, each from a run in which it has been above its bar for so long that no other
+//!    line still has support. One of them had saved a time not far below each answer of such a line.
+//!
+//! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
+//! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
+//! that much longer before each stamp and each reply, until it would also join on answers that hide nothing.
 //!
 //! The second rule needs both machines to remember an answer after a restart. So a lane stamps and
 //! witnesses only what its node's saved proof covers, or those of two other machines if its disk lags.
@@ -26,10 +30,11 @@ use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 use super::Lane;
+use super::support::{Supporters, is_quorum, usual_supporters};
 use crate::ports::{Reading, Safeguard};
 use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
-use crate::wire::{ClockAnswer, ClockQuestion, Message};
+use crate::wire::{ClockAnswer, ClockQuestion, Message, Support};
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
@@ -38,10 +43,28 @@ const ANCHORS: usize = 6;
 struct Heard {
     /// By our counter, which runs on through a pause.
     asked_at: Monotonic,
-    agrees: bool,
+    /// If it agrees: how far its line may yet be from ours.
+    hidden: Option<Span>,
     has_joined: bool,
+    doubt: Span,
+    support: Support,
+    settled_for: Span,
     /// Its cluster file is newer, so ours may not list all nodes.
     knows_more: bool,
+}
+
+impl ClockAnswer {
+    /// Its reading, if that passes a witness's check.
+    fn reading_if_alike(&self, own: Interval) -> Option<Interval> {
+        let asked = self.question.asker;
+        self.reading.filter(|it| it.earliest <= own.latest && asked.earliest <= it.latest)
+    }
+}
+
+impl Heard {
+    fn counts(&self) -> bool {
+        self.hidden.is_some() && !self.knows_more
+    }
 }
 
 #[derive(Default)]
@@ -49,11 +72,16 @@ pub struct Joining {
     run: Run,
     /// By the lane's time, as are all our waits: a leap of the counter must not shorten them.
     run_began: Monotonic,
+    /// When we were first past our pause and above our bar in this run.
+    settled_at: Option<Monotonic>,
     has_joined: bool,
+    doubt: Span,
+    supporters: Supporters,
     /// This turn's reading, whether or not we have joined.
     clock: Option<Interval>,
     heard: BTreeMap<NodeId, Heard>,
-    majority_since: Option<Monotonic>,
+    /// When two machines last said that they serve, and did not bear us out.
+    opposed_at: Monotonic,
     asking_since: Option<Monotonic>,
     ask_at: Monotonic,
     /// Whom a large cluster's lane asks, and how many of the rest it has tried.
@@ -75,8 +103,17 @@ impl Joining {
 
     /// The nodes that have agreed in the last `span`, for the rules that count them all.
     fn agreed(&self, span: Span, counter: Monotonic) -> BTreeSet<NodeId> {
-        let agreed = self.within(span, counter).filter(|it| it.1.agrees && !it.1.knows_more);
+        let agreed = self.within(span, counter).filter(|it| it.1.counts());
         agreed.map(|it| it.0).collect()
+    }
+
+    fn is_sure(&self) -> bool {
+        self.has_joined && self.doubt == Span::ZERO
+    }
+
+    fn leave(&mut self) {
+        (self.has_joined, self.doubt, self.asking_since) = (false, Span::ZERO, None);
+        self.heard.clear();
     }
 }
 
@@ -86,9 +123,9 @@ impl Lane {
     pub(super) fn watch_run(&mut self, reading: Reading) {
         let joining = &mut self.joining;
         if reading.run.number != joining.run.number {
-            (joining.run_began, joining.has_joined) = (self.now, false);
-            (joining.majority_since, joining.asking_since) = (None, None);
-            joining.heard.clear();
+            (joining.run_began, joining.settled_at) = (self.now, None);
+            joining.supporters = Supporters::default();
+            joining.leave();
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
         }
@@ -99,6 +136,13 @@ impl Lane {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
         }
         self.joining.clock = self.clock.ok();
+        if self.joining.settled_at.is_none() && self.settled_reading().is_some() {
+            self.joining.settled_at = Some(self.now);
+        }
+        if self.joining.has_joined && !self.joining.supporters.keep_joined(reading.counter) {
+            self.counters.support_lost += 1;
+            self.joining.leave();
+        }
         if !self.has_joined() {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
         }
@@ -124,6 +168,16 @@ impl Lane {
         self.joining.clock.filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))
     }
 
+    fn settled_for(&self) -> Span {
+        self.joining.settled_at.map_or(Span::ZERO, |at| self.now - at)
+    }
+
+    /// How much longer each stamp and each reply must wait. It is zero but for some seconds after joining.
+    #[inline]
+    pub fn clock_doubt(&self) -> Span {
+        self.joining.doubt
+    }
+
     fn is_fresh(&self) -> bool {
         self.counter() < self.joining.run.fresh_until
     }
@@ -134,20 +188,24 @@ impl Lane {
         self.joining.remembered = self.joining.remembered.max(saved);
     }
 
-    /// Whether a stamp from this reading would be below the bar after a restart.
+    /// Whether a stamp from this reading would be below the bar after a restart, whoever then takes part.
     #[inline]
     pub fn is_remembered(&self, own: Interval) -> bool {
         let remembered = self.joining.remembered;
-        own.latest <= remembered + timing::UNSAVED_MAX && remembered >= self.past.leapt_past()
+        own.latest <= remembered + timing::UNSAVED_MAX
+            && remembered >= self.past.leapt_past()
+            && self.joining.supporters.cover_stamps(self.counter())
             || !self.needs_joining()
     }
 
     /// Sends the questions that are due. Returns how long the lane may sleep.
     #[inline]
     pub fn ask_to_join(&mut self) -> Span {
-        let is_saving_late = self.past.proved() > self.joining.remembered + timing::SAVING_LATE;
-        let has_need = self.needs_joining() && (!self.joining.has_joined || is_saving_late);
-        if !has_need {
+        let Joining { supporters, doubt, .. } = &self.joining;
+        let has_need =
+            self.is_held_up() || supporters.are_due(self.counter()) || *doubt > Span::ZERO;
+        if !has_need || !self.needs_joining() {
+            self.joining.asking_since = None;
             return Span::MAX;
         }
         let is_due = self.now >= self.joining.ask_at;
@@ -170,35 +228,61 @@ impl Lane {
         self.joining.ask_at - self.now
     }
 
+    /// Whether stamps wait for answers, or soon will.
+    #[inline]
+    fn is_held_up(&self) -> bool {
+        let Joining { has_joined, remembered, supporters, .. } = &self.joining;
+        !has_joined
+            || self.past.proved() > *remembered + timing::SAVING_LATE
+            || !supporters.cover_stamps(self.counter())
+    }
+
     #[cold]
     fn send_questions(&mut self, own: Interval) {
         let (topology, me) = (self.config.topology.clone(), self.config.me);
         let lasted = self.now - *self.joining.asking_since.get_or_insert(self.now);
         let is_large = topology.nodes.len() > DIRECT_PEERS_MAX + 1;
-        let is_eager = lasted < timing::ANSWERS_KEPT && !is_large;
-        self.joining.ask_at = self.now + if is_eager { timing::TICK } else { timing::ASKING_GAP };
+        let is_held_up = self.is_held_up();
+        self.joining.ask_at = self.now
+            + match (is_held_up, is_large) {
+                (true, false) if lasted < timing::ANSWERS_KEPT => timing::TICK,
+                (true, _) => timing::ASKING_GAP,
+                (false, false) => timing::JOINING_ROUND,
+                (false, true) => timing::ASKING_GAP_MAX,
+            };
 
-        let anchors = if is_large { anchors(&topology) } else { vec![] };
+        let mut asked = BTreeMap::new();
+        if is_held_up || self.joining.doubt > Span::ZERO || lasted >= timing::ASKING_GAP_MAX {
+            let lane_of = |node: NodeId| me.lane % topology.nodes[usize::from(node)].lanes;
+            let nodes = self.whom_to_ask(is_large, lasted).into_iter();
+            asked.extend(nodes.map(|node| (node, Endpoint { node, lane: lane_of(node) })));
+        }
+        if self.joining.has_joined {
+            for to in usual_supporters(&topology, me) {
+                asked.entry(to.node).or_insert(to);
+            }
+        }
+        let (run, asked_at) = (self.run_id(), self.counter());
+        for to in asked.into_values().filter(|to| to.node != me.node) {
+            // An urgent frame makes its link a direct one for seconds, which costs packets.
+            let is_urgent = is_held_up && self.joining.witnesses.contains(&to);
+            let question = ClockQuestion { run, asked_at, asker: own, is_urgent };
+            self.send(to, Message::ClockQuestion(question));
+        }
+    }
+
+    fn whom_to_ask(&mut self, is_large: bool, lasted: Span) -> BTreeSet<NodeId> {
+        let (topology, me) = (&self.config.topology, self.config.me.node);
+        let anchors = if is_large { anchors(topology) } else { vec![] };
         let mut nodes: BTreeSet<_> = self.joining.witnesses.iter().map(|it| it.node).collect();
-        if anchors.len() < ANCHORS || anchors.contains(&me.node) && !self.joining.has_joined {
+        if anchors.len() < ANCHORS || anchors.contains(&me) && !self.joining.is_sure() {
             nodes.extend(0..topology.nodes.len() as NodeId);
         } else if lasted >= timing::JOINING_ROUND {
             self.joining.strangers_asked += 1;
-            let stranger = usize::from(me.node) + self.joining.strangers_asked;
+            let stranger = usize::from(me) + self.joining.strangers_asked;
             nodes.extend(anchors.into_iter().chain([(stranger % topology.nodes.len()) as NodeId]));
         }
-        let question = ClockQuestion {
-            run: self.run_id(),
-            asked_at: self.counter(),
-            asker: own,
-            is_urgent: false,
-        };
-        for node in nodes.into_iter().filter(|&node| node != me.node) {
-            let to = Endpoint { node, lane: me.lane % topology.nodes[usize::from(node)].lanes };
-            // An urgent frame makes its link a direct one for seconds, which costs packets.
-            let is_urgent = self.joining.witnesses.contains(&to);
-            self.send(to, Message::ClockQuestion(ClockQuestion { is_urgent, ..question }));
-        }
+        nodes
     }
 
     /// An answer to an earlier run, or to an earlier boot, has another.
@@ -213,6 +297,9 @@ impl Lane {
             reading,
             has_joined: self.has_joined() && reading.is_some(),
             is_fresh: self.is_fresh(),
+            doubt: self.joining.doubt,
+            support: self.joining.supporters.support(),
+            settled_for: self.settled_for(),
             epoch: self.config.topology.epoch,
             saved: self.joining.saved,
         };
@@ -231,23 +318,56 @@ impl Lane {
         if let Some(machine) = self.other_machine(from) {
             self.hear_saved(machine, answer.saved);
         }
+        let Some(own) = self.settled_reading() else { return };
+        self.hear_support(from, own, answer);
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
-        let own = self.settled_reading();
-        let Some(own) = own.filter(|_| !self.joining.has_joined && !is_overtaken) else { return };
+        if self.joining.is_sure() || is_overtaken {
+            return;
+        }
         let heard = Heard {
             asked_at,
-            agrees: self.agrees(own, answer),
+            hidden: self.hidden_by(own, answer),
             has_joined: answer.has_joined,
+            doubt: answer.doubt,
+            support: answer.support,
+            settled_for: answer.settled_for,
             knows_more: answer.epoch > self.config.topology.epoch,
         };
         self.joining.heard.insert(from, heard);
-        if self.is_borne_out() {
-            self.joining.has_joined = true;
+        let Some(doubt) = self.borne_out_within(own) else { return };
+        if self.joining.has_joined {
+            self.joining.doubt = self.joining.doubt.min(doubt);
+        } else if self.count_support(own) {
+            (self.joining.has_joined, self.joining.doubt) = (true, doubt);
             self.joining.asking_since = None;
-            self.joining.heard.clear();
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), self.now);
         }
+    }
+
+    /// Support may be slow, as on an overloaded link, but not for a clock that could have missed a step.
+    fn hear_support(&mut self, from: NodeId, own: Interval, answer: &ClockAnswer) {
+        let is_slow = self.counter() - answer.question.asked_at > timing::JOINING_ROUND;
+        let theirs = answer.reading_if_alike(own).filter(|_| !is_slow || self.is_fresh());
+        let Some(theirs) = theirs else { return };
+        let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
+        let supporters = &mut self.joining.supporters;
+        supporters.hear(from, Support { agreed, saved: answer.saved }.up_to(agreed));
+        let was_due = supporters.are_due(counter);
+        supporters.adopt(answer.support.up_to(agreed), own, counter);
+        if was_due && self.joining.has_joined {
+            self.count_support(own);
+        }
+    }
+
+    /// Returns whether it keeps us joined.
+    fn count_support(&mut self, own: Interval) -> bool {
+        let counter = self.counter();
+        let Joining { supporters, saved, .. } = &mut self.joining;
+        let ours = Support { agreed: own.earliest, saved: *saved };
+        supporters.hear(self.config.me.node, ours.up_to(own.earliest));
+        supporters.adopt(supporters.count(&self.config.topology), own, counter);
+        supporters.keep_joined(counter)
     }
 
     fn hear_saved(&mut self, machine: u32, saved: Timestamp) {
@@ -262,47 +382,55 @@ impl Lane {
         joining.remembered = joining.remembered.max(saved.min(second));
     }
 
-    /// A slow answer passes the check across a step that is smaller than its round trip. It then
-    /// counts only when its sender, if it hears its masters, must have followed that step too.
-    fn agrees(&self, own: Interval, answer: &ClockAnswer) -> bool {
+    /// A slow answer passes the check across a step that is smaller than its round trip. If we have seen
+    /// such a step, it counts only when its sender, if it hears its masters, must have followed that step too.
+    /// Until then it leaves a doubt in any case, since we may have been down during one.
+    fn hidden_by(&self, own: Interval, answer: &ClockAnswer) -> Option<Span> {
         let (asked, run) = (answer.question.asker, self.joining.run);
-        let Some(theirs) = answer.reading else { return false };
+        let theirs = answer.reading_if_alike(own)?;
         let took = self.counter() - answer.question.asked_at;
+        let are_fresh = answer.is_fresh && self.is_fresh();
+        let has_lasted = self.now - took - self.joining.run_began >= run.apart;
+        if took <= timing::QUICK_ANSWER || are_fresh && has_lasted {
+            return Some(Span::ZERO);
+        }
         let could_hide = (own.latest - asked.earliest) + theirs.width();
         let step = if run.step == Span::MAX { timing::JOINING_ROUND } else { run.step };
-        let has_lasted = self.now - took - self.joining.run_began >= run.apart;
-        let is_sharp = took <= timing::QUICK_ANSWER
-            || answer.is_fresh && self.is_fresh() && (could_hide < step || has_lasted);
-        theirs.earliest <= own.latest && asked.earliest <= theirs.latest && is_sharp
+        let hidden = (theirs.latest - asked.earliest).max(own.latest - theirs.earliest);
+        (are_fresh && could_hide < step).then_some(hidden)
     }
 
-    fn is_borne_out(&mut self) -> bool {
-        let joined = |must_agree: bool| {
-            let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
-            let joined = recent.filter(|it| it.1.has_joined && (it.1.agrees || !must_agree));
-            are_two_machines(joined.filter_map(|it| self.other_machine(it.0)))
-        };
-        let (is_vouched_for, is_another_line_served) = (joined(true), joined(false));
-        if is_vouched_for {
-            self.counters.joined_by_two += 1;
-        } else if self.do_all_agree_but_one() {
-            self.counters.joined_by_all += 1;
-        } else if is_another_line_served {
-            self.joining.majority_since = None;
-            return false;
-        } else if self.has_majority_outlasted_others() {
-            self.counters.joined_by_majority += 1;
-        } else {
-            return false;
+    /// The least doubt that any of the three rules leaves, if one is met.
+    fn borne_out_within(&mut self, own: Interval) -> Option<Span> {
+        let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
+        let serving: Vec<_> = recent
+            .filter(|it| it.1.has_joined && it.1.support.keeps_joined(own))
+            .filter_map(|(node, heard)| Some((heard, self.other_machine(node)?)))
+            .collect();
+        let doubt_of = |it: &Heard| Some(it.hidden? + it.doubt.clamp(Span::ZERO, timing::LAG_MAX));
+        let by_two =
+            second_least(serving.iter().filter_map(|it| Some((doubt_of(it.0)?, it.1))).collect());
+        if by_two.is_none() && are_two_machines(serving.iter().map(|it| it.1)) {
+            self.joining.opposed_at = self.now;
         }
-        true
+        let by_all = self.all_but_one_agree_within();
+        let by_majority = self.has_quorum_outlasted_others().then_some(Span::ZERO);
+        let doubt = [by_two, by_all, by_majority].into_iter().flatten().min()?;
+        *match (by_two, by_all) {
+            (Some(_), _) => &mut self.counters.joined_by_two,
+            (None, Some(_)) => &mut self.counters.joined_by_all,
+            (None, None) => &mut self.counters.joined_by_majority,
+        } += u64::from(!self.joining.has_joined);
+        Some(doubt)
     }
 
-    fn do_all_agree_but_one(&self) -> bool {
+    fn all_but_one_agree_within(&self) -> Option<Span> {
         let nodes = &self.config.topology.nodes;
         let agreed = self.joining.agreed(timing::JOINING_ROUND, self.counter());
-        agreed.iter().any(|&node| self.is_other_machine(node))
-            && !are_two_machines(self.missing(&agreed).map(|it| nodes[usize::from(it)].machine))
+        let are_enough = agreed.iter().any(|&node| self.is_other_machine(node))
+            && !are_two_machines(self.missing(&agreed).map(|it| nodes[usize::from(it)].machine));
+        let hidden = agreed.iter().filter_map(|node| self.joining.heard[node].hidden);
+        are_enough.then(|| hidden.max()).flatten()
     }
 
     /// A retired node is missed only if it says that it serves, or if its masters may be yet to step:
@@ -312,8 +440,7 @@ impl Lane {
             let mut recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
             recent.any(|it| it.0 == node && it.1.has_joined)
         };
-        let (me, Joining { asking_since, run, .. }) = (self.config.me.node, &self.joining);
-        let is_early = asking_since.is_none_or(|since| self.now - since < run.apart);
+        let (me, is_early) = (self.config.me.node, self.settled_for() < self.joining.run.apart);
         let may_lag = move |region| {
             is_early && !agreed.iter().chain([&me]).any(|&it| self.region_of(it) == Some(region))
         };
@@ -324,21 +451,20 @@ impl Lane {
             .map(|it| it.0)
     }
 
-    /// The wait counts from the first agreement, which is above the old line as it was at the step.
-    fn has_majority_outlasted_others(&mut self) -> bool {
+    /// Each counts its own wait, since one that is deaf to a return of the sources to the old line
+    /// cannot know whom the others supported meanwhile.
+    fn has_quorum_outlasted_others(&self) -> bool {
         let Run { holdover, apart, .. } = self.joining.run;
-        // Only questions from after the wait count for its end.
-        let kept = match self.joining.majority_since {
-            Some(since) => (self.now - since - holdover - apart).min(timing::ANSWERS_KEPT),
-            None => timing::ANSWERS_KEPT,
-        };
-        let agreed = self.joining.agreed(kept, self.counter());
-        let counts = |node: &&NodeId| **node == self.config.me.node || agreed.contains(node);
-        let mut wanted = self.config.topology.placement.iter().map(|it| &it.wanted);
-        let is_majority = self.is_fresh()
-            && agreed.iter().any(|&node| self.is_other_machine(node))
-            && wanted.all(|it| it.iter().filter(counts).count() > it.len() / 2);
-        is_majority && *self.joining.majority_since.get_or_insert(self.now) < self.now
+        let wait = (holdover + apart).max(timing::SUPPORT_OUTLASTED);
+        if self.settled_for().min(self.now - self.joining.opposed_at) < wait || !self.is_fresh() {
+            return false;
+        }
+        let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
+        let waited = recent.filter(|it| it.1.counts() && it.1.settled_for >= wait);
+        let waited: BTreeSet<_> = waited.map(|it| it.0).collect();
+        let is_member = |node| node == self.config.me.node || waited.contains(&node);
+        waited.iter().any(|&node| self.is_other_machine(node))
+            && is_quorum(&self.config.topology, is_member)
     }
 
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
@@ -346,6 +472,12 @@ impl Lane {
         let agreed = || self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
         (self.clock == Err(ClockRefusal::NotJoined)).then(|| self.missing(&agreed()).collect())
     }
+}
+
+/// The least that two machines both keep within.
+fn second_least(mut spans: Vec<(Span, u32)>) -> Option<Span> {
+    spans.sort_unstable();
+    spans.iter().find(|it| it.1 != spans[0].1).map(|it| it.0)
 }
 
 fn are_two_machines(mut machines: impl Iterator<Item = u32>) -> bool {

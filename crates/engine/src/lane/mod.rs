@@ -11,6 +11,7 @@ mod past;
 mod reckoning;
 mod roll;
 mod routes;
+mod support;
 mod unsynced;
 
 use std::collections::BTreeMap;
@@ -309,7 +310,7 @@ impl Lane {
     pub fn frontier(&self, since: Sequence) -> Timestamp {
         match self.clock {
             Ok(own) if self.needs_second_clock() => {
-                own.earliest.min(self.gate.second_earliest(since))
+                (own.earliest - self.clock_doubt()).min(self.gate.second_earliest(since))
             }
             Ok(own) => own.earliest,
             Err(_) => Timestamp::ZERO,

@@ -227,6 +227,14 @@ pub struct ClockQuestion {
     pub is_urgent: bool,
 }
 
+/// How far along a line the nodes have come without which no other line can begin.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Support {
+    pub agreed: Timestamp,
+    /// The proof that is on their disks.
+    pub saved: Timestamp,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnswer {
     /// It comes back unchanged.
@@ -235,6 +243,11 @@ pub struct ClockAnswer {
     pub reading: Option<Interval>,
     pub has_joined: bool,
     pub is_fresh: bool,
+    /// How far other lines that serve may be from its own.
+    pub doubt: Span,
+    pub support: Support,
+    /// Since it was first past its pause and above its bar in its present run.
+    pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
     /// The proof that is on its node's disk.

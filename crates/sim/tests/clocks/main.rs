@@ -5,6 +5,8 @@ mod blind;
 mod joining;
 mod known_bugs;
 mod old_lines;
+mod small_steps;
+mod support;
 
 /// Their stories are played twice, since the bar must also hold by itself.
 #[path = "."]

@@ -1,0 +1,122 @@
+//! A new line may begin without machines that nobody can reach. Those must then have stopped, whatever
+//! their masters have told them, and must have said nothing that the new line could fall below.
+//!
+//! So a clock stays joined only while it has *support*: nodes without which no line can begin have
+//! lately agreed with it. And it stamps only a little beyond the proofs that such nodes have saved.
+//! Half of any one group's wanted nodes are enough, or half the nodes in each of half the regions.
+//!
+//! Support is a fact about a line, so a clock may take it from any other that agrees with it.
+//!
+//! Known gap: a retired node is support too, although no new line waits for it. It may still hold every
+//! group, while the nodes that are wanted have yet to be started.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, NodeId, Topology};
+use meridian_time::{Interval, Monotonic, Timestamp};
+
+use crate::timing;
+use crate::wire::Support;
+
+impl Support {
+    fn higher(self, other: Self) -> Self {
+        Self { agreed: self.agreed.max(other.agreed), saved: self.saved.max(other.saved) }
+    }
+
+    pub fn up_to(self, time: Timestamp) -> Self {
+        Self { agreed: self.agreed.min(time), saved: self.saved.min(time) }
+    }
+
+    pub fn keeps_joined(self, own: Interval) -> bool {
+        own.latest <= self.agreed + timing::UNSUPPORTED_MAX
+    }
+}
+
+/// What a lane has heard in its present run.
+#[derive(Default)]
+pub struct Supporters {
+    support: Support,
+    /// Where our counter stood at its two times. None until it has any.
+    agreed_at: Option<Monotonic>,
+    saved_at: Option<Monotonic>,
+    each: BTreeMap<NodeId, Support>,
+}
+
+impl Supporters {
+    pub fn support(&self) -> Support {
+        self.support
+    }
+
+    #[inline]
+    pub fn keep_joined(&self, counter: Monotonic) -> bool {
+        self.agreed_at.is_some_and(|at| counter - at <= timing::UNSUPPORTED_MAX)
+    }
+
+    #[inline]
+    pub fn cover_stamps(&self, counter: Monotonic) -> bool {
+        self.saved_at.is_some_and(|at| counter - at <= timing::UNSUPPORTED_MAX)
+    }
+
+    #[inline]
+    pub fn are_due(&self, counter: Monotonic) -> bool {
+        self.saved_at.is_none_or(|at| counter - at > timing::SUPPORT_RENEWAL)
+    }
+
+    pub fn hear(&mut self, node: NodeId, its_own: Support) {
+        let known = self.each.entry(node).or_default();
+        *known = known.higher(its_own);
+    }
+
+    pub fn adopt(&mut self, support: Support, own: Interval, counter: Monotonic) {
+        self.support = self.support.higher(support);
+        let at = |time| (time > Timestamp::ZERO).then(|| counter - (own.latest - time));
+        self.agreed_at = self.agreed_at.max(at(support.agreed));
+        self.saved_at = self.saved_at.max(at(support.saved));
+    }
+
+    /// It looks at every group, so it is not for every answer.
+    pub fn count(&self, topology: &Topology) -> Support {
+        let mut all = vec![Support::default(); topology.nodes.len()];
+        self.each.iter().for_each(|(&node, &it)| all[usize::from(node)] = it);
+        let needed = Support {
+            agreed: indispensable(topology, |node| all[usize::from(node)].agreed),
+            saved: indispensable(topology, |node| all[usize::from(node)].saved),
+        };
+        let retired = all.iter().zip(&topology.nodes).filter(|it| it.1.retired);
+        retired.map(|it| *it.0).fold(needed, Support::higher)
+    }
+}
+
+/// Whether these nodes may begin a line by themselves, which is so if the others are no support.
+pub fn is_quorum(topology: &Topology, is_member: impl Fn(NodeId) -> bool) -> bool {
+    !indispensable(topology, |node| !is_member(node))
+}
+
+/// The highest value that has been reached by nodes which share one with every quorum.
+fn indispensable<T: Copy + Default + Ord>(topology: &Topology, of: impl Fn(NodeId) -> T) -> T {
+    // A group may work on with less than half of its wanted nodes, through stand-ins. So regions count too.
+    let mut regions = BTreeMap::<_, Vec<T>>::new();
+    for (node, info) in (0..).zip(&topology.nodes).filter(|it| !it.1.retired) {
+        regions.entry(info.region).or_default().push(of(node));
+    }
+    let mut scratch = vec![];
+    let mut by_half = |values: &mut dyn Iterator<Item = T>| {
+        scratch.clear();
+        scratch.extend(values);
+        scratch.sort_unstable();
+        scratch.get(scratch.len() / 2).copied().unwrap_or_default()
+    };
+    let regions: Vec<T> = regions.into_values().map(|it| by_half(&mut it.into_iter())).collect();
+    let by_regions = by_half(&mut regions.into_iter());
+    let groups = topology.placement.iter();
+    groups.map(|it| by_half(&mut it.wanted.iter().map(|&it| of(it)))).fold(by_regions, T::max)
+}
+
+/// Whom a lane asks first: the replicas of a group of its own, with which it speaks anyway.
+pub fn usual_supporters(topology: &Topology, me: Endpoint) -> Vec<Endpoint> {
+    let groups = topology.placement.len() as u32;
+    let wanted = |group: u32| &topology.placement[group as usize].wanted;
+    let is_ours = |&it: &u32| wanted(it).contains(&me.node) && topology.endpoint(me.node, it) == me;
+    let group = (0..groups).find(is_ours).unwrap_or(u32::from(me.node) % groups);
+    wanted(group).iter().map(|&node| topology.endpoint(node, group)).collect()
+}

@@ -1,0 +1,42 @@
+//! A step that is smaller than the round trip between regions, for nodes that have no old line to measure it by.
+
+use meridian_model::*;
+use meridian_sim::{Shape, Violation};
+use meridian_time::Span;
+
+use crate::bank::{Bank, ms};
+
+/// Region 0's masters step, and the others' 4 s later. Meanwhile its two nodes restart, or all do.
+#[test]
+fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> Result<(), Violation>
+{
+    for by in [ms(30), ms(-30)] {
+        for restarted in [&[0, 3][..], &[0, 1, 2, 3, 4, 5]] {
+            let shape = Shape { regions: 3, nodes: 6, wan_delay: ms(40), ..Shape::default() };
+            let mut bank = Bank::open(shape, None)?;
+            bank.world.run_for(ms(3_000))?;
+            bank.step_regions(&[0], by, Span::ZERO);
+            bank.step_regions(&[1, 2], by, ms(4_000));
+            bank.restart(restarted.iter().copied())?;
+            let end = bank.world.now() + ms(13_000);
+            bank.world.run_for(ms(2_000))?;
+            let mut said = bank.try_for(ms(1), 0, &Request::Now)?;
+            assert!(said.is_some(), "a restart does not wait for the sources");
+            while bank.world.now() < end {
+                for node in [1, 0] {
+                    let told = bank.try_for(ms(1), node, &Request::Now)?;
+                    assert!(
+                        told.is_none() || told > said,
+                        "{by}, {restarted:?}: two lines are served"
+                    );
+                    said = said.max(told);
+                }
+                bank.world.run_for(ms(5))?;
+            }
+            let asked = bank.world.now();
+            assert!(bank.tells_the_time(0)? && bank.world.now() - asked < ms(5), "the doubt ends");
+            assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > said);
+        }
+    }
+    Ok(())
+}

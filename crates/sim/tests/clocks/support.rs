@@ -1,0 +1,161 @@
+//! Machines that a new line could begin without do not serve by themselves for long.
+
+use std::ops::Range;
+
+use meridian_model::*;
+use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
+use meridian_time::Span;
+
+use crate::bank::{Bank, ms, read};
+
+/// Only nodes 3 and 4 run, and they tell the time for as long as they will. They stop, the sources
+/// step back by more than the wait for missing machines, and the other three start.
+#[test]
+fn a_time_that_only_two_missing_machines_told_is_not_forgotten() -> Result<(), Violation> {
+    // With hung disks the three go on agreeing, but will not remember that.
+    for disks_hang in [false, true] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        for node in 0..3 {
+            bank.world.inject(match disks_hang {
+                true => Fault::SlowDisk { node, length: ms(81_000) },
+                false => Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX },
+            });
+        }
+        let (end, mut said) = (bank.world.now() + ms(80_000), None);
+        while bank.world.now() < end {
+            said = said.max(bank.try_for(ms(1), 3, &Request::Now)?);
+            bank.world.run_for(ms(200))?;
+        }
+        bank.kill(if disks_hang { 0..5 } else { 3..5 });
+        bank.step(ms(-70_000));
+        (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+        bank.world.run_for(ms(10))?;
+        let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
+        assert!(said.is_some() && told > said, "{disks_hang}: {told:?} after {said:?}");
+    }
+    Ok(())
+}
+
+/// Nodes 3 and 4 are cut off, and hear their masters only for one second, in which a step forward is
+/// undone. That renews their holdover, and the others miss just that second.
+#[test]
+fn a_brief_return_to_the_old_line_does_not_outlast_the_wait_for_missing_machines()
+-> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.part(&[0, 1, 2], &[3, 4], ms(600_000));
+    for (offset, deaf, length) in [(2_000, 3..5, 30_000), (0, 0..3, 1_000), (2_000, 3..5, 29_000)] {
+        step_unheard(&mut bank, offset, deaf, length)?;
+    }
+    let said = bank.try_for(ms(1), 0, &Request::Now)?.expect("the three have waited");
+    assert_eq!(bank.try_for(ms(1), 3, &Request::Now)?, None, "two lines are served");
+    assert!(bank.insist_across_cut(3, &Request::Now)? > said);
+    Ok(())
+}
+
+/// The same, but node 2 reaches both sides and hears the return too. It then stays on the old line, and
+/// is its support, until just before the wait of nodes 0 and 1 is over.
+#[test]
+fn a_node_that_has_lately_supported_the_old_line_is_not_yet_part_of_a_quorum()
+-> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.part(&[0, 1], &[3, 4], ms(600_000));
+    step_unheard(&mut bank, 2_000, 3..5, 5_000)?;
+    step_unheard(&mut bank, 0, 0..2, 12_000)?;
+    step_unheard(&mut bank, 2_000, 2..5, 37_000)?;
+    assert!(bank.tells_the_time(3)?);
+    // Had it heard of the new line's proofs, it would pass them on.
+    bank.part(&[2], &[3, 4], ms(600_000));
+    step_unheard(&mut bank, 2_000, 3..5, 4_000)?;
+    let said = bank.try_for(ms(1), 0, &Request::Now)?;
+    let told = bank.try_for(ms(1), 3, &Request::Now)?;
+    assert!(told > said, "two lines are served");
+    let said = bank.try_for(ms(60_000), 0, &Request::Now)?;
+    assert!(said > told && Some(bank.insist_across_cut(3, &Request::Now)?) > said);
+    Ok(())
+}
+
+/// The sources are at `offset` for `length`, and `deaf` hear none of that.
+fn step_unheard(
+    bank: &mut Bank,
+    offset: i64,
+    deaf: Range<NodeId>,
+    length: i64,
+) -> Result<(), Violation> {
+    for node in deaf {
+        bank.world.inject(Fault::SlowTime { node, lag: ms(600_000), length: ms(length + 200) });
+    }
+    bank.world.run_for(ms(100))?;
+    bank.step(ms(offset));
+    bank.world.run_for(ms(length - 100))
+}
+
+#[test]
+fn two_machines_stop_by_themselves_and_serve_as_soon_as_they_are_in_touch_again()
+-> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.part(&[0, 1, 2], &[3, 4], ms(600_000));
+    bank.world.run_for(ms(8_000))?;
+    assert!(bank.tells_the_time(3)?);
+    bank.world.run_for(ms(5_000))?;
+    assert!(!bank.tells_the_time(3)?);
+    assert_eq!(bank.world.lanes_of(3).next().unwrap().clock_waits_for, Some(vec![0, 1, 2]));
+    let paid = bank.insist(0, &bank.payment(1, 2))?;
+    bank.world.inject(Fault::Mend);
+    assert!(bank.try_for(ms(500), 3, &Request::Now)? > Some(paid));
+    bank.world.judge_timing()
+}
+
+/// No group is needed, nor most of the nodes, nor a direct path to either.
+#[test]
+fn what_is_left_of_a_cluster_goes_on_while_no_line_could_begin_without_it() -> Result<(), Violation>
+{
+    let one_region = |nodes, groups| Shape { nodes, groups, ..Shape::default() };
+    let large = Shape { regions: 3, nodes: 69, groups: 3, real_store: false, ..Shape::default() };
+    for (shape, dead, front) in [
+        (one_region(6, 6), vec![0, 1, 2, 3], 4),
+        (one_region(5, 1), vec![0, 1], 4),
+        (large, (0..69).step_by(3).collect(), 68),
+    ] {
+        let mut bank = Bank::open(shape, None)?;
+        bank.kill(dead);
+        bank.world.run_for(ms(16_000))?;
+        assert!(bank.tells_the_time(front)?, "node {front}");
+        assert_eq!(bank.world.coverage()["support_lost"], 0);
+    }
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.part(&[4], &[0, 1, 2], ms(600_000));
+    bank.world.run_for(ms(60_000))?;
+    assert!(bank.tells_the_time(4)?);
+    assert_eq!(bank.world.coverage()["support_lost"], 0);
+    Ok(())
+}
+
+#[test]
+fn retired_nodes_pay_on_for_as_long_as_their_successors_are_not_started() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    (0..4).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
+    let cut = Cut { from: (3..7).collect(), to: (0..3).collect(), delays: false };
+    bank.world.inject(Fault::Cut { cut, length: ms(600_000) });
+    for retired in [0..0, 0..3] {
+        retired.for_each(|node| bank.world.inject(Fault::Retire { node }));
+        bank.world.run_for(ms(30_000))?;
+        assert!(bank.try_for(ms(1), 0, &bank.payment(1, 2))?.is_some());
+    }
+    Ok(())
+}
+
+/// With a region lost, the other two are cut apart for so long that neither has support.
+#[test]
+fn clocks_that_have_kept_to_their_line_need_not_wait_again_after_a_long_cut()
+-> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { regions: 3, nodes: 6, ..Shape::default() }, None)?;
+    bank.kill([2, 5]);
+    bank.world.run_for(ms(40_000))?;
+    let paid = bank.insist(0, &bank.payment(1, 2))?;
+    bank.part(&[0, 3], &[1, 4], ms(20_000));
+    bank.world.run_for(ms(20_000))?;
+    assert!(!bank.tells_the_time(0)?);
+    assert!(bank.try_for(ms(1_000), 0, &Request::Now)? > Some(paid));
+    assert!(bank.insist(1, &read(1))? > paid);
+    bank.world.judge_timing()
+}
