@@ -12,11 +12,11 @@ Strong reads that a group's majority confirms would end the stale read, as for t
 
 The test is `known_bug_a_frozen_machine_bears_out_one_that_missed_a_step`.
 
-## A time that only a retired node and a missing one told is forgotten
-This is [the forgotten time](time-told-by-two.md), when one of the two that go on is retired and still runs. No transfer is concerned unless the retired nodes still hold a group.
+## A quorum that has missed a new cluster file forgets a time
+This is [the forgotten time](time-told-by-two.md), when a newer file has moved a group to the two machines that go on. By that file they are their own support.
+If none of the others has heard of it, they are a quorum by theirs. They may then begin a line below what the two said, after a step back of more than their wait.
 
-A retired node counts as support, although no new line waits for it. Without that, a cluster whose nodes are all being replaced would stop until their successors were started.
-The cluster file does not say whether a retired node still holds a group. A fix needs each node to say so for all its lanes: only one that does would be support, and a new line would wait until most of each group's wanted nodes were voters.
-Stopping a node once it is drained avoids the bug.
+A command changes the file only with a majority of the nodes, which in one region shares a node with every quorum. So it takes a file that was copied by hand, or regions of very different sizes.
+The other direction is fixed, since a newer file holds all earlier places. For this one, a new place would count as support only once the old quorums were known to have the file, which no node records.
 
-The test is `known_bug_a_time_that_only_a_retired_node_and_a_missing_one_told_is_forgotten`.
+The test is `known_bug_a_quorum_that_missed_a_new_cluster_file_forgets_a_time`.

@@ -8,7 +8,7 @@
  * So support is two wanted nodes, or one and the spares. A quorum is all three wanted nodes, or two and the spares.
  * A machine's bar is what it has let out, and what it had saved when it gave support.
  *
- * Left out: wrong counters and the length of a round, which are in joining.pml; retired nodes; progress.
+ * Left out: wrong counters and the length of a round, which are in joining.pml; changes of the cluster file; progress.
  * REACH must fail: it shows that a quorum does begin a lower line while two machines are still on the higher.
  */
 #define N 4

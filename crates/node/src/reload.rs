@@ -166,7 +166,9 @@ impl Node {
         next: &ClusterFile,
     ) -> meridian_cluster::Result<()> {
         let region = next.nodes[usize::from(self.id)].region;
-        let asking = |it: &ClusterFile| (it.settings.liars, it.settings.clock_poll_ms);
+        let asking = |it: &ClusterFile| {
+            (it.settings.liars, it.settings.clock_poll_ms, it.settings.time_offset_s)
+        };
         if asking(current) == asking(next)
             && current.masters_to_ask(region).eq(next.masters_to_ask(region))
         {

@@ -12,6 +12,7 @@ mod damage;
 mod digests;
 mod edited_file;
 mod exchange;
+mod far_ahead;
 mod faults;
 mod half_applied;
 mod harness;

@@ -26,6 +26,8 @@ pub struct Diagnostics {
     pub steps: u64,
     /// How far the new line was above the old, or below if negative, at the least.
     pub last_step: Option<Span>,
+    /// What is left of the pause after a step. It is long if that undid a far step forward.
+    pub pause_left: Span,
     pub dropped: Dropped,
     pub sources: Vec<SourceDiagnostics>,
 }
@@ -87,6 +89,7 @@ impl Client {
             resyncs: self.resyncs,
             steps: self.steps,
             last_step: self.last_step,
+            pause_left: self.pause_ends.map_or(Span::ZERO, |end| (end - now).max(Span::ZERO)),
             dropped: self.dropped,
             sources: self.sources.iter().map(|s| describe(s, agreed, since, now)).collect(),
         }

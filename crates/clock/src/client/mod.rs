@@ -32,7 +32,7 @@ mod runs;
 mod source;
 mod together;
 
-use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span};
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -102,6 +102,8 @@ pub struct ClientOptions {
     pub jitter_percent: u8,
     pub drift: Drift,
     pub role: Role,
+    /// It is added to all that the sources say, so a change of it is a step of theirs.
+    pub offset: Span,
     /// Must differ at every start, or an answer from an earlier life could be replayed.
     pub seed: u64,
 }
@@ -116,6 +118,7 @@ impl ClientOptions {
             jitter_percent: 25,
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
+            offset: Span::ZERO,
             seed,
         }
     }
@@ -126,7 +129,7 @@ impl ClientOptions {
     }
 
     fn take_sources(&mut self) -> Vec<Source> {
-        self.sources.drain(..).map(|source| Source::new(source, self.drift)).collect()
+        self.sources.drain(..).map(|it| Source::new(it, self.drift, self.offset)).collect()
     }
 
     /// Says what is wrong with options on which [`Client::new`] would panic.
@@ -170,6 +173,9 @@ pub struct Client {
     last_step: Option<Span>,
     /// What steps forward have lately added and none back has taken away, and when the last came.
     rise: (Span, Monotonic),
+    /// The highest time that a step back has undone in this pause. The pause ends only above that,
+    /// however the sources step meanwhile.
+    risen_to: Timestamp,
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
     /// Sources from this place on are yet to be asked in the current round.
@@ -199,6 +205,7 @@ impl Client {
             steps: 0,
             last_step: None,
             rise: (Span::ZERO, now),
+            risen_to: Timestamp::ZERO,
             counter: now,
             next_source: sources.len(),
             last_round: now,
@@ -466,9 +473,15 @@ impl Client {
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
-            let undone = self.undo_rise(by, agreed.at);
-            let ends = self.end_of_pause(agreed.at).map(|end| end + undone);
-            self.pause_ends = self.pause_ends.max(ends);
+            let (time, undone) = (agreed.interval.earliest, self.undo_rise(by, agreed.at));
+            if self.pause_ends.is_none() {
+                self.risen_to = Timestamp::ZERO;
+            }
+            if undone > Span::ZERO {
+                self.risen_to = self.risen_to.max(time + undone);
+            }
+            let below = (self.risen_to - time).max(Span::ZERO);
+            self.pause_ends = self.end_of_pause(agreed.at).map(|end| end + below);
         } else if std::mem::take(&mut self.is_new) {
             // The sources may have stepped just before we started.
             self.pause_ends = self.end_of_pause(agreed.at);

@@ -20,6 +20,7 @@
 //!
 //! The second rule needs both machines to remember an answer after a restart. So a lane stamps and
 //! witnesses only what its node's saved proof covers, or those of two other machines if its disk lags.
+//! That rule does not wait for a retired node, so such a node's disk counts for nothing.
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
 //! rule leaves behind counts as wrong until it hears its masters.
@@ -131,8 +132,7 @@ impl Lane {
         }
         joining.run = reading.run;
         // The others do not wait for a retired node, so it must notice a step within their pause.
-        let is_retired = self.config.topology.nodes[usize::from(self.config.me.node)].retired;
-        if is_retired && !self.is_fresh() && self.needs_joining() {
+        if self.is_retired(self.config.me.node) && !self.is_fresh() && self.needs_joining() {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
         }
         self.joining.clock = self.clock.ok();
@@ -146,6 +146,11 @@ impl Lane {
         if !self.has_joined() {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
         }
+    }
+
+    #[inline]
+    fn is_retired(&self, node: NodeId) -> bool {
+        self.config.topology.nodes[usize::from(node)].retired
     }
 
     #[inline]
@@ -185,7 +190,9 @@ impl Lane {
     #[inline]
     pub fn note_saved_past(&mut self, saved: Timestamp) {
         self.joining.saved = saved;
-        self.joining.remembered = self.joining.remembered.max(saved);
+        if !self.is_retired(self.config.me.node) {
+            self.joining.remembered = self.joining.remembered.max(saved);
+        }
     }
 
     /// Whether a stamp from this reading would be below the bar after a restart, whoever then takes part.
@@ -315,7 +322,7 @@ impl Lane {
         if run != self.run_id() || usize::from(from) >= self.config.topology.nodes.len() {
             return;
         }
-        if let Some(machine) = self.other_machine(from) {
+        if let Some(machine) = self.other_machine(from).filter(|_| !self.is_retired(from)) {
             self.hear_saved(machine, answer.saved);
         }
         let Some(own) = self.settled_reading() else { return };
@@ -375,10 +382,11 @@ impl Lane {
         let known = joining.saved_by.entry(machine).or_default();
         *known = saved.max(*known);
         let others = joining.saved_by.iter().filter(|it| *it.0 != machine).map(|it| *it.1);
-        // Of two machines neither joins without the other, so one that remembers is enough.
+        // One is enough if no line begins without it: there is no third machine, or all others are retired.
         let mine = nodes[usize::from(self.config.me.node)].machine;
         let are_two = nodes.iter().all(|it| it.machine == mine || it.machine == machine);
-        let second = if are_two { saved } else { others.max().unwrap_or_default() };
+        let is_needed = are_two || nodes.iter().all(|it| it.retired || it.machine == machine);
+        let second = if is_needed { saved } else { others.max().unwrap_or_default() };
         joining.remembered = joining.remembered.max(saved.min(second));
     }
 

@@ -3,12 +3,13 @@
 //!
 //! So a clock stays joined only while it has *support*: nodes without which no line can begin have
 //! lately agreed with it. And it stamps only a little beyond the proofs that such nodes have saved.
-//! Half of any one group's wanted nodes are enough, or half the nodes in each of half the regions.
+//! Half of the nodes that any one group wants or once wanted are enough, or half the nodes in each of
+//! half the regions. A retired node is none, since no new line waits for it.
 //!
 //! Support is a fact about a line, so a clock may take it from any other that agrees with it.
 //!
-//! Known gap: a retired node is support too, although no new line waits for it. It may still hold every
-//! group, while the nodes that are wanted have yet to be started.
+//! Known gap: a quorum that has heard nothing of a newer cluster file need not share a node with
+//! support by that file.
 
 use std::collections::BTreeMap;
 
@@ -78,12 +79,10 @@ impl Supporters {
     pub fn count(&self, topology: &Topology) -> Support {
         let mut all = vec![Support::default(); topology.nodes.len()];
         self.each.iter().for_each(|(&node, &it)| all[usize::from(node)] = it);
-        let needed = Support {
+        Support {
             agreed: indispensable(topology, |node| all[usize::from(node)].agreed),
             saved: indispensable(topology, |node| all[usize::from(node)].saved),
-        };
-        let retired = all.iter().zip(&topology.nodes).filter(|it| it.1.retired);
-        retired.map(|it| *it.0).fold(needed, Support::higher)
+        }
     }
 }
 
@@ -108,8 +107,13 @@ fn indispensable<T: Copy + Default + Ord>(topology: &Topology, of: impl Fn(NodeI
     };
     let regions: Vec<T> = regions.into_values().map(|it| by_half(&mut it.into_iter())).collect();
     let by_regions = by_half(&mut regions.into_iter());
-    let groups = topology.placement.iter();
-    groups.map(|it| by_half(&mut it.wanted.iter().map(|&it| of(it)))).fold(by_regions, T::max)
+    // Nodes that have missed a change still count by the places from before it.
+    let places =
+        topology.placement.iter().flat_map(|it| it.wanted_before.iter().chain([&it.wanted]));
+    let of = |&node: &NodeId| {
+        if topology.nodes[usize::from(node)].retired { T::default() } else { of(node) }
+    };
+    places.map(|it| by_half(&mut it.iter().map(of))).fold(by_regions, T::max)
 }
 
 /// Whom a lane asks first: the replicas of a group of its own, with which it speaks anyway.

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use meridian_api::pb;
 use meridian_cluster::ClusterFile;
-use meridian_engine::{CopyProgress, Damage, GroupStatus, Role, Sickness};
+use meridian_engine::{CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, Sickness};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
@@ -27,6 +27,8 @@ const STALE: Duration = Duration::from_secs(2);
 const RECENT: Duration = Duration::from_millis(100);
 /// How many of the nodes that a clock waits for are named.
 const NAMES_MAX: usize = 12;
+/// As in the alert.
+const FAR_BEHIND: Span = Span::from_secs(60);
 
 /// The last answer to a question that costs the lanes work. Any number of callers share the next.
 pub struct Latest<T>(tokio::sync::Mutex<Option<(Range<Instant>, T)>>);
@@ -172,12 +174,21 @@ impl Node {
                 "it waits for a peer's newer cluster file; if that lasts, copy it here".into()
             );
         }
+        match self.clock_behind().map_err(|refusal| refusal.to_string())? {
+            Span::ZERO => Ok(()),
+            by => Err(behind(by, self.cluster.load().settings.time_offset_s)),
+        }
+    }
+
+    /// How far the clock is below a time that has been used.
+    pub(super) fn clock_behind(&self) -> Result<Span, ClockRefusal> {
         let proved = self.lanes.proved_past().time;
         match self.clock.read().interval {
-            Ok(own) if own.latest < proved => Err(ClockRefusal::Behind { by: proved - own.latest }),
-            other => other.map(drop),
+            Ok(own) => Ok((proved - own.latest).max(Span::ZERO)),
+            Err(refusal) => Some(self.clock.diagnostics().pause_left)
+                .filter(|&it| it > FAR_BEHIND)
+                .ok_or(refusal),
         }
-        .map_err(|refusal| refusal.to_string())
     }
 
     pub(super) fn disk_health(&self, survey: &Survey) -> DiskHealth {
@@ -276,6 +287,9 @@ impl Node {
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
             wallets_max: self.wallets_max,
+            disk_room_bytes: Some(
+                self.store.disk().free_bytes().saturating_sub(Limits::default().unsaved_bytes),
+            ),
             disk_hung: disk.is_hung(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
@@ -291,6 +305,16 @@ impl Node {
             read_latency: Some(survey.latencies().reads.into()),
         }
     }
+}
+
+/// A long wait comes with the offset that would end it. That has two seconds for what is beyond the proof.
+fn behind(by: Span, offset_s: u32) -> String {
+    let refusal = ClockRefusal::Behind { by };
+    if by <= FAR_BEHIND {
+        return refusal.to_string();
+    }
+    let needed = i64::from(offset_s) + by.as_micros() / 1_000_000 + 3;
+    format!("{refusal}; if the time is right, see the runbook on `time_offset_s = {needed}`")
 }
 
 fn not_joined(cluster: &ClusterFile, missing: &[NodeId]) -> String {
@@ -351,6 +375,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         waiting_for: widen(&group.waiting_for),
         view: group.view,
         wallets: group.wallets,
+        saved_bytes: group.saved_bytes,
         open_prepares: group.open_prepares as u64,
         records: group.records,
         on_loan: group.on_loan,

@@ -115,14 +115,28 @@ impl World {
         self.topology.nodes[usize::from(node)].machine as usize
     }
 
-    pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
+    fn clock_options(&mut self, node: NodeId) -> ClientOptions {
         let source = SourceOptions { name: String::new(), key: None };
         let sources = vec![source; 2 * self.shape.liars + 1];
         let options = ClientOptions::new(sources, self.shape.liars, POLL, self.dice.seed());
         assert!(options.window() < WINDOW);
         let pauses = self.options.without != Some(Safeguard::StepPause);
         let role = if pauses { Role::Node } else { Role::Observer };
-        let mut client = Client::new(ClientOptions { role, ..options }, self.counter(node));
+        ClientOptions { role, offset: self.nodes[usize::from(node)].time_offset, ..options }
+    }
+
+    pub(super) fn set_time_offset(&mut self, node: NodeId, offset: Span) {
+        self.break_oscillator(node, Span::MAX);
+        self.nodes[usize::from(node)].time_offset = offset;
+        if self.nodes[usize::from(node)].process.is_some() {
+            let (options, counter) = (self.clock_options(node), self.counter(node));
+            self.process(node).clock.client.change_sources(options, counter);
+            self.poll_masters(node);
+        }
+    }
+
+    pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
+        let mut client = Client::new(self.clock_options(node), self.counter(node));
         if self.options.without == Some(Safeguard::LiarFilter) {
             client.remove_liar_filter();
         }

@@ -137,6 +137,11 @@ pub enum Fault {
         lag: Span,
         length: Span,
     },
+    /// An operator sets `time_offset_s` in this node's file.
+    TimeOffset {
+        node: NodeId,
+        offset: Span,
+    },
     /// The disk does nothing for so long.
     SlowDisk {
         node: NodeId,
@@ -348,6 +353,7 @@ impl World {
             Fault::SlowTime { node, lag, length } => {
                 self.nodes[usize::from(node)].time_lag = (lag, now + length);
             }
+            Fault::TimeOffset { node, offset } => self.set_time_offset(node, offset),
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
             }

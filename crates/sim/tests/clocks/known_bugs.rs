@@ -1,25 +1,9 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Loss, Shape, play_the_operator};
-use meridian_time::Span;
+use meridian_sim::{Fault, Loss, play_the_operator};
 
 use crate::bank::{Bank, ms, read};
-
-/// All sources are a year ahead for a moment. Order then forbids every timestamp for that year,
-/// and an operator has no way to resume sooner.
-#[test]
-#[should_panic(expected = "payments do not resume")]
-fn known_bug_a_step_far_forward_and_back_stops_all_payments_until_that_time() {
-    let mut bank = Bank::open(Shape::default(), None).unwrap();
-    bank.step(Span::from_secs(365 * 86_400));
-    bank.world.run_for(ms(1_000)).unwrap();
-    bank.insist(0, &bank.payment(1, 2)).unwrap();
-    bank.step(Span::ZERO);
-    bank.world.run_for(ms(120_000)).unwrap();
-    let paid = bank.try_for(ms(1_000), 0, &bank.payment(1, 2)).unwrap();
-    assert!(paid.is_some(), "payments do not resume");
-}
 
 /// Nodes 0 and 3 are frozen with their counters, and wake cut off. Node 0 led the group, and by both
 /// their clocks its lease still holds.
@@ -68,21 +52,27 @@ fn known_bug_a_frozen_machine_bears_out_one_that_missed_a_step() {
     }
 }
 
-/// As `support::a_time_that_only_two_missing_machines_told_is_not_forgotten`, but node 4 is retired.
-/// It is then support, since it might still hold the group, and yet the other three do not wait for it.
+/// A newer file moves the group to node 3, which is then support together with node 2. The other three
+/// never hear of it, and by their file they are a quorum.
 #[test]
 #[should_panic(expected = "time goes back")]
-fn known_bug_a_time_that_only_a_retired_node_and_a_missing_one_told_is_forgotten() {
+fn known_bug_a_quorum_that_missed_a_new_cluster_file_forgets_a_time() {
     let mut bank = Bank::with_two_spare_nodes(None).unwrap();
-    bank.world.inject(Fault::Retire { node: 4 });
-    bank.world.run_for(ms(3_000)).unwrap();
-    bank.kill(0..3);
-    bank.world.run_for(ms(30_000)).unwrap();
+    let others = [0, 1, 4];
+    bank.kill(others);
+    for node in others {
+        bank.world.inject(Fault::StaleFile { node, length: ms(600_000) });
+    }
+    bank.world.inject(Fault::Pin { group: 0, node: 3 });
+    assert!(bank.world.topology().placement[0].wanted.contains(&2));
+    bank.world.run_for(ms(80_000)).unwrap();
     let said = bank.try_for(ms(1_000), 3, &Request::Now).unwrap();
-    bank.kill([3, 4]);
-    bank.step(ms(-20_000));
-    (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.kill([2, 3]);
+    bank.step(ms(-70_000));
+    for node in others {
+        bank.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+    }
     bank.world.run_for(ms(10)).unwrap();
-    let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
+    let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
     assert!(told.is_none() || told > said, "time goes back");
 }

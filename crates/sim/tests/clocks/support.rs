@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use meridian_model::*;
-use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
-use meridian_time::Span;
+use meridian_sim::{Fault, Loss, Shape, Violation};
+use meridian_time::{Span, Timestamp};
 
 use crate::bank::{Bank, ms, read};
 
@@ -21,11 +21,7 @@ fn a_time_that_only_two_missing_machines_told_is_not_forgotten() -> Result<(), V
                 false => Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX },
             });
         }
-        let (end, mut said) = (bank.world.now() + ms(80_000), None);
-        while bank.world.now() < end {
-            said = said.max(bank.try_for(ms(1), 3, &Request::Now)?);
-            bank.world.run_for(ms(200))?;
-        }
+        let said = last_time_told(&mut bank, 3, ms(80_000))?;
         bank.kill(if disks_hang { 0..5 } else { 3..5 });
         bank.step(ms(-70_000));
         (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
@@ -72,6 +68,19 @@ fn a_node_that_has_lately_supported_the_old_line_is_not_yet_part_of_a_quorum()
     let said = bank.try_for(ms(60_000), 0, &Request::Now)?;
     assert!(said > told && Some(bank.insist_across_cut(3, &Request::Now)?) > said);
     Ok(())
+}
+
+fn last_time_told(
+    bank: &mut Bank,
+    node: NodeId,
+    within: Span,
+) -> Result<Option<Timestamp>, Violation> {
+    let (end, mut said) = (bank.world.now() + within, None);
+    while bank.world.now() < end {
+        said = said.max(bank.try_for(ms(1), node, &Request::Now)?);
+        bank.world.run_for(ms(200))?;
+    }
+    Ok(said)
 }
 
 /// The sources are at `offset` for `length`, and `deaf` hear none of that.
@@ -130,17 +139,58 @@ fn what_is_left_of_a_cluster_goes_on_while_no_line_could_begin_without_it() -> R
     Ok(())
 }
 
+/// Node 4 is retired, so the three miss only one machine, and begin their line without a wait.
 #[test]
-fn retired_nodes_pay_on_for_as_long_as_their_successors_are_not_started() -> Result<(), Violation> {
+fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Result<(), Violation> {
+    for (alone, back) in [(6_000, 4_000), (30_000, 20_000)] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        bank.world.inject(Fault::Retire { node: 4 });
+        bank.world.run_for(ms(8_000))?;
+        assert!(bank.tells_the_time(4)?);
+        bank.kill(0..3);
+        let said = last_time_told(&mut bank, 3, ms(alone))?;
+        bank.kill([3, 4]);
+        bank.step(ms(-back));
+        (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+        bank.world.run_for(ms(10))?;
+        let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
+        assert!(said.is_some() && told > said, "{told:?} after {said:?}");
+    }
+    Ok(())
+}
+
+/// Nodes 0 and 1 are most of the group, and so their own support. A newer file then moves it to the others.
+#[test]
+fn a_time_that_two_machines_told_by_an_old_cluster_file_is_not_forgotten() -> Result<(), Violation>
+{
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.kill(2..5);
+    bank.world.run_for(ms(80_000))?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill(0..2);
+    [3, 4].into_iter().for_each(|node| bank.world.inject(Fault::Pin { group: 0, node }));
+    assert!(bank.world.topology().placement[0].wanted.iter().filter(|&&it| it < 2).count() < 2);
+    bank.step(ms(-70_000));
+    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(10))?;
+    assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?, None, "{said:?}");
+    bank.world.inject(Fault::Start { node: 0, loss: Loss::Unsynced });
+    assert!(bank.insist(2, &Request::Now)? > said);
+    Ok(())
+}
+
+/// The successors could begin a line by themselves.
+#[test]
+fn retired_nodes_wait_for_successors_that_they_cannot_reach() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
     (0..4).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
-    let cut = Cut { from: (3..7).collect(), to: (0..3).collect(), delays: false };
-    bank.world.inject(Fault::Cut { cut, length: ms(600_000) });
-    for retired in [0..0, 0..3] {
-        retired.for_each(|node| bank.world.inject(Fault::Retire { node }));
-        bank.world.run_for(ms(30_000))?;
-        assert!(bank.try_for(ms(1), 0, &bank.payment(1, 2))?.is_some());
-    }
+    bank.part(&[0, 1, 2], &[3, 4, 5, 6], ms(600_000));
+    (0..3).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    let said = last_time_told(&mut bank, 0, ms(15_000))?;
+    assert!(!bank.tells_the_time(0)?);
+    assert_eq!(bank.world.lanes_of(0).next().unwrap().clock_waits_for, Some(vec![3, 4, 5, 6]));
+    bank.world.inject(Fault::Mend);
+    assert!(Some(bank.insist(3, &bank.payment(1, 2))?) > said);
     Ok(())
 }
 

@@ -43,6 +43,8 @@ pub struct ClockOptions {
     pub poll: Span,
     pub drift: Drift,
     pub role: Role,
+    /// See [`ClientOptions::offset`].
+    pub offset: Span,
 }
 
 /// One look at the clock.
@@ -89,7 +91,14 @@ impl TimeSource {
 impl ClockOptions {
     /// For a clock that follows real time servers, and is not a node's.
     pub fn new(sources: Vec<TimeSource>, liars: usize, poll: Span) -> Self {
-        Self { sources, liars, poll, drift: Drift::UNDER_SERVERS, role: Role::Observer }
+        Self {
+            sources,
+            liars,
+            poll,
+            drift: Drift::UNDER_SERVERS,
+            role: Role::Observer,
+            offset: Span::ZERO,
+        }
     }
 
     /// A master's clock.
@@ -107,7 +116,7 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { drift: self.drift, role: self.role, ..options })
+        Ok(ClientOptions { drift: self.drift, role: self.role, offset: self.offset, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {

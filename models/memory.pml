@@ -1,0 +1,53 @@
+/*
+ * Who remembers an answer, and who may begin a line: see engine/src/lane/joining.rs and support.rs. joining.pml and support.pml
+ * assume that those two sets share a machine. What must hold: they do, also beside a retired node and an old cluster file.
+ *
+ * Sets of machines are bits. Machines 0 to 4 are one region, and 5 is retired. The group has moved from 0, 1, 2 to 1, 2, 3,
+ * and the two that answer may have either file. Any disks may have saved the answer's time, and any a time within the support.
+ *
+ * Left out: time itself; a quorum that has the older file, for which this does not hold.
+ * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.
+ */
+#define ACTIVE 31
+#define OLD_PLACE 7
+#define NEW_PLACE 14
+#ifdef RETIRED_DISK_COUNTS
+#define COUNTED 63
+#else
+#define COUNTED ACTIVE
+#endif
+
+byte front, witness, saved, support, beginners;
+
+#define has(set, n) ((set) >> (n) & 1)
+#define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
+#define is_remembered(n) (has(saved & COUNTED, n) || size(saved & COUNTED & ~(1 << n)) >= 2)
+#define is_half(set, all) (2 * size((set) & (all)) >= size(all))
+#ifdef OLD_PLACES_DO_NOT_COUNT
+#define is_needed(set) (is_half(set, ACTIVE) || is_half(set, NEW_PLACE))
+#else
+#define is_needed(set) (is_half(set, ACTIVE) || is_half(set, NEW_PLACE) || is_half(set, OLD_PLACE))
+#endif
+#ifdef RETIRED_IS_SUPPORT
+#define is_support(set) (is_needed(set) || has(set, 5))
+#else
+#define is_support(set) (is_needed(set) || is_half(set, OLD_PLACE))
+#endif
+#define any(set) set = 0; if :: set = 1 :: skip fi; if :: set = set + 2 :: skip fi; if :: set = set + 4 :: skip fi; \
+    if :: set = set + 8 :: skip fi; if :: set = set + 16 :: skip fi; if :: set = set + 32 :: skip fi
+
+init {
+    atomic { select(front : 0 .. 5); select(witness : 0 .. 5); any(saved) };
+    front != witness && is_remembered(front) && is_remembered(witness) -> front = 0; witness = 0;
+    atomic { any(support) };
+    is_support(support);
+    atomic { any(beginners) };
+    if
+    :: size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
+    :: !is_needed(~beginners) ->
+#ifdef REACH
+        assert(beginners & saved);
+#endif
+        assert(beginners & support)
+    fi
+}
