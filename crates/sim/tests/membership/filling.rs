@@ -81,6 +81,8 @@ fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
     story.then(Fault::Rot { node: learner, group: 0, damage: Damage::Book, ticks: 0 });
     // The scrubber may have just passed that file.
     assert!(story.wait_until(secs(20), |it| it.replica(learner).unwrap().role == Role::Damaged)?);
+    story.wait(secs(1))?;
+    assert_eq!(story.replica(learner).unwrap().role, Role::Damaged);
     assert!(story.write_off(&[survivor], &[leader, second, learner])?);
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);
