@@ -157,6 +157,10 @@ fn a_greeting_that_waits_behind_a_crowd_is_not_answered_if_its_caller_has_left()
         while scene.served.load(Relaxed) == before {
             scene.breathe().await;
         }
+        // Otherwise the first that was served could be one that had left.
+        for _ in 0..1_000 {
+            yield_now().await;
+        }
         assert_eq!(scene.served.load(Relaxed), before + 1);
     });
 }
