@@ -1,20 +1,53 @@
 # A good proof that was thrown away
 
-**How it showed.** One node was down, and the process of another restarted while the time masters were silent for 2 s. Their groups then waited for an operator, although no byte was lost.
+A node's [mark](restart-proofs.md) proves that its disk is not old. Twice a good one was given up, and groups that had a voter down then waited for an operator, although no byte was lost.
 
-**The cause.** A start gave its clock one second. With no time by which to judge its [mark](restart-proofs.md), it wrote a new era over it.
+## Masters that were silent at a start
+
+**How it showed.** The process of a node restarted while the time masters were silent for 2 s. A start gave its clock one second. With no time by which to judge its mark, it wrote a new era over it.
 
 **The fix.** The start keeps the mark as it is, and the first reading that has a time judges it, [as any later one does](snapshot-then-restart.md). Until then the replicas recover, and do not use the proof.
-One that can rejoin without it, because a leader vouches for it or every voter answers, does so in a new incarnation. The log no longer says just that the disk is proved: it says that this helps only the replicas that had caught up.
+One that can rejoin without it, because a leader vouches for it or every voter answers, does so in a new incarnation. That costs nothing.
 
-**What it costs.** Nothing.
+## A step of the sources
 
-**A step of the sources still spoils a proof,** and is meant to. In one run the sources step back by 200 ms while the process is down. In the other they step back by 5.2 s, and the machine is put back by 5 s.
-The node reads the same in both, so it waits. `meridian release` ends the wait, and `known_bug_a_step_of_the_sources_spoils_a_good_proof` shows it.
-A step stops running nodes too, if a voter is down or a region is lost: see `known_bug_a_step_of_the_sources_stops_a_group_that_has_a_voter_down`.
+**How it showed.** All sources stepped by over 100 ms while a voter or a spare was down, or a region was lost. Every replica recovered, and waited for the absent one. With all nodes up, every group still had to elect anew.
 
-It would not be safe to go on when two voters have seen the same step. One may have been restored while the other's machine was frozen for as long, as can happen on one host. They then read what they would
-after a step forward, and durability must not rest on clocks. `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` plays that.
-A fix needs the masters to say by how much their time has stepped against their own counters. A node whose break is just that much, by more masters than can lie, could keep its era.
+**The cause.** A node compared its counter only with the time. A step forward by 3 s and a restore that undoes 3 s then read the same.
 
-**Tests.** `a_proof_is_kept_until_the_node_can_tell_the_time` and `a_step_beside_a_lost_disk_waits_for_a_release` are in `sim/tests/membership/snapshots.rs`. `cluster/marks.rs` pauses real masters.
+**The fix.** A restore sets one counter back against all others, and a step moves none. So a node keeps asking its *referees* for their counters, and its mark holds how far each was ahead of its own.
+
+- The referees are its masters on other machines, ten times a second. It takes more of them than may lie, and at least two.
+- Stock NTP servers do not tell their counters. The referees are then up to eight peers on other machines, from all regions, four times a second. It takes half of them, and at least two.
+- A lead is noted only from a referee that tells the same time as the node. A machine that has just been restored so learns no new ones.
+
+When the counter and the time part, there are three cases.
+
+1. Enough referees have already told the new time, with their leads unchanged. Nothing happens to the replicas. This is the usual case under our own masters, since a clock pauses for four polls after a step.
+2. Otherwise a new era begins, and the mark remembers the former one. A replica that had lost nothing steps down, and neither votes nor acknowledges. If enough referees find the leads unchanged, it comes back in its old incarnation,
+   as after a proved restart. That also covers a process that was down during the step, and any number of steps.
+3. If enough find otherwise, it recovers as from an old disk. With no verdict after a second it may also do that, once every voter has answered or a leader has vouched for it.
+
+**A step back can hide a restore** from the restored machine's clock, and its peers no longer wait for every voter. Two rules cover that. Referees that tell the node's own time, but find that its counter has lost some, end its era.
+And for 500 s after a step back, frames also say when they left on the old line. A lane that is behind that line takes nothing from them for its replicas, until its referees have borne it out. If they have not after a second, the replicas recover.
+
+**One peer is not enough.** It may have been frozen for as long as the node was put back, as can happen on one host. `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` plays that.
+
+**What it costs.** Each node sends each master ten more datagrams a second, or each of eight peers four more messages. Frames are ten bytes longer for 500 s after a step back. The mark's record is 1 KiB.
+Under stock servers a step still costs each group an election.
+
+## What is left
+
+- **Too few referees.** Of three machines one is down, and the masters are stock servers or run on those same machines. In one run the sources step forward by 3 s. In the other one machine is put back by 3 s, and the second is frozen for 3 s.
+  Both read the same in both runs, so they wait for the third machine or for `meridian release`.
+- A machine that is restored while enough of its referees are restored or frozen by the same amount takes that for a step. So do not put most of a region's masters on one host.
+- A replica that was still catching up when its era fell into doubt starts its recovery again, and needs a leader or every voter.
+- A freeze or a jump of a node's own counter still makes it recover. For a freeze that is needed: it reads like a restore of a machine that no master heard in the undone time.
+- Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
+- A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
+
+## Tests
+
+`models/era.pml` has the rules. The stories are in `sim/tests/membership/steps_or_restores.rs`, with a voter down, a region lost, stock servers, and restores that coincide with steps.
+`a_proof_is_kept_until_the_node_can_tell_the_time` is in `snapshots.rs`. The seeds that step the sources end with steps while a node is down, and demand progress with no operator.
+`cluster/marks.rs` pauses and steps real masters, and steps chronyd with a region lost.

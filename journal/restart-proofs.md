@@ -42,6 +42,8 @@ None of these was built.
 
 ## What cannot be told
 
+This now holds only where [no master remembers](counter-set-forward.md) the undone time.
+
 B and A confirm a transfer that C misses, and A goes down. B's machine, with its memory, is put back to a moment before that transfer, and its host sets the counter to the present.
 In the other run B's machine was paused at that moment, and there was no transfer. B and C see the same bytes in both. A node that is *running* in the snapshot has always had this limit, whatever the counter does,
 since it never starts. The mark extends it to a node that is started after such a restore, on such a host. `--ignore-mark` gives the proof up for operators who do that.

@@ -7,6 +7,6 @@ After a busy hour that would take days. The simulator's snapshots hid it, becaus
 
 **The fix.** A lane that finds that its counter has lost over 100 ms skips a number for each microsecond of that. Its replicas begin to recover in the same turn, so nothing from their old state is heard.
 
-**What it costs.** Nothing. If a step back of the sources hides the restore, the node stays unheard until it has caught up or is restarted.
+**What it costs.** Nothing. A lane whose era ends with no such loss to go by skips a day's worth.
 
 **The test** is `a_restored_node_is_heard_again_however_much_it_had_sent` in `sim/tests/membership/second_futures.rs`. It takes the snapshot from a second world that has had the same story.

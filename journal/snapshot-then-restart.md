@@ -11,26 +11,29 @@ The node logged that its counter had jumped, and then voted with its old log. It
 Each lane is given the era before each turn. When it changes, every replica takes a new incarnation and recovers, as after a reboot. A leader first tells its best follower to stand, so that a mere jump of a counter costs no election timeout.
 
 **It counts either way.** A restore only ever loses time. But if the time sources step back by as much, the restored machine sees nothing, and if they step further it sees a gain.
-The other nodes do see that step, so they recover, and wait for every voter.
+Other machines' counters [tell the two apart](proof-thrown-away.md), and a mere step ends no era.
 
 **The peers cover the moments before the clock notices.** That takes a poll of the masters and the pause after a step, or much longer if they are silent. Every frame says when it left, and a replica takes nothing from one that left over 100 ms after now.
 A lane whose clock refuses sends the time that it reckons from its counter instead, in a new message.
 
+**A node with no time does not rejoin.** It could neither be judged nor see that a frame is from its future. A restart reckons from the moment in its mark. After a reboot the replicas
+stay silent until the first reading, which begins an era, since it may be the first after a restore. `a_machine_that_had_never_told_the_time_does_not_miss_its_restore` lost a transfer before.
+
 ## What it costs
 
-- A freeze of a virtual machine, a jump of a counter, a step of all sources, or so long without a clock that drift adds up to 100 ms, now makes replicas recover. That is brief while their peers are up.
+- After a reboot, recovery begins only when the masters have first answered. A node that hears no master does not vote until it does.
+- A freeze of a virtual machine, a jump of a counter, or so long without a clock that drift adds up to 100 ms, now makes replicas recover. That is brief while their peers are up.
   If a voter is down, the group waits for it or for `meridian release`.
 - The replicas of a node whose clock is wrong by over 100 ms are cut off one way until it is corrected.
 - Nine more bytes go with each frame while the sender's clock refuses.
 
 ## What is left
 
-- A host that sets the counter forward to the present hides the restore. It then looks like a pause. To recover after every pause would catch it, but any busy moment beside a node that is down would then stop a group.
+- A host that sets the counter forward to the present hides the restore [if no machine remembers the undone time](counter-set-forward.md).
 - A restored *leader* can log [a second entry for one place](two-futures-of-a-term.md).
-- A node that has never had a time since it started can neither be judged nor warn a peer.
 - Frames that are as late as the machine is do not seem to come from its future. If its masters are silent too, it votes by them.
 
-Each of these can lose a confirmed transfer, and has a `known_bug_` test in `snapshots.rs` or `second_futures.rs`.
+Each of these can lose a confirmed transfer, and has a `known_bug_` test in `steps_or_restores.rs` or `second_futures.rs`.
 
 ## Tests
 

@@ -12,7 +12,8 @@
  * it has looked at the time, since it drops frames from its future. `KEEPS_ITS_ERA` is the rule by which that
  * look only renewed the mark, and `KEEPS_ITS_INCARNATION` voids the mark and lets the replica go on.
  *
- * Left out: a restore that sets the counter forward. `COUNTER_IS_SET` shows why.
+ * How it finds that out, even amid steps of the sources or with its counter set forward, is in `era.pml`.
+ * `COUNTER_IS_SET` shows what happens if it does not.
  */
 
 #ifndef FRAMES

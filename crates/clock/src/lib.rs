@@ -9,6 +9,7 @@
 
 pub mod agreement;
 mod client;
+pub mod counters;
 mod estimate;
 mod fault;
 mod master;

@@ -1,11 +1,12 @@
-//! A time master's answers. It keeps no state for any client, so a replayed request costs one more
-//! answer, which its receiver drops.
+//! A time master's answers. All that it keeps for a client is a node's tally (see [`counters`]), so a
+//! replayed request costs one more answer, which its receiver drops.
 //!
 //! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the
 //! request arrived, and of `transmit` at a moment before the answer left.
 
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
+use crate::counters::{self, Tallies};
 use crate::ntp::{self, Datagram, Dropped, Key, Mode, Packet, Reject, WireSpan, WireTime};
 use crate::{Estimate, Fault, Lie};
 
@@ -31,6 +32,7 @@ pub struct Master {
     /// What a reference names in place of its source.
     reference_id: Option<[u8; 4]>,
     faults: Faults,
+    tallies: Tallies,
     answered: u64,
     dropped: Dropped,
 }
@@ -78,6 +80,9 @@ impl Master {
     /// The answer to one datagram, unless it is dropped. `client` is any number that tells clients
     /// apart; only [`Lie::Split`] looks at it.
     pub fn answer(&mut self, datagram: &[u8], client: u64, moment: Moment) -> Option<Datagram> {
+        if let Some(question) = counters::decode_question(datagram, self.key.as_ref()) {
+            return Some(self.tell_counter(question, client, moment));
+        }
         let request = Packet::decode(datagram, self.key.as_ref())
             .and_then(|p| if p.mode == Mode::Client { Ok(p) } else { Err(Reject::Unsolicited) })
             .inspect_err(|&reject| self.dropped.count(reject))
@@ -94,6 +99,16 @@ impl Master {
         };
         self.answered += 1;
         Some(self.stamp(blank, client, moment).unwrap_or(blank).encode(self.key.as_ref()))
+    }
+
+    fn tell_counter(&mut self, question: CounterQuestion, client: u64, moment: Moment) -> Datagram {
+        let stamped = self.stamp(Packet::default(), client, moment);
+        let answer = CounterAnswer {
+            question: CounterQuestion { tally: self.tallies.raise(question.tally), ..question },
+            counter: moment.received,
+            time: stamped.map_or(Timestamp::ZERO, |it| it.receive.to_timestamp()),
+        };
+        counters::encode_answer(answer, self.key.as_ref())
     }
 
     pub fn answered(&self) -> u64 {

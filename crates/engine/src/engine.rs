@@ -3,7 +3,7 @@
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Timestamp};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -32,7 +32,8 @@ pub struct Engine<D: Disk> {
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
-    is_new_era: bool,
+    /// The eras as of the last turn, if they have changed since.
+    last_eras: Option<(u32, Option<FormerEra>)>,
 }
 
 impl<D: Disk> Engine<D> {
@@ -67,7 +68,7 @@ impl<D: Disk> Engine<D> {
             next_batch: vec![],
             sweep_at: Monotonic::ZERO,
             busy: false,
-            is_new_era: false,
+            last_eras: None,
         }
     }
 
@@ -96,10 +97,10 @@ impl<D: Disk> Engine<D> {
         effects: &mut Vec<Effect>,
     ) -> Span {
         self.lane.begin_turn(reading);
-        if std::mem::take(&mut self.is_new_era) {
-            self.lane.counters.eras_begun += 1;
+        let change = self.last_eras.take().map(|last| self.lane.change_eras(last));
+        if let Some(change) = self.lane.gives_up_on_referees().or(change) {
             self.groups.each(|group| {
-                group.begin_era(&mut self.lane);
+                group.change_eras(&mut self.lane, change);
                 true
             });
         }
@@ -165,16 +166,28 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
-    /// snapshot, so every replica recovers as after a start from an old disk.
+    /// snapshot, so every replica recovers. It does so as after a start from an old disk, unless the former
+    /// era is borne out.
     #[inline]
-    pub fn enter_era(&mut self, era: u32) {
-        self.is_new_era |= std::mem::replace(&mut self.lane.config.era, era) != era;
+    pub fn stand(&mut self, standing: Standing) {
+        let Lane { config, absence, referees, reckoning, .. } = &mut self.lane;
+        if (config.era, config.former) != (standing.era, standing.former) {
+            self.last_eras.get_or_insert((config.era, config.former));
+            (config.era, config.former) = (standing.era, standing.former);
+        }
+        (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at);
+        referees.old_line = standing.old_line;
+        reckoning.recall(standing.moment);
     }
 
-    /// Before the first turn, if the era goes on: a span that holds each time that the node had no process,
-    /// since [`Self::awaits_backers`] was last false in all its lanes.
-    pub fn recall_absence(&mut self, absence: Option<Interval>) {
-        self.lane.absence = absence;
+    /// Before a turn, which sends the question to that node.
+    pub fn ask_referee(&mut self, node: NodeId, question: CounterQuestion) {
+        self.lane.send(Endpoint { node, lane: 0 }, Message::CounterQuestion(question));
+    }
+
+    /// After a turn: the answers that came in it.
+    pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
+        std::mem::take(&mut self.lane.referees.answers)
     }
 
     /// Whether some replica has proved its disk, and is yet to learn that it was not written off.
@@ -378,6 +391,9 @@ impl<D: Disk> Engine<D> {
             }
             Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
             Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
+            Message::CounterQuestion(question) => lane.tell_counter(from, question),
+            Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
+            Message::OldLine(time) => lane.hear_old_line(from.node, time),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

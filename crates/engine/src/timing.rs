@@ -108,6 +108,8 @@ pub const NEWER_FILE: Span = ms(2_000);
 /// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
 /// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
 pub const LOST_TIME_MAX: Span = ms(100);
+/// A replica that could recover as from an old disk first gives the node's referees this long to spare it that.
+pub const VERDICT_WAIT: Span = ms(1_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);

@@ -81,6 +81,7 @@ struct Node {
     transport: Arc<peers::Transport>,
     clock: Clock,
     store: Store,
+    mark: Arc<mark::MarkFile>,
     moved: Arc<moved::Moved>,
     disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,

@@ -7,47 +7,70 @@ use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicI64, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
-use meridian_engine::LOST_TIME_MAX;
-use meridian_store::{Mark, Moment, Store};
-use meridian_time::{ERROR_BOUND_MAX, Interval};
-use meridian_timekeeper::{Clock, Reading};
+use meridian_cluster::ClusterFile;
+use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
+use meridian_model::NodeId;
+use meridian_store::{Mark, Moment, Referees, Store};
+use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, Monotonic};
+use meridian_timekeeper::{Clock, Comparer, Reading};
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
 use rustix::fs::OFlags;
 
 /// How long a start that has a mark waits for its clock, before it goes on with the mark unjudged.
 const CLOCK_WAIT: Duration = Duration::from_secs(1);
-/// Keeps an idle node's moment new, since drift wears out an old one.
-const REFRESH: Duration = Duration::from_secs(1);
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record is padded to this, so that a shorter one leaves nothing of the last.
-const BODY_BYTES: usize = 124;
+const BODY_BYTES: usize = 1_020;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3_600);
 /// A reading whose offset is this near to the mark's cannot end the era, however wide the two are.
 const OFFSET_SLACK: u64 = (LOST_TIME_MAX.as_nanos() - 4 * ERROR_BOUND_MAX.as_nanos()) as u64;
-const BROKEN_TIME: &str =
-    "the counter has not run on with the time, as when a machine is restored from a snapshot";
+const BROKEN_TIME: &str = "the counter has not run on with the time, as when a machine is restored \
+                           from a snapshot or the time sources step";
+/// How often a lane looks whether the masters have answered, and at most how many times. The mark
+/// gives up sooner, unless the counter stands still.
+const AWAITING: (Duration, usize) = (Duration::from_micros(250), 4_000);
 
 pub struct MarkFile {
     /// Locked for as long as the process lives, so that a mark serves one process at a time.
     file: Option<File>,
-    mark: Mutex<Mark>,
-    /// The mark's era and the [`offset`] of its moment, so that an ordinary turn takes no lock.
-    era: AtomicU32,
+    state: Mutex<State>,
+    /// Counts the changes of the mark's standing. With the [`offset`] of its moment and the counter at
+    /// its last look, it lets an ordinary turn take no lock.
+    version: AtomicU64,
     offset: AtomicI64,
+    looked_at: AtomicI64,
     /// How many lanes no longer wait for backers.
     lanes_backed: AtomicUsize,
     store: Store,
     clock: Clock,
 }
 
+struct State {
+    mark: Mark,
+    referees: Referees,
+    /// The names of the referees, if they are masters.
+    masters: Vec<String>,
+    standing: Option<Standing>,
+}
+
+/// What a lane has last been told.
+#[derive(Default)]
+pub struct Known(u64);
+
 impl MarkFile {
     /// Takes over the last process's mark, and keeps its era unless `store` may have lost something.
-    pub fn take(path: &Path, is_ignored: bool, store: &Store, clock: &Clock) -> Arc<Self> {
+    pub fn take(
+        (cluster, me): (&ClusterFile, NodeId),
+        is_ignored: bool,
+        store: &Store,
+        clock: &Clock,
+    ) -> Arc<Self> {
+        let path = &cluster.mark_path(me);
         remove_abandoned(path.parent().expect("it is a file"));
         let complain = |error: &io::Error| {
             tracing::warn!(path = %path.display(), %error, "cannot keep a mark, so a restart must hear every peer");
@@ -57,94 +80,181 @@ impl MarkFile {
         let found = found.ok_or("it has no mark from this boot to go by");
         let mark = found.and_then(|mark| check(mark, store, clock)).unwrap_or_else(|why| {
             tracing::info!(why, "the disk may be an old one, so the replicas recover");
-            Mark::new(new_era(), store.log_position())
+            Mark::new(store.log_position(), clock.read().counter, &mut fresh)
         });
+        let (era, is_found) = (mark.era, mark.moment.is_some());
+        let (referees, masters) = referees(cluster, me);
         let taken = Arc::new(Self {
             file,
-            mark: mark.into(),
-            era: mark.era.into(),
+            state: Mutex::new(State { mark, referees, masters, standing: None }),
+            version: 1.into(),
             offset: 0.into(),
+            looked_at: 0.into(),
             lanes_backed: 0.into(),
             store: store.clone(),
             clock: clock.clone(),
         });
-        taken.refresh();
+        let has_time = clock.read().interval.is_ok();
+        taken.look(|_| ());
+        match has_time {
+            _ if !is_found || taken.eras().0 != era => {}
+            true => tracing::info!(
+                "the disk is proved to have lost nothing since the last process, so the replicas \
+                 that had caught up then need only a majority to rejoin"
+            ),
+            false => {
+                tracing::info!("the node cannot tell the time, and will judge its mark when it can")
+            }
+        }
+        clock.carry_questions_of(Arc::<Self>::downgrade(&taken));
         taken
+    }
+
+    /// Takes the referees from a new cluster file.
+    pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
+        let (new, state) = (referees(cluster, me), &mut *self.state.lock());
+        (state.referees, state.masters) = new;
     }
 
     pub fn is_kept(&self) -> bool {
         self.file.is_some()
     }
 
-    pub fn era(&self) -> u32 {
-        self.era.load(SeqCst)
-    }
-
-    pub fn absence(&self) -> Option<Interval> {
-        self.mark.lock().absence
+    /// For the lanes' [`Config`](meridian_engine::Config).
+    pub fn eras(&self) -> (u32, Option<FormerEra>) {
+        let mark = &self.state.lock().mark;
+        (mark.era, mark.former())
     }
 
     /// Each of the `lanes` calls it once, when it no longer waits for backers.
     pub fn end_absence(&self, lanes: usize) {
         if self.lanes_backed.fetch_add(1, SeqCst) + 1 == lanes {
-            self.mark.lock().absence = None;
+            self.state.lock().mark.absence = None;
         }
     }
 
-    /// The era, once the mark has been judged by this reading.
+    /// A reading for a turn, and the standing once the mark has been judged by it, if that is news.
+    /// After a pause it waits a moment for the masters.
     #[inline]
-    pub fn era_at(&self, reading: &Reading) -> u32 {
-        let has_moved =
-            |now: &Moment| offset(*now).abs_diff(self.offset.load(SeqCst)) > OFFSET_SLACK;
-        if let Some(now) = moment(reading).filter(has_moved) {
-            self.write(&mut self.mark.lock(), Some(now));
+    pub fn read_clock(&self, known: &mut Known) -> (Reading, Option<Standing>) {
+        let reading = self.clock.read();
+        let has_moved = |now| offset(now).abs_diff(self.offset.load(SeqCst)) > OFFSET_SLACK;
+        let unseen = reading.counter - Monotonic::from_nanos(self.looked_at.load(SeqCst));
+        let is_usual = !moment(&reading).is_some_and(has_moved) && unseen <= Mark::LOOKING;
+        if is_usual && self.version.load(SeqCst) == known.0 {
+            return (reading, None);
         }
-        self.era()
+        for _ in 0..AWAITING.1 {
+            let (reading, version) = self.look(|_| ());
+            let state = self.state.lock();
+            if state.standing.is_some() {
+                known.0 = version;
+                return (reading, state.standing);
+            }
+            drop(state);
+            std::thread::sleep(AWAITING.0);
+        }
+        (self.clock.read(), None)
+    }
+
+    /// For the first lane: the question for the referees that are peers, if one is due.
+    pub fn question_for_peers(&self, now: Monotonic) -> Option<(CounterQuestion, Vec<u32>)> {
+        let state = &mut *self.state.try_lock()?;
+        let question =
+            (!state.referees.are_masters).then(|| state.mark.question(now, &state.referees));
+        Some((question??, state.referees.ids.clone()))
+    }
+
+    pub fn hear_referee(&self, referee: u32, answer: CounterAnswer, at: Monotonic) {
+        self.look(|it| it.mark.hear((referee, answer, at), &it.referees, &mut fresh));
     }
 
     /// Must come between a sync and any lane's hearing of it.
     pub fn advance(&self) {
-        let mut mark = self.mark.lock();
-        if mark.log != self.store.log_position() {
-            self.write(&mut mark, moment(&self.clock.read()));
+        if self.state.lock().mark.log != self.store.log_position() {
+            self.look(|_| ());
         }
     }
 
-    pub async fn keep_fresh(self: Arc<Self>) {
-        loop {
-            tokio::time::sleep(REFRESH).await;
-            self.refresh();
-        }
-    }
-
-    fn refresh(&self) {
-        let mut mark = self.mark.lock();
-        self.write(&mut mark, moment(&self.clock.read()));
-    }
-
-    fn write(&self, mark: &mut Mark, now: Option<Moment>) {
-        mark.log = self.store.log_position();
-        if now.is_some_and(|now| mark.observe(now, new_era)) {
-            tracing::warn!(
-                why = BROKEN_TIME,
-                "the disk may be an old one, so the replicas recover"
-            );
-        }
-        // The era first: a lane that finds the offset in order must not go on in the old one.
-        self.era.store(mark.era, SeqCst);
-        self.offset.store(mark.moment.map_or(i64::MIN, offset), SeqCst);
+    /// Shows the mark a new reading, lets `then` change it, and saves it. Returns the reading and the version.
+    fn look(&self, then: impl FnOnce(&mut State)) -> (Reading, u64) {
+        let state = &mut *self.state.lock();
+        let (reading, before) = (self.clock.read(), state.mark.clone());
+        state.mark.log = self.store.log_position();
+        let first = || before.moment.is_none().then(|| self.clock.read_unsettled(reading.counter));
+        let time = reading.interval.ok().or_else(|| first().flatten());
+        state.mark.look(reading.counter, time, &state.referees, &mut fresh);
+        then(state);
+        let mark = &state.mark;
         if let Some(file) = &self.file {
             // `open` has given it its page, so this cannot run out of room.
             file.write_all_at(&record(mark), 0)
                 .expect("P1: a mark that fell behind would be a false proof");
         }
+        // The version first: a lane that finds the rest in order must not go on in the old era.
+        let last = std::mem::replace(&mut state.standing, mark.standing(&state.referees));
+        let gist = |it: Option<Standing>| it.map(|it| Standing { moment: None, ..it });
+        let news = u64::from(gist(last) != gist(state.standing));
+        let version = self.version.fetch_add(news, SeqCst) + news;
+        self.offset.store(mark.moment.map_or(i64::MIN, offset), SeqCst);
+        self.looked_at.store(reading.counter.as_nanos(), SeqCst);
+        if mark.era != before.era || last.is_some() && state.standing.is_none() {
+            self.clock.hurry_question();
+        }
+        log_change(&before, mark);
+        (reading, version)
     }
 }
 
-fn new_era() -> u32 {
+impl Comparer for MarkFile {
+    fn question(&self) -> Option<(CounterQuestion, Vec<String>)> {
+        // This also keeps an idle node's moment new, since drift wears out an old one.
+        self.look(|_| ());
+        let state = &mut *self.state.lock();
+        let now = self.clock.read().counter;
+        let question =
+            state.referees.are_masters.then(|| state.mark.question(now, &state.referees));
+        Some((question??, state.masters.clone()))
+    }
+
+    fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic) {
+        self.hear_referee(number_of(master), answer, at);
+    }
+}
+
+fn log_change(before: &Mark, now: &Mark) {
+    let recover = |why| tracing::warn!(why, "the disk may be an old one, so the replicas recover");
+    let is_same_era = now.era == before.era;
+    match now.former() {
+        former if before.moment.is_none() || is_same_era && former == before.former() => {}
+        Some(former) if former.is_borne_out => tracing::info!(
+            "other machines show that this one was not restored, so its replicas need only a \
+             majority to rejoin"
+        ),
+        Some(former) if former.has_stepped => recover(BROKEN_TIME),
+        Some(_) => recover("it was paused, and no master has answered since"),
+        None => recover("other machines do not bear its counter out"),
+    }
+}
+
+fn referees(cluster: &ClusterFile, me: NodeId) -> (Referees, Vec<String>) {
+    let node = &cluster.nodes[usize::from(me)];
+    let masters = cluster.masters_to_ask(node.region);
+    let masters = masters.filter(|it| !it.external && it.machine != node.machine);
+    let names: Vec<_> = masters.map(|it| it.name.clone()).collect();
+    let (ids, liars) = (names.iter().map(|it| number_of(it)).collect(), cluster.settings.liars);
+    (Referees::new(ids, liars as usize, &cluster.topology(), me), names)
+}
+
+/// It stays the same when other masters come and go.
+fn number_of(master: &str) -> u32 {
+    crc32fast::hash(master.as_bytes())
+}
+
+fn fresh() -> u64 {
     // Not from a generator in our memory, which a snapshot would make repeat itself.
     let bytes = ring::rand::generate(&SystemRandom::new()).expect("the kernel has randomness");
-    u32::from_le_bytes(bytes.expose()).max(1)
+    u64::from_le_bytes(bytes.expose())
 }
 
 #[inline]
@@ -163,17 +273,8 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<Mark, &'static str>
     if !store.log_had_reached(mark.log) {
         return Err("its log ends before the mark");
     }
-    let mut mark = mark.taken_over(clock.read().counter).ok_or("the mark has expired")?;
-    match clock.wait_until_serving(CLOCK_WAIT).ok().and_then(|_| moment(&clock.read())) {
-        Some(now) if mark.observe(now, new_era) => return Err(BROKEN_TIME),
-        Some(_) => tracing::info!(
-            "the disk is proved to have lost nothing since the last process, so the replicas that \
-             had caught up then need only a majority to rejoin"
-        ),
-        None => {
-            tracing::info!("the node cannot tell the time, and will judge its mark when it can")
-        }
-    }
+    let mark = mark.taken_over(clock.read().counter).ok_or("the mark has expired")?;
+    let _ = clock.wait_until_serving(CLOCK_WAIT);
     Ok(mark)
 }
 
@@ -213,7 +314,7 @@ fn read(file: &File) -> Option<Mark> {
     // Unlike the time of modification, this one cannot be set by whoever copies the file.
     let changed = file.metadata().ok()?;
     let changed_at = Duration::new(changed.ctime() as u64, changed.ctime_nsec() as u32);
-    let is_sound = crc32fast::hash(body).to_le_bytes() == *checksum;
+    let is_sound = body.len() == BODY_BYTES && crc32fast::hash(body).to_le_bytes() == *checksum;
     (is_sound && changed_at.abs_diff(Duration::from_nanos(made_at)) <= WRITE_DELAY_MAX)
         .then_some(mark)
 }
@@ -238,12 +339,13 @@ mod tests {
     fn a_mark_is_not_believed_if_it_is_in_use_damaged_or_put_back() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("mark");
-        let (file, mark) = (open(&path).unwrap(), Mark::new(7, Default::default()));
+        let (file, mark) =
+            (open(&path).unwrap(), Mark::new(Default::default(), Monotonic::ZERO, &mut || 7));
         assert!(open(&path).is_err());
         assert_eq!(read(&file), None);
         // A stall between making a record and writing it costs the proof, so it may take some tries.
         let is_believed =
-            |_| file.write_all_at(&record(&mark), 0).is_ok() && read(&file) == Some(mark);
+            |_| file.write_all_at(&record(&mark), 0).is_ok() && read(&file).as_ref() == Some(&mark);
         assert!((0..100).any(is_believed));
 
         let (copy, mut damaged) = (record(&mark), record(&mark));

@@ -148,6 +148,7 @@ impl Node {
         }
         // The transport last, so that no engine gets a frame from a node it has not heard of.
         self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
+        self.mark.follow(&next, self.id);
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         let next = Arc::new(next);
         self.cluster.store(next.clone());

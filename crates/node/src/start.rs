@@ -71,7 +71,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let (clock, _fault_port) =
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
     // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
-    let mark = MarkFile::take(&cluster.mark_path(id), options.ignores_mark, &store, &clock);
+    let mark = MarkFile::take((&cluster, id), options.ignores_mark, &store, &clock);
     let moved = Moved::open(&folder, mark.is_kept().then(moved::this_machine))
         .with_context(|| format!("cannot write {}", folder.join(moved::FILE).display()))?;
     let [api, peer, http] = addresses.map(|address| {
@@ -114,6 +114,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         transport,
         clock,
         store,
+        mark: mark.clone(),
         moved,
         disk_watch: Arc::default(),
         access,
@@ -135,7 +136,6 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
-    tokio::spawn(mark.keep_fresh());
     tokio::spawn(node.moved.clone().wait_out());
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
@@ -167,6 +167,7 @@ fn start_lanes(
         mark: mark.clone(),
         saved_past,
     };
+    let (era, former) = mark.eras();
     for lane in 0..lanes {
         let me = Endpoint { node: node.id, lane };
         let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
@@ -182,7 +183,8 @@ fn start_lanes(
                 ..limits(lanes)
             },
             seed: u64::from_le_bytes(seed.expose()),
-            era: mark.era(),
+            era,
+            former,
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
     }

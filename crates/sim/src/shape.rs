@@ -112,6 +112,8 @@ pub struct Shape {
     pub load: Load,
     /// Each region has twice as many masters and one more.
     pub liars: usize,
+    /// Whether they are stock NTP servers, which do not tell their counters.
+    pub stock_masters: bool,
     /// The width of an honest master's interval.
     pub clock_width: Span,
     /// One way. Each message takes between this and twice this.
@@ -146,6 +148,7 @@ impl Default for Shape {
             limits: Limits::default(),
             load: Load::default(),
             liars: 2,
+            stock_masters: false,
             clock_width: millis(1),
             lan_delay: micros(100),
             wan_delay: millis(30),
@@ -193,6 +196,7 @@ impl Shape {
                 ..Load::default()
             },
             liars: dice.pick(&[1, 2, 2]),
+            stock_masters: false,
             clock_width: dice.scaled(micros(50), millis(16)),
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),

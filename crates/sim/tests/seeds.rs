@@ -33,6 +33,8 @@ const RARE_PATHS: &[&str] = &[
     "machines restored from a snapshot",
     "running machines put back",
     "eras_begun",
+    "proofs_doubted",
+    "fault: all sources step with a node down",
     "fault: most voters killed and written off",
     "store: merges",
     "store: unions of filters",

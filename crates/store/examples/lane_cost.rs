@@ -78,6 +78,7 @@ impl Cluster {
                     limits: Limits::default(),
                     seed: engines.len() as u64,
                     era: 1,
+                    former: None,
                 };
                 let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
                 engines.push(Engine::new(config, store.disk(), own.collect()));

@@ -6,24 +6,40 @@
 //!
 //! A virtual machine that is restored from a snapshot has an old mark beside its old disk, and perhaps a
 //! running node too. But its counter has lost the time in between. So an *era* lasts only while the counter
-//! and the time run on alike. Any break ends it, either way: a step of the time sources can hide a restore
-//! from the machine itself, and then it is the others that must wait for every voter.
+//! and the time run on alike. Any break ends it, either way, since a step of the time sources can hide a restore.
+//!
+//! A break may be only such a step, though. If the [`Referees`] have already shown that, the era goes on.
+//! Otherwise the mark remembers the *former* era, whose proofs hold again once they have borne the counter
+//! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::LOST_TIME_MAX;
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
+use crate::referees::{Arrival, Comparisons, DRIFT_ONE_IN, Finding, Referees, SLACK};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// A counter that moves on further between two looks at it may have been set forward after a restore.
+const GAP_MAX: Span = Span::from_millis(300);
+/// The lanes then wait this long at most for the masters, before the era ends for want of an answer.
+const PATIENCE: Span = Span::from_millis(100);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
     /// For [`Config::era`](meridian_engine::Config::era). Each start that the mark proves keeps it.
     pub era: u32,
     pub log: LogPosition,
     /// Any recent one.
     pub moment: Option<Moment>,
-    /// For [`Engine::recall_absence`](meridian_engine::Engine::recall_absence).
+    /// For [`Standing::absence`].
     pub absence: Option<Interval>,
+    former: Option<FormerEra>,
+    /// For [`Standing::old_line`], with the counter at the last step.
+    old_line: Option<(Moment, Monotonic)>,
+    comparisons: Comparisons,
+    looked_at: Monotonic,
+    /// There was a gap, and the masters are yet to say whether they heard from us in it.
+    awaits_masters: bool,
 }
 
 /// The machine's counter and the time, read together.
@@ -33,12 +49,36 @@ pub struct Moment {
     pub time: Interval,
 }
 
+impl Moment {
+    /// Whether its line passes this time at about those readings of the counter.
+    pub(crate) fn holds(self, time: Timestamp, from: Monotonic, until: Monotonic) -> bool {
+        let (from, until) = (from - self.counter, until - self.counter);
+        let slack = SLACK + Span::from_nanos(until.as_nanos().abs() / DRIFT_ONE_IN);
+        (self.time.earliest + from - slack..=self.time.latest + until + slack).contains(&time)
+    }
+}
+
+/// Gives a number that no snapshot of the machine would make it give again.
+pub type Fresh<'a> = &'a mut dyn FnMut() -> u64;
+
 impl Mark {
     /// A release on another machine waits this out, so no mark may prove a start for longer.
     pub const LIFE: Span = Span::from_secs(500);
+    /// A running node must [`look`](Self::look) at its counter about this often.
+    pub const LOOKING: Span = Span::from_millis(100);
 
-    pub fn new(era: u32, log: LogPosition) -> Self {
-        Self { era, log, moment: None, absence: None }
+    pub fn new(log: LogPosition, counter: Monotonic, fresh: Fresh) -> Self {
+        Self {
+            era: (fresh() as u32).max(1),
+            log,
+            moment: None,
+            absence: None,
+            former: None,
+            old_line: None,
+            comparisons: Comparisons::new(fresh(), counter),
+            looked_at: counter,
+            awaits_masters: false,
+        }
     }
 
     /// The mark for a start, unless it has expired. It is then judged like a running node's, by the next moment.
@@ -47,28 +87,144 @@ impl Mark {
         let earliest = self.absence.unwrap_or(then.time).earliest;
         // If the counter has lost more than this, the next moment ends the era.
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
+        let latest = latest.max(self.absence.unwrap_or(then.time).latest);
         Some(Self { absence: Some(Interval { earliest, latest }), ..self })
     }
 
-    /// Takes a new moment. If the counter has not run on with the time since the last, the mark goes
-    /// on in `new_era`, and so proves nothing that came before. Returns whether it does.
-    pub fn observe(&mut self, now: Moment, new_era: impl FnOnce() -> u32) -> bool {
-        let is_broken = self.moment.replace(now).is_some_and(|then| {
-            let counted = now.counter - then.counter;
-            now.time.latest - then.time.earliest - counted > LOST_TIME_MAX
-                || counted - (now.time.earliest - then.time.latest) > LOST_TIME_MAX
-        });
-        if is_broken {
-            (self.era, self.absence) = (new_era(), None);
+    /// None while no lane may take a turn.
+    pub fn standing(&self, referees: &Referees) -> Option<Standing> {
+        let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
+        (!self.awaits_masters).then(|| Standing {
+            era: self.era,
+            former: self.former,
+            borne_out_at: self.comparisons.borne_out_at(referees),
+            moment: self.moment.map(|it| (it.counter, it.time)),
+            old_line: old_line.map(|(it, _)| (it.counter, it.time)),
+            absence: self.absence,
+        })
+    }
+
+    pub fn former(&self) -> Option<FormerEra> {
+        self.former
+    }
+
+    /// Takes a new reading, with its time if it has one. The first time may be from a clock's pause.
+    pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
+        let is_gap = now - std::mem::replace(&mut self.looked_at, now) > GAP_MAX;
+        // Peers cannot be waited for: with one of three nodes dead, a pause would stop its groups.
+        if is_gap && by.are_masters && self.comparisons.has_been_heard() {
+            self.awaits_masters = true;
+            self.comparisons.ask_anew(now);
         }
-        is_broken
+        if let Some(time) = time {
+            self.observe(Moment { counter: now, time }, by, fresh);
+        }
+        self.weigh(now, by, fresh);
+    }
+
+    fn observe(&mut self, now: Moment, by: &Referees, fresh: Fresh) {
+        // With no moment to compare it with, the first may come after a restore.
+        let Some(then) = self.moment.replace(now) else { return self.end_era(now.counter, fresh) };
+        let counted = now.counter - then.counter;
+        let most = now.time.latest - then.time.earliest - counted;
+        let least = now.time.earliest - then.time.latest - counted;
+        if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
+            if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
+                self.doubt_era(true, now.counter, fresh);
+            }
+            // The highest of the lines that it has left, while that is above the present one.
+            let lines = self.old_line.map(|it| it.0).into_iter().chain([then]);
+            let highest = lines.max_by_key(|it| it.time.earliest - (it.counter - Monotonic::ZERO));
+            let is_above = |it: &Moment| {
+                it.time.earliest + (now.counter - it.counter) > now.time.latest + SLACK
+            };
+            self.old_line = highest.filter(is_above).map(|it| (it, now.counter));
+            // It is compared with those of other nodes, which may be from either side of the step.
+            if let Some(absence) = &mut self.absence {
+                absence.earliest += least.min(Span::ZERO);
+                absence.latest += most.max(Span::ZERO);
+            }
+        }
+    }
+
+    fn open_doubt(&self) -> Option<FormerEra> {
+        self.former.filter(|it| !it.is_borne_out)
+    }
+
+    /// What is already in doubt stays so, and one verdict settles both.
+    fn doubt_era(&mut self, has_stepped: bool, now: Monotonic, fresh: Fresh) {
+        let open = self.open_doubt();
+        let former = open.unwrap_or(FormerEra { era: self.era, has_stepped, is_borne_out: false });
+        self.former = Some(FormerEra { has_stepped: has_stepped || former.has_stepped, ..former });
+        (self.era, self.awaits_masters) = ((fresh() as u32).max(1), false);
+        self.comparisons.ask_anew(now);
+    }
+
+    fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
+        *self = Self { moment: self.moment, ..Self::new(self.log, now, fresh) };
+    }
+
+    /// The next question for the referees, if one is due. The mark must be saved before it leaves.
+    pub fn question(&mut self, now: Monotonic, by: &Referees) -> Option<CounterQuestion> {
+        self.comparisons.question(now, by.period())
+    }
+
+    /// `at` is when the answer came.
+    pub fn hear(
+        &mut self,
+        (referee, answer, at): (u32, CounterAnswer, Monotonic),
+        by: &Referees,
+        fresh: Fresh,
+    ) {
+        if by.ids.contains(&referee) {
+            let is_on_our_line =
+                self.moment.is_some_and(|it| it.holds(answer.time, answer.question.asked_at, at));
+            let keeps_leads = self.former.is_some_and(|it| it.has_stepped && !it.is_borne_out);
+            self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
+            self.weigh(at, by, fresh);
+        }
+    }
+
+    fn weigh(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
+        self.comparisons.prune(by, now, Self::LIFE);
+        self.old_line.take_if(|it| now - it.1 > Self::LIFE);
+        let found = &self.comparisons;
+        let open = self.open_doubt();
+        let has_stepped = open.is_some_and(|it| it.has_stepped);
+        let undone = found.count(|it| it == Finding::Undone);
+        let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
+        if undone >= by.needed || hidden >= by.needed && !has_stepped {
+            return self.end_era(now, fresh);
+        }
+        let is_overdue = !(Span::ZERO..PATIENCE).contains(&(now - found.since()));
+        // After a gap one answer must do, or a pause beside a machine that is down could stop a group.
+        let others = found.count(|it| it != Finding::Undone);
+        let is_nothing_undone = others >= by.needed || is_overdue && others > 0 && undone == 0;
+        let differ = found.count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead));
+        if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {
+            (self.former, self.old_line, self.absence) = (None, None, None);
+            self.awaits_masters = false;
+            self.comparisons = Comparisons::new(fresh(), now);
+        } else if is_nothing_undone {
+            self.awaits_masters = false;
+            if let Some(former) = &mut self.former {
+                former.is_borne_out |= !has_stepped || found.borne_out_at(by).is_some();
+            }
+        } else if self.awaits_masters && is_overdue {
+            self.doubt_era(false, now, fresh);
+        }
+    }
+
+    /// For the simulator, to which this is the same as to set the machine's counter back.
+    pub fn move_forward(&mut self, by: Span) {
+        self.moment.iter_mut().for_each(|it| it.counter += by);
+        self.looked_at += by;
+        self.comparisons.move_forward(by);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use meridian_time::Timestamp;
-
     use super::*;
 
     #[test]
@@ -80,8 +236,9 @@ mod tests {
                 time: Interval { earliest: time, latest: time },
             }
         };
-        let mark = Mark { moment: Some(after(Span::ZERO)), ..Mark::new(1, LogPosition::default()) };
-        assert!(mark.taken_over(after(Span::from_secs(8 * 60)).counter).is_some());
+        let mut mark = Mark::new(LogPosition::default(), Monotonic::ZERO, &mut || 1);
+        mark.moment = Some(after(Span::ZERO));
+        assert!(mark.clone().taken_over(after(Span::from_secs(8 * 60)).counter).is_some());
         assert!(mark.taken_over(after(Mark::LIFE + Span::from_secs(1)).counter).is_none());
     }
 }

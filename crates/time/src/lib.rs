@@ -188,3 +188,29 @@ pub enum ClockRefusal {
     #[error("too few other machines have borne out the clock since it started or stepped")]
     NotJoined,
 }
+
+/// A number that a node raises as it runs, and that other machines remember. Only a machine that is put
+/// back to a snapshot has a lower one than they do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    /// Random.
+    pub id: u64,
+    pub count: u64,
+}
+
+/// Asks another machine what its counter reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CounterQuestion {
+    pub tally: Tally,
+    /// By the asker's counter.
+    pub asked_at: Monotonic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CounterAnswer {
+    /// It comes back with the highest count that has been heard under its id.
+    pub question: CounterQuestion,
+    pub counter: Monotonic,
+    /// About what the time is there. Zero if that is not known.
+    pub time: Timestamp,
+}

@@ -11,7 +11,7 @@ mod os;
 mod reference;
 mod server;
 
-pub use clock::{Clock, ClockOptions, Reading, TimeSource};
+pub use clock::{Clock, ClockOptions, Comparer, Reading, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};
 pub use meridian_clock::{
     Diagnostics, Doubt, Drift, Fault, Lie, SourceDiagnostics, ntp::Key, parse_span,

@@ -4,6 +4,7 @@ use meridian_api::pb::group_status::Role;
 use meridian_fleet::Goal;
 
 use crate::harness::{Cluster, eventually};
+use crate::sources::on_real_servers;
 
 /// With a confirmed transfer, and node2 down.
 fn short_of_a_node() -> Cluster {
@@ -53,4 +54,57 @@ fn a_proof_outlasts_masters_that_are_silent_at_the_start() {
     await_held(&cluster);
     masters.iter().for_each(|name| cluster.fleet.resume(name).unwrap());
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+#[test]
+fn a_step_of_the_sources_stops_no_group_beside_a_dead_node_and_spoils_no_proof() {
+    let mut cluster = short_of_a_node();
+    let step = |cluster: &Cluster, to: &str| {
+        for master in cluster.fleet.cluster().masters_in(0) {
+            cluster.run(&format!("fault {} lie {to}", master.name)).succeeds();
+        }
+    };
+    let before = cluster.pay(2, &[(1, -10), (2, 10)]).timestamp;
+    step(&cluster, "1h");
+    let mut id = 2;
+    eventually("a transfer is confirmed on the new line", || {
+        id += 1;
+        cluster.pay(id, &[(1 + id as u64 % 2, -1), (2 - id as u64 % 2, 1)]).timestamp
+            > before + meridian_time::Span::from_secs(3_000)
+    });
+    let balances = cluster.balances(&[1, 2]);
+    cluster.fleet.kill_process("node1").unwrap();
+    step(&cluster, "3599s");
+    cluster.fleet.start("node1").unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), balances);
+}
+
+/// The clocks then wait a minute for the lost region's to run out, so this stops at the elections.
+#[test]
+fn under_stock_servers_groups_elect_leaders_after_a_step_with_a_region_lost() {
+    let Some((mut cluster, mut servers)) = on_real_servers() else { return };
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let surveyor = cluster.surveyor();
+    let await_counter = |nodes: &[u16], name: &str, least: u64| {
+        eventually(name, || {
+            let survey = surveyor.survey();
+            let counted =
+                |&node: &u16| survey.nodes[usize::from(node)].as_ref().ok()?.counters.get(name);
+            nodes.iter().all(|node| counted(node) >= Some(&least))
+        });
+    };
+    let left = [1, 2, 4, 5];
+    await_counter(&left, "counters_heard", 100);
+    servers.kill_region(0);
+    ["node0", "node3"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
+    servers.step_all(2_000);
+    await_counter(&left, "proofs_doubted", 1);
+    eventually("every group has a leader", || {
+        let survey = surveyor.survey();
+        let leads = |node, group| {
+            let replica = survey.replica(node, group);
+            replica.is_some_and(|it| matches!(it.role(), Role::Leader | Role::Elected))
+        };
+        (0..survey.cluster.groups).all(|group| left.iter().any(|&node| leads(node, group)))
+    });
 }

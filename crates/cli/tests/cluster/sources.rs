@@ -23,7 +23,7 @@ fn switch_to(cluster: &mut Cluster, servers: &Chronyds) {
 }
 
 /// Six nodes in three regions, each region with its own servers.
-fn on_real_servers() -> Option<(Cluster, Chronyds)> {
+pub fn on_real_servers() -> Option<(Cluster, Chronyds)> {
     let mut layout = LocalLayout { nodes: 6, lanes: 1, ..small() };
     layout.shape.regions = 3;
     let mut cluster = Cluster::create(&layout);

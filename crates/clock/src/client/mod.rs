@@ -232,6 +232,11 @@ impl Client {
         self.estimate().ok_or(ClockRefusal::Unsynchronised)?.read(now)
     }
 
+    /// What it would read but for its pause. That orders nothing, but is enough to notice a restore by.
+    pub fn read_unsettled(&self, now: Monotonic) -> Option<Interval> {
+        self.estimate?.read(now).ok()
+    }
+
     /// The newest agreement, however wide: all that a reader on another thread needs.
     pub fn estimate(&self) -> Option<Estimate> {
         self.estimate.filter(|_| self.pause_ends.is_none())

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use key::Key;
 pub(crate) use key::TRAILER_LEN;
 
-const HEADER_LEN: usize = 48;
+pub(crate) const HEADER_LEN: usize = 48;
 /// The header, a key id and a 16-byte tag.
 pub const DATAGRAM_LEN_MAX: usize = HEADER_LEN + key::TRAILER_LEN;
 
@@ -64,6 +64,16 @@ pub struct Packet {
 pub struct Datagram {
     bytes: [u8; DATAGRAM_LEN_MAX],
     len: usize,
+}
+
+impl Datagram {
+    pub(crate) fn signed(header: [u8; HEADER_LEN], key: Option<&Key>) -> Self {
+        let mut bytes = [0; DATAGRAM_LEN_MAX];
+        bytes[..HEADER_LEN].copy_from_slice(&header);
+        let Some(key) = key else { return Self { bytes, len: HEADER_LEN } };
+        bytes[HEADER_LEN..].copy_from_slice(&key.sign(&header));
+        Self { bytes, len: DATAGRAM_LEN_MAX }
+    }
 }
 
 impl Deref for Datagram {
@@ -123,7 +133,7 @@ impl Packet {
     }
 
     pub fn encode(&self, key: Option<&Key>) -> Datagram {
-        let mut bytes = [0; DATAGRAM_LEN_MAX];
+        let mut bytes = [0; HEADER_LEN];
         let flags = self.leap << 6 | self.version << 3 | self.mode as u8;
         bytes[..4].copy_from_slice(&[flags, self.stratum, self.poll as u8, self.precision as u8]);
         bytes[4..8].copy_from_slice(&self.root_delay.0.to_be_bytes());
@@ -133,10 +143,7 @@ impl Packet {
         for (field, time) in bytes[16..HEADER_LEN].chunks_exact_mut(8).zip(times) {
             field.copy_from_slice(&time.0.to_be_bytes());
         }
-        let Some(key) = key else { return Datagram { bytes, len: HEADER_LEN } };
-        let (header, trailer) = bytes.split_at_mut(HEADER_LEN);
-        trailer.copy_from_slice(&key.sign(header));
-        Datagram { bytes, len: DATAGRAM_LEN_MAX }
+        Datagram::signed(bytes, key)
     }
 
     /// With a key, only packets signed by it decode. Without, only bare headers do.

@@ -210,8 +210,8 @@ impl<B: Book> Group<B> {
         self.end_lost_tenure(lane);
     }
 
-    pub fn begin_era(&mut self, lane: &mut Lane) {
-        self.replica.begin_era(lane);
+    pub fn change_eras(&mut self, lane: &mut Lane, change: crate::lane::EraChange) {
+        self.replica.change_eras(lane, change);
         self.end_lost_tenure(lane);
     }
 

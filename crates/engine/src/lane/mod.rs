@@ -1,6 +1,7 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
 mod counters;
+mod eras;
 mod gate;
 mod haste;
 mod health;
@@ -29,6 +30,8 @@ use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
 pub use counters::Counters;
+pub use eras::EraChange;
+use eras::Referees;
 use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
@@ -72,7 +75,8 @@ pub struct Lane {
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
     pub reckoning: Reckoning,
-    /// See [`Engine::recall_absence`](crate::Engine::recall_absence).
+    pub referees: Referees,
+    /// See [`Standing`](crate::Standing).
     pub absence: Option<Interval>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
@@ -136,6 +140,7 @@ impl Lane {
             now: Monotonic::ZERO,
             last_counter: None,
             reckoning: Reckoning::default(),
+            referees: Referees::default(),
             absence: None,
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
@@ -220,6 +225,7 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        self.tell_old_line();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
         }

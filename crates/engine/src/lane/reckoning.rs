@@ -19,34 +19,49 @@ const DRIFT_ONE_IN: i64 = 1_000;
 
 #[derive(Default)]
 pub struct Reckoning {
-    /// The last reading that had a time.
+    /// The last reading that had a time. It may be an earlier process's.
     last: Option<(Monotonic, Interval)>,
+    has_told_time: bool,
     /// Of the frame that is being taken in, as its sender has it.
     pub frame_left_after: Timestamp,
 }
 
 impl Reckoning {
+    pub fn recall(&mut self, moment: Option<(Monotonic, Interval)>) {
+        self.last = self.last.or(moment);
+    }
+
     /// Returns how much time the counter has lost since the last reading, at most, if a restore could hide in that.
     #[inline]
     pub fn watch(&mut self, reading: Reading) -> Option<Span> {
         let time = reading.interval.ok()?;
+        self.has_told_time = true;
         let (counter, then) = self.last.replace((reading.counter, time))?;
         let lost = time.latest - then.earliest - (reading.counter - counter);
         (lost > timing::LOST_TIME_MAX).then_some(lost)
     }
 
     #[inline]
-    fn at(&self, counter: Monotonic) -> Option<Interval> {
-        let (then, Interval { earliest, latest }) = self.last?;
-        let counted = counter - then;
-        let drift = Span::from_nanos(counted.as_nanos() / DRIFT_ONE_IN);
-        Some(Interval { earliest: earliest + counted - drift, latest: latest + counted + drift })
+    pub(super) fn at(&self, counter: Monotonic) -> Option<Interval> {
+        self.last.map(|last| reckon(last, counter))
     }
+}
+
+#[inline]
+pub(super) fn reckon((then, time): (Monotonic, Interval), counter: Monotonic) -> Interval {
+    let counted = counter - then;
+    let drift = Span::from_nanos(counted.as_nanos() / DRIFT_ONE_IN);
+    Interval { earliest: time.earliest + counted - drift, latest: time.latest + counted + drift }
 }
 
 impl Lane {
     /// Whether the driver has had a time by which to judge [`Config::era`](crate::Config::era).
     pub fn has_told_time(&self) -> bool {
+        self.reckoning.has_told_time
+    }
+
+    /// Until then nothing would show it a restore, so no replica may end its recovery.
+    pub fn can_reckon(&self) -> bool {
         self.reckoning.last.is_some()
     }
 

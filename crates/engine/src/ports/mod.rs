@@ -6,7 +6,7 @@
 //! 3. Answer every [`Effect::Fetch`], with a failure if need be.
 //! 4. Call [`Engine::read_in_bulk`](crate::Engine::read_in_bulk) between turns, as time allows.
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
-//! 6. Show each reading to the node's mark, and call [`Engine::enter_era`](crate::Engine::enter_era) before its turn.
+//! 6. Show each reading to the node's mark, and call [`Engine::stand`](crate::Engine::stand) before its turn.
 
 mod digest;
 mod disk;
@@ -15,6 +15,7 @@ mod status;
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use meridian_model::{CommitWait, Endpoint, GroupId, NodeId, Reply, Request, Topology};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
@@ -76,6 +77,34 @@ pub struct Config {
     /// The same as at the last start only if the disk is proved to have all that was reported as
     /// persisted since. Otherwise it is random. Never 0.
     pub era: u32,
+    /// As in [`Standing`].
+    pub former: Option<FormerEra>,
+}
+
+/// What the node's mark says of its disk and memory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    /// See [`Config::era`].
+    pub era: u32,
+    pub former: Option<FormerEra>,
+    /// Other machines have found that the counter has lost no time, up to this reading of it or beyond.
+    pub borne_out_at: Option<Monotonic>,
+    /// A reading by which the mark will be judged. A lane reckons from it until it has one of its own.
+    pub moment: Option<(Monotonic, Interval)>,
+    /// For a while after the sources have stepped back: the last reading from before.
+    pub old_line: Option<(Monotonic, Interval)>,
+    /// Holds each time that the node had no process, since
+    /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
+    pub absence: Option<Interval>,
+}
+
+/// An era that ended in a mere doubt. If that is lifted, nothing has been lost in it or since.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FormerEra {
+    pub era: u32,
+    /// The time moved against the counter. Otherwise the process was paused, and no master answered it.
+    pub has_stepped: bool,
+    pub is_borne_out: bool,
 }
 
 /// Sizes for one lane. The simulator shrinks them to reach the rare paths.

@@ -114,7 +114,7 @@ impl Replica {
         }
     }
 
-    fn recall(&mut self, unwanted: impl Fn(&Message) -> bool) {
+    pub(super) fn recall(&mut self, unwanted: impl Fn(&Message) -> bool) {
         self.raft.raft.msgs.retain(|it| !unwanted(it));
         self.unpersisted.iter_mut().for_each(|ready| ready.messages.retain(|it| !unwanted(it)));
     }

@@ -6,6 +6,7 @@
 //! disks it is on, so it is applied without waiting for our own.
 
 mod elections;
+mod eras;
 mod fence;
 mod handover;
 mod healing;
@@ -157,7 +158,9 @@ impl Replica {
         entries: &[EntryInfo],
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
-        let is_proved = state.rejoined_in == lane.config.era;
+        let rejoined_in = state.rejoined_in;
+        let is_proved = rejoined_in == lane.config.era
+            || lane.config.former.is_some_and(|it| it.era == rejoined_in);
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -194,7 +197,7 @@ impl Replica {
         };
         replica.await_leader(lane);
         if is_proved {
-            replica.start_proved(lane);
+            replica.start_proved(lane, rejoined_in);
         } else {
             replica.start_anew(lane, replica.fence.incarnations.of(id.0));
         }
@@ -227,14 +230,13 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
-        let is_whole = self.has_rejoined() || self.proof.is_held;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
             incarnations: self.fence.incarnations.clone(),
-            rejoined_in: if is_whole && has_all_voters { lane.config.era } else { 0 },
+            rejoined_in: self.whole_in(lane.config.era).filter(|_| has_all_voters).unwrap_or(0),
         }
     }
 

@@ -15,19 +15,23 @@
 //! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
 
 use meridian_model::NodeId;
-use meridian_time::Interval;
+use meridian_time::{Interval, Timestamp};
 
 use super::Replica;
+use super::eras::Doubt;
 use super::rejoin::Rejoin;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::timing;
 use crate::wire::Backing;
 
+const NEVER: Interval = Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO };
+
 #[derive(Default)]
 pub struct Proof {
     /// This incarnation is from before the start, and the disk has all that it promised.
     pub is_held: bool,
+    pub doubt: Doubt,
     /// Our term when we last answered a peer that may take over.
     pub claimed_in: Option<u64>,
     /// The boot from which each recovering peer last polled us.
@@ -46,8 +50,9 @@ fn backs(backing: Backing, own_absence: Option<Interval>) -> bool {
 }
 
 impl Replica {
-    pub(super) fn start_proved(&mut self, lane: &mut Lane) {
+    pub(super) fn start_proved(&mut self, lane: &mut Lane, era: u32) {
         lane.counters.starts_proved += 1;
+        self.proof.doubt = Doubt { era, since: lane.now };
         self.proof.is_held = true;
         self.rejoin = Some(Rejoin::default());
     }
@@ -65,8 +70,13 @@ impl Replica {
         self.proof.is_held && !self.has_rejoined()
     }
 
+    /// One that had rejoined when its era was doubted has not been absent since.
+    fn absence(&self, lane: &Lane) -> Option<Interval> {
+        if self.has_run_on() { Some(NEVER) } else { lane.absence }
+    }
+
     pub(super) fn backing(&self, lane: &Lane) -> Backing {
-        let absence = lane.absence.filter(|_| self.proof.is_held && lane.has_told_time());
+        let absence = self.absence(lane).filter(|_| self.proof.is_held && self.is_judged(lane));
         match absence {
             _ if self.proof.claimed_in >= Some(self.log_end().term) => Backing::Withheld,
             _ if self.has_rejoined() => Backing::Given,
@@ -88,14 +98,15 @@ impl Replica {
     }
 
     pub(super) fn weigh_proof(&mut self, lane: &mut Lane) {
-        if !self.awaits_backers() || !lane.has_told_time() {
+        if !self.awaits_backers() || !self.is_judged(lane) {
             return;
         }
         let members = self.known_members();
         let backers = || {
             let reports = self.answers.reports(lane.now);
-            reports
-                .filter(|it| backs(it.backing, lane.absence) && members.voters.contains(&it.from))
+            reports.filter(|it| {
+                backs(it.backing, self.absence(lane)) && members.voters.contains(&it.from)
+            })
         };
         let count = backers().count() + usize::from(members.voters.contains(&self.id));
         if (2 * count > members.voters.len() || !lane.keeps(Safeguard::Backers))
@@ -108,13 +119,14 @@ impl Replica {
         }
     }
 
-    /// The node can judge its mark only once it has a clock. A replica that could do without the proof
-    /// before then does so, in a new incarnation. Returns whether this one has.
+    /// The node can judge its mark only once it has a clock, and a former era only by its referees. A replica
+    /// that could do without the proof before then does so, in a new incarnation. Returns whether it must
+    /// go on recovering.
     pub(super) fn forgoes_proof(&mut self, lane: &mut Lane) -> bool {
-        let is_unjudged = self.proof.is_held && !lane.has_told_time();
-        if is_unjudged {
-            self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+        let is_unjudged = self.awaits_backers() && !self.is_judged(lane);
+        if is_unjudged && !self.expects_a_verdict(lane) {
+            self.begin_era(lane);
         }
-        is_unjudged
+        is_unjudged || !lane.can_reckon()
     }
 }

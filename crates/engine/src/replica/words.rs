@@ -87,6 +87,7 @@ impl Replica {
         if !self.may_be_released(lane) {
             return false;
         }
+        self.lift_doubt(lane);
         let bar = self.best_voters_log(self.answers.recent(lane.now));
         let has_acted = self.lower_bar(lane, bar);
         if has_acted {

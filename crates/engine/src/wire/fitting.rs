@@ -33,6 +33,9 @@ impl Message {
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
             | Self::ClockAnswer(_)
+            | Self::CounterQuestion(_)
+            | Self::CounterAnswer(_)
+            | Self::OldLine(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

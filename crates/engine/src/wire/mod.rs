@@ -12,7 +12,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::ports::{Incarnations, Serial};
 pub use packed::{put, take};
@@ -214,6 +214,11 @@ pub enum Message {
     Reckoning(Timestamp),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
+    /// From a node whose masters do not tell their counters: see the store's `Referees`.
+    CounterQuestion(CounterQuestion),
+    CounterAnswer(CounterAnswer),
+    /// The frame left after this, on the line that the sources have lately stepped back from.
+    OldLine(Timestamp),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -419,6 +424,9 @@ impl Message {
                 }
                 | Self::Digests { .. }
                 | Self::Reckoning(_)
+                | Self::CounterQuestion(_)
+                | Self::CounterAnswer(_)
+                | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })

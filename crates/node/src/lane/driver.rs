@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Proof, Reading, Stored};
+use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Proof, Reading, Standing, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
+use meridian_time::Monotonic;
 use meridian_timekeeper::Clock;
 
 use super::bulk::BulkShare;
 use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
-use crate::mark::MarkFile;
+use crate::mark::{Known, MarkFile};
 use crate::peers::{Outgoing, Transport};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
@@ -47,6 +48,7 @@ pub struct Driver {
     batches: Vec<LogBatch>,
     has_replied: bool,
     awaits_backers: bool,
+    standing: Known,
     turns: u64,
     busy: Duration,
 }
@@ -59,9 +61,9 @@ impl Work for Driver {
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
         // Rule 1 needs a reading taken after these requests and frames arrived.
-        let clock = self.node.clock.read();
+        let (clock, standing) = self.node.mark.read_clock(&mut self.standing);
         let now = (Instant::now(), clock.counter);
-        self.engine.enter_era(self.node.mark.era_at(&clock));
+        self.serve_mark(standing, clock.counter);
         let load = lanes.crew.gauge.load(self.me.lane.into());
         let reading = Reading {
             counter: clock.counter,
@@ -76,6 +78,9 @@ impl Work for Driver {
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
         let wait = self.engine.turn(reading, inputs, &mut effects);
+        for (node, answer) in self.engine.take_referees_answers() {
+            self.node.mark.hear_referee(node.into(), answer, clock.counter);
+        }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
@@ -129,7 +134,6 @@ impl Driver {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(node.saved_past, node.clock.read().counter);
-        engine.recall_absence(mark.absence());
         Self {
             me,
             log: node.store.log(move |batch| {
@@ -146,8 +150,19 @@ impl Driver {
             batches: Vec::new(),
             has_replied: false,
             awaits_backers: true,
+            standing: Known::default(),
             turns: 0,
             busy: Duration::ZERO,
+        }
+    }
+
+    #[inline]
+    fn serve_mark(&mut self, standing: Option<Standing>, now: Monotonic) {
+        standing.inspect(|&it| self.engine.stand(it));
+        if self.me.lane == 0
+            && let Some((question, peers)) = self.node.mark.question_for_peers(now)
+        {
+            peers.into_iter().for_each(|it| self.engine.ask_referee(it as NodeId, question));
         }
     }
 

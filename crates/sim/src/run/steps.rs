@@ -5,6 +5,8 @@
 //! The others hear their masters during the first steps, and each other until shortly before them.
 //! In the last, masters step in any order and more than once, and any nodes may miss it all.
 
+use std::collections::BTreeSet;
+
 use meridian_model::{Endpoint, Failure, NodeId, Refusal, Reply, Request};
 use meridian_time::Span;
 
@@ -24,6 +26,8 @@ const APART_MAX: Span = millis(275);
 const NOTICED: Span = millis(400);
 /// Nodes that have been out of touch for longer before a step cannot know how far time came.
 const OUT_OF_TOUCH_MAX: Span = millis(500);
+/// With a node down, every group must have a leader and every request its end this long after the pause.
+const UNAIDED_MAX: Span = secs(30);
 /// Faults begin up to this long before a step.
 const PRELUDE: Span = secs(2);
 
@@ -50,7 +54,61 @@ impl Run {
         self.world.judge_timing()?;
         self.step_in_disorder(&mut dice)?;
         self.calm(self.world.now(), true)?;
+        self.world.judge_timing()?;
+        self.step_with_a_node_down(&mut dice)?;
+        self.calm(self.world.now(), true)?;
         self.world.judge_timing()
+    }
+
+    /// Every group must go on without that node and without an operator, also if another process restarts.
+    fn step_with_a_node_down(&mut self, dice: &mut Dice) -> Result<(), Violation> {
+        let nodes: Vec<_> = self.world.node_ids().filter(|&node| self.world.is_up(node)).collect();
+        let active =
+            nodes.iter().filter(|&&it| !self.world.topology.nodes[usize::from(it)].retired);
+        let machines: BTreeSet<_> = active.map(|&it| self.world.machine_of(it)).collect();
+        // Under stock servers it takes two other machines to tell a step from a restore, and half of them.
+        let is_whole = nodes.len() == self.world.node_ids().len();
+        if !is_whole || machines.len() < if self.world.shape.stock_masters { 4 } else { 3 } {
+            return Ok(());
+        }
+        self.world.count("fault: all sources step with a node down");
+        self.clients.run_for(&mut self.world, secs(2))?;
+        let [node, other] = dice.some(&nodes, 2)[..] else { unreachable!("there are three") };
+        self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
+        let size = dice.scaled(millis(400), secs(4));
+        for offset in [dice.either_way(size), Span::ZERO] {
+            // A stand-in that is being added could be left waiting by a restart alone.
+            if self.world.shape.limits.heal_after > Some(secs(100)) && dice.percent(50) {
+                let (loss, length) = (Loss::Unsynced, dice.up_to(secs(1)));
+                let fault = Box::new(Fault::Kill { node: other, loss, length });
+                self.world.inject(Fault::Later { after: dice.up_to(secs(1)), fault });
+            }
+            self.clients.run_for(&mut self.world, dice.up_to(secs(1)))?;
+            self.world.inject(Fault::StepSources { offset, within: dice.up_to(APART_MAX) });
+            self.clients.run_for(&mut self.world, size + secs(2))?;
+            self.insist_on(vec![Request::Now]);
+            self.burst(self.world.now(), None);
+            self.demand_progress()?;
+        }
+        self.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+        Ok(())
+    }
+
+    fn demand_progress(&mut self) -> Result<(), Violation> {
+        let end = self.world.now() + UNAIDED_MAX;
+        loop {
+            self.clients.run_for(&mut self.world, millis(200))?;
+            let stopped =
+                (0..self.world.shape.groups).find(|&it| self.world.leader_of(it).is_none());
+            let stopped = stopped.map(|group| format!("a step has stopped group {group}"));
+            match stopped.or_else(|| self.clients.unfinished()) {
+                None => return Ok(()),
+                Some(what) if self.world.now() > end => {
+                    return Err(Violation { check: Check::Progress, what });
+                }
+                Some(_) => {}
+            }
+        }
     }
 
     /// Any masters step at any moment, among three lines, and in the end all are on one of those.

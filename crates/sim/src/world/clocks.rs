@@ -6,6 +6,7 @@
 use meridian_clock::ntp::Datagram;
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
+    counters,
 };
 use meridian_engine::{Load, PROVED_SAVING, Proof, Reading, SAVING_LATE};
 use meridian_model::NodeId;
@@ -286,6 +287,9 @@ impl World {
     }
 
     pub(super) fn take_time_answer(&mut self, node: NodeId, master: usize, answer: &[u8]) {
+        if let Some(answer) = counters::decode_answer(answer, None) {
+            return self.hear_referee(node, master as u32, answer);
+        }
         let (counter, now) = (self.counter(node), self.now);
         let clock = &mut self.process(node).clock;
         let before = clock.client.estimate();
@@ -318,8 +322,8 @@ impl World {
         }
     }
 
-    /// Masters keep no state, so the answer can be worked out as the request leaves.
-    fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
+    /// The answer is worked out as the request leaves. So a master hears a slow question's tally early.
+    pub(super) fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
         let (lag, until) = self.nodes[usize::from(node)].time_lag;
         if self.now < until {

@@ -303,7 +303,7 @@ impl World {
             }
             Fault::RestoreMemory { node } => {
                 let backup = self.nodes[usize::from(node)].backups.last();
-                self.restore_memory(node, backup.expect("the node was backed up").2);
+                self.restore_memory(node, backup.expect("the node was backed up").2.clone());
             }
             Fault::Snapshot { node } => self.take_snapshot(node),
             Fault::Revert { node } => self.revert(node),
@@ -481,14 +481,14 @@ impl World {
             node.lost_disks.push((*lost).clone());
             node.saved_past = Default::default();
             // The disk in memory has no positions by which to tell that it is old.
-            node.mark = node.mark.filter(|_| lost.real().is_some());
+            node.mark = node.mark.take().filter(|_| lost.real().is_some());
         }
         let backup = match loss {
             Loss::SinceBackup => node.backups.last(),
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
-        if let Some(&(.., memory)) = backup.filter(|_| self.shape.keeps_marks)
+        if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
             && self.disk_dice.percent(50)
         {
             self.restore_memory(id, memory);
@@ -558,6 +558,9 @@ impl World {
     }
 
     pub(super) fn tell_of_file(&mut self, node: NodeId, topology: Arc<Topology>, at: Timestamp) {
+        if self.is_up(node) {
+            self.process(node).referees = self.referees(node, &topology);
+        }
         for lane in 0..self.shape.lanes {
             let input = Input::Topology(topology.clone());
             self.schedule_for(node, at, Event::Input { lane, input });

@@ -1,9 +1,12 @@
 //! The mark in a machine's memory, by which a node proves after a restart that its disk is not old.
 
-use meridian_model::NodeId;
-use meridian_store::{Mark, Moment};
-use meridian_time::{Monotonic, Span, Timestamp};
+use meridian_clock::counters;
+use meridian_engine::Standing;
+use meridian_model::{Endpoint, NodeId, Topology};
+use meridian_store::{Fresh, Mark, Referees};
+use meridian_time::{CounterAnswer, Span, Timestamp};
 
+use super::node::{Node, Process};
 use super::{Loss, World};
 use crate::Safeguard;
 use crate::dice::millis;
@@ -15,30 +18,54 @@ const RESTORING: Span = millis(150);
 pub const CLOCK_WAIT: Span = millis(1_000);
 
 /// What a snapshot of the whole machine has besides the disk.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
     at: Timestamp,
 }
 
+/// Never the same twice, as the kernel's randomness would be.
+fn draw(node: NodeId, draws: &mut u32) -> u64 {
+    *draws += 1;
+    u64::from(node) << 32 | u64::from(*draws)
+}
+
 impl World {
-    fn new_era(&mut self, node: NodeId) -> u32 {
-        let eras = &mut self.nodes[usize::from(node)].eras;
-        *eras += 1;
-        *eras
+    /// Masters are on machines of their own.
+    pub(super) fn referees(&self, node: NodeId, file: &Topology) -> Referees {
+        let masters = if self.shape.stock_masters { 0 } else { 2 * self.shape.liars as u32 + 1 };
+        Referees::new((0..masters).collect(), self.shape.liars, file, node)
+    }
+
+    /// Lets `change` work on the mark of the node's process.
+    fn with_mark<T>(
+        &mut self,
+        id: NodeId,
+        change: impl FnOnce(&mut Mark, &Referees, Fresh) -> T,
+    ) -> T {
+        let Node { process, draws, .. } = &mut self.nodes[usize::from(id)];
+        let Process { mark, referees, .. } = process.as_mut().expect("the node is up");
+        let era = mark.era;
+        let result = change(mark, referees, &mut || draw(id, draws));
+        if self.options.without == Some(Safeguard::MarkTime) {
+            mark.era = era;
+        }
+        result
     }
 
     /// The mark of the process that is starting. Its first reading of the time is yet to judge it.
     pub(super) fn take_mark(&mut self, node: NodeId) -> Mark {
         let (found, counter) = (self.nodes[usize::from(node)].mark.take(), self.counter(node));
-        let fresh = Mark::new(self.new_era(node), Default::default());
+        let draws = &mut self.nodes[usize::from(node)].draws;
+        let fresh = Mark::new(Default::default(), counter, &mut || draw(node, draws));
         let store = self.real_store(node).and_then(|it| it.running()).map(|it| &it.store);
         let is_kept = |mark: &Mark| {
             let has_the_log = store.is_none_or(|it| it.log_had_reached(mark.log));
             has_the_log || self.options.without == Some(Safeguard::MarkLog)
         };
-        let log = store.map(|it| it.log_position()).unwrap_or_default();
-        Mark { log, ..found.filter(is_kept).and_then(|it| it.taken_over(counter)).unwrap_or(fresh) }
+        let mut mark = found.filter(is_kept).and_then(|it| it.taken_over(counter)).unwrap_or(fresh);
+        mark.log = store.map(|it| it.log_position()).unwrap_or_default();
+        mark
     }
 
     pub(super) fn awaits_clock(&mut self, node: NodeId) -> bool {
@@ -49,20 +76,50 @@ impl World {
         now < self.process(node).awaits_clock_until
     }
 
-    /// Shows a turn's reading to the mark, and returns the era.
-    pub(super) fn era_at(&mut self, node: NodeId, counter: Monotonic) -> u32 {
-        let mut mark = self.process(node).mark;
+    /// Shows the mark a reading, and asks the masters if that is due. None while no lane may take a turn.
+    pub(super) fn look_at_mark(&mut self, node: NodeId) -> Option<Standing> {
+        let counter = self.counter(node);
         // A delusion stands for a counter that is wrong along with the clock, which breaks no era.
-        if let Ok(time) = self.process(node).clock.client.read(counter) {
-            let (era, ignores_time) = (mark.era, self.options.without == Some(Safeguard::MarkTime));
-            let new_era = || if ignores_time { era } else { self.new_era(node) };
-            mark.observe(Moment { counter, time }, new_era);
+        let Process { clock, mark, .. } = self.process(node);
+        let time = match mark.moment {
+            Some(_) => clock.client.read(counter).ok(),
+            None => clock.client.read_unsettled(counter),
+        };
+        let (question, standing) = self.with_mark(node, |mark, referees, fresh| {
+            mark.look(counter, time, referees, fresh);
+            let question = referees.are_masters.then(|| mark.question(counter, referees));
+            (question.flatten(), mark.standing(referees))
+        });
+        if let Some(question) = question {
+            let request = counters::encode_question(question, None);
+            (0..2 * self.shape.liars + 1)
+                .for_each(|master| self.ask_master(node, master, &request));
         }
-        let mut awaits_backers =
-            || self.process(node).lanes.iter().any(|it| it.engine.awaits_backers());
-        mark.absence = mark.absence.filter(|_| awaits_backers());
-        self.process(node).mark = mark;
-        mark.era
+        let heeds_time = self.options.without != Some(Safeguard::MarkTime);
+        standing.map(|it| Standing { former: it.former.filter(|_| heeds_time), ..it })
+    }
+
+    pub(super) fn hear_referee(&mut self, node: NodeId, referee: u32, answer: CounterAnswer) {
+        let counter = self.counter(node);
+        self.look_at_mark(node);
+        self.with_mark(node, |mark, by, fresh| mark.hear((referee, answer, counter), by, fresh));
+    }
+
+    /// The driver's duties before a turn.
+    pub(super) fn serve_mark(&mut self, me: Endpoint) {
+        let (standing, counter) = (self.look_at_mark(me.node), self.counter(me.node));
+        let Process { mark, referees, lanes, .. } = self.process(me.node);
+        if mark.absence.is_some() && !lanes.iter().any(|it| it.engine.awaits_backers()) {
+            mark.absence = None;
+        }
+        let engine = &mut lanes[usize::from(me.lane)].engine;
+        standing.inspect(|&it| engine.stand(it));
+        if me.lane == 0
+            && !referees.are_masters
+            && let Some(question) = mark.question(counter, referees)
+        {
+            referees.ids.iter().for_each(|&it| engine.ask_referee(it as NodeId, question));
+        }
     }
 
     /// The process stays in the snapshot, as a frozen twin. What the machine goes on to do is played by
@@ -89,7 +146,7 @@ impl World {
 
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
-        let mark = node.process.as_ref().map(|it| it.mark).or(node.mark);
+        let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
         Memory { mark, at: self.now }
     }
 
@@ -100,9 +157,7 @@ impl World {
 
     /// To move the mark's counter forward is the same as to set the machine's back.
     pub(super) fn restore_memory(&mut self, node: NodeId, Memory { mut mark, at }: Memory) {
-        if let Some(moment) = mark.as_mut().and_then(|it| it.moment.as_mut()) {
-            moment.counter = moment.counter + (self.now - at) + RESTORING;
-        }
+        mark.iter_mut().for_each(|it| it.move_forward((self.now - at) + RESTORING));
         self.count("machines restored from a snapshot");
         self.nodes[usize::from(node)].mark = mark;
     }

@@ -7,7 +7,7 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::{Job, Mark};
+use meridian_store::{Job, Mark, Referees};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
@@ -36,8 +36,8 @@ pub struct Node {
     /// The cluster file that it has in place of the newest.
     pub own_file: Option<Arc<Topology>>,
     pub starts: u32,
-    /// How many eras its marks have had.
-    pub eras: u32,
+    /// How many random numbers its marks have had.
+    pub draws: u32,
     /// It is down, and is not due to return.
     pub is_gone: bool,
     /// An operator has written it off while it was gone, so it must never return.
@@ -79,6 +79,7 @@ impl Node {
 pub struct Process {
     pub clock: NodeClock,
     pub mark: Mark,
+    pub referees: Referees,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
     /// A start that has a mark waits for its clock, until then at most.
@@ -128,13 +129,13 @@ impl World {
                 limits: self.shape.limits,
                 seed: self.dice.seed(),
                 era: mark.era,
+                former: mark.former(),
             };
             let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
             engine.recall_past(self.nodes[usize::from(id)].saved_past.0, counter);
-            engine.recall_absence(mark.absence);
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -153,16 +154,18 @@ impl World {
             }
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
-        let (clock, now) = (self.new_clock(id), self.now);
+        let (clock, now, referees) = (self.new_clock(id), self.now, self.referees(id, &topology));
+        let awaits_clock_until = if mark.moment.is_some() { now + CLOCK_WAIT } else { now };
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);
         node.life = node.starts;
         node.process = Some(Process {
             clock,
             mark,
+            referees,
             lanes,
             paused_until: now,
-            awaits_clock_until: if mark.moment.is_some() { now + CLOCK_WAIT } else { now },
+            awaits_clock_until,
             ambush: None,
             daemon: Daemon::default(),
             store_jobs: Vec::new(),
@@ -207,6 +210,10 @@ impl World {
             self.lane(me).wake = Timestamp::MAX;
             return self.wake_lane(me, self.now + millis(10));
         }
+        if self.look_at_mark(me.node).is_none() {
+            self.lane(me).wake = Timestamp::MAX;
+            return self.wake_lane(me, self.now + micros(250));
+        }
         if self.shape.hardware.is_some() {
             return self.call_lane(me);
         }
@@ -226,8 +233,7 @@ impl World {
             None => self.shape.load,
         };
         let reading = self.read_clock(me.node, load);
-        let era = self.era_at(me.node, reading.counter);
-        self.lane(me).engine.enter_era(era);
+        self.serve_mark(me);
         let words = self.status_before_words(me);
         let saved_past = self.nodes[usize::from(me.node)].saved_past.0.time;
         let (lane, mut effects) = (self.lane(me), Vec::new());
@@ -238,6 +244,9 @@ impl World {
         lane.idle_turns = if had_input || !effects.is_empty() { 0 } else { lane.idle_turns + 1 };
         if self.has_ended_in_store(me.node) {
             return Vec::new();
+        }
+        for (referee, answer) in self.lane(me).engine.take_referees_answers() {
+            self.hear_referee(me.node, referee.into(), answer);
         }
         let lane = self.lane(me);
         // Timers may be late. Without that, waiting on a stalled counter would spin.

@@ -33,7 +33,8 @@ fn a_half_filled_learner_is_added_again_after_a_write_off() {
 fn so_is_one_that_had_more_than_the_survivor() -> Ending {
     let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
     let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
-    assert!(story.wait_until(secs(1), |it| last_index(it, learner) == last_index(it, leader))?);
+    let has_saved = |it: &Story| it.replica(learner).unwrap().saved_index == last_index(it, leader);
+    assert!(story.wait_until(secs(1), has_saved)?);
     [leader, second, learner].into_iter().for_each(|node| story.stop(node));
     story.start(survivor);
     story.wait(secs(9))?;
@@ -79,8 +80,8 @@ fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
     story.start(survivor);
     story.wait(secs(9))?;
     story.then(Fault::Rot { node: learner, group: 0, damage: Damage::Book, ticks: 0 });
-    story.wait(secs(1))?;
-    assert_eq!(story.replica(learner).unwrap().role, Role::Damaged);
+    // The scrubber may have just passed that file.
+    assert!(story.wait_until(secs(20), |it| it.replica(learner).unwrap().role == Role::Damaged)?);
     assert!(story.write_off(&[survivor], &[leader, second, learner])?);
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);

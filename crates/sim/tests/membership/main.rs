@@ -14,6 +14,7 @@ mod operator;
 mod searches;
 mod second_futures;
 mod snapshots;
+mod steps_or_restores;
 mod story;
 mod terms;
 mod voters;

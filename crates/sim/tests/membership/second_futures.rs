@@ -184,8 +184,7 @@ fn known_bug_a_restored_machine_votes_if_frames_and_masters_are_both_late() {
 
 /// It has no moment from before the restore, so its first reading shows no break.
 #[test]
-#[should_panic(expected = "a node with no time misses its restore")]
-fn known_bug_a_machine_that_had_never_told_the_time_misses_its_restore() {
+fn a_machine_that_had_never_told_the_time_does_not_miss_its_restore() {
     let in_the_dark = |story: &mut Story| {
         let [_, node, _] = story.nodes();
         story.then(Fault::SlowTime { node, lag: secs(100), length: secs(4) });

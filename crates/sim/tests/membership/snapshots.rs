@@ -7,22 +7,28 @@ use meridian_time::Span;
 
 use crate::story::{Ending, Story, secs};
 
-fn is_recovering(story: &Story, node: NodeId) -> bool {
+pub fn is_recovering(story: &Story, node: NodeId) -> bool {
     story.replica(node).is_some_and(|it| it.role == Role::Recovering)
 }
 
-fn restart_process(story: &mut Story, node: NodeId) {
+pub fn restart_process(story: &mut Story, node: NodeId) {
     story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
     story.start(node);
 }
 
 /// After the snapshot, its machine and the leader confirm a transfer that the third misses. The leader
 /// goes down, and `revert` puts the machine back. Returns whether the two that are left have waited.
-fn with_the_only_copy_at_stake(
+pub fn with_the_only_copy_at_stake(
     without: Option<Safeguard>,
     revert: impl Fn(&mut Story, NodeId) -> Ending,
 ) -> Result<bool, Violation> {
-    let mut story = Story::begin(3, 3, Options { without, ..Options::default() })?;
+    put_at_stake(Story::begin(3, 3, Options { without, ..Options::default() })?, revert)
+}
+
+pub fn put_at_stake(
+    mut story: Story,
+    revert: impl Fn(&mut Story, NodeId) -> Ending,
+) -> Result<bool, Violation> {
     let [leader, reverted, laggard] = story.nodes();
     story.then(Fault::Snapshot { node: reverted });
     story.wait(secs(2))?;
@@ -114,26 +120,6 @@ fn a_frozen_machine_waits_for_an_absent_voter_or_for_a_release() -> Ending {
     story.end(&[])
 }
 
-/// So does a step of the sources, which may have hidden a restore that was a little shorter.
-#[test]
-fn a_step_beside_a_lost_disk_waits_for_a_release() -> Ending {
-    let mut story = Story::begin(3, 3, Options::default())?;
-    let [emptied, restarted, running] = story.nodes();
-    assert!(story.pay(emptied, 2, secs(1))?);
-    story.stop(emptied);
-    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
-    story.then(Fault::StepSources { offset: Span::from_millis(-200), within: Span::ZERO });
-    story.then(Fault::Start { node: emptied, loss: Loss::Everything });
-    story.wait(secs(10))?;
-    for node in [restarted, running] {
-        assert_eq!(story.replica(node).unwrap().waiting_for, [emptied]);
-        story.then(Fault::Release { node, group: 0 });
-    }
-    assert!(story.wait_until(secs(15), |it| it.world.unsettled().is_none())?);
-    story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-    story.end(&[])
-}
-
 #[test]
 fn a_proof_is_kept_until_the_node_can_tell_the_time() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
@@ -161,50 +147,6 @@ fn a_node_that_cannot_judge_its_mark_still_rejoins_a_whole_group() -> Ending {
     story.wait(secs(3))?;
     assert_eq!(story.replica(restarted).unwrap().role, Role::Follower);
     story.end(&[])
-}
-
-/// The machine then reads what it would after a pause.
-#[test]
-#[should_panic(expected = "a counter that is set forward hides the restore")]
-fn known_bug_a_restore_is_hidden_by_a_host_that_sets_the_counter_forward() {
-    let set_forward = |story: &mut Story, node| {
-        let counter = story.world.counter(node);
-        story.then(Fault::Revert { node });
-        let by = counter - story.world.counter(node);
-        story.then(Fault::Jump { node, by });
-        story.wait(secs(3))
-    };
-    let has_waited = with_the_only_copy_at_stake(None, set_forward);
-    assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
-}
-
-/// Every process is up and every link works, and no machine was restored or has rebooted.
-#[test]
-#[should_panic(expected = "a step of the sources has stopped the group")]
-fn known_bug_a_step_of_the_sources_spoils_a_good_proof() {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
-    let [emptied, restarted, running] = story.nodes();
-    story.stop(emptied);
-    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
-    story.then(Fault::StepSources { offset: Span::from_millis(-200), within: Span::ZERO });
-    story.then(Fault::Start { node: emptied, loss: Loss::Everything });
-    story.wait(secs(20)).unwrap();
-    let is_confirmed = story.pay(running, 2, secs(5)).unwrap();
-    assert!(is_confirmed, "a step of the sources has stopped the group");
-}
-
-/// Nothing has restarted, and the two that run have lost nothing.
-#[test]
-#[should_panic(expected = "a step of the sources has stopped the group")]
-fn known_bug_a_step_of_the_sources_stops_a_group_that_has_a_voter_down() {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
-    let [leader, _, absent] = story.nodes();
-    story.stop(absent);
-    story.wait(secs(2)).unwrap();
-    story.then(Fault::StepSources { offset: secs(3), within: Span::ZERO });
-    story.wait(secs(20)).unwrap();
-    let is_confirmed = story.pay(leader, 2, secs(5)).unwrap();
-    assert!(is_confirmed, "a step of the sources has stopped the group");
 }
 
 /// Each finds the time 3 s ahead of its counter, as in that step. So their agreeing cannot end the wait.

@@ -8,7 +8,7 @@ mod sync;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use meridian_clock::ntp::Key;
@@ -17,7 +17,9 @@ use meridian_clock::{
     Client, ClientOptions, Diagnostics, Drift, Fault, Oscillator, Role, SourceOptions,
 };
 use meridian_cluster::Address;
-use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
+use meridian_time::{
+    ClockRefusal, CounterAnswer, CounterQuestion, Interval, Monotonic, Run, Span, Timestamp,
+};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
@@ -56,6 +58,14 @@ pub struct Reading {
     pub run: Run,
 }
 
+/// Compares the machine's counter with its masters'. It is called on the clock's thread, with no lock held.
+pub trait Comparer: Send + Sync {
+    /// The question that is due, if any, and the names of the masters that it is for.
+    fn question(&self) -> Option<(CounterQuestion, Vec<String>)>;
+    /// `at` is when the answer came.
+    fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic);
+}
+
 /// A cheap handle. The clock stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Clock {
@@ -67,6 +77,7 @@ pub struct Clock {
 struct Shared {
     latch: Latch,
     state: Mutex<State>,
+    comparer: OnceLock<Weak<dyn Comparer>>,
 }
 
 struct State {
@@ -140,7 +151,11 @@ impl Clock {
             addresses,
             next_socket: None,
         };
-        let shared = Arc::new(Shared { latch: Latch::default(), state: Mutex::new(state) });
+        let shared = Arc::new(Shared {
+            latch: Latch::default(),
+            state: Mutex::new(state),
+            comparer: OnceLock::new(),
+        });
 
         let theirs = shared.clone();
         let syncer = Worker::spawn("clock-sync", move |bell| sync::run(&theirs, socket, bell))?;
@@ -173,6 +188,11 @@ impl Clock {
         Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
     }
 
+    /// See [`Client::read_unsettled`]. It takes a lock.
+    pub fn read_unsettled(&self, counter: Monotonic) -> Option<Interval> {
+        self.shared.lock().client.read_unsettled(counter)
+    }
+
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
     pub fn resync(&self) {
         let mut state = self.shared.lock();
@@ -180,6 +200,16 @@ impl Clock {
         state.client.resync(now);
         self.shared.publish(&state);
         drop(state);
+        self.syncer.wake();
+    }
+
+    /// From now on the clock asks it for a question at least ten times a second. A clock takes only one.
+    pub fn carry_questions_of(&self, comparer: Weak<dyn Comparer>) {
+        let _ = self.shared.comparer.set(comparer);
+        self.hurry_question();
+    }
+
+    pub fn hurry_question(&self) {
         self.syncer.wake();
     }
 

@@ -4,15 +4,16 @@ use std::mem::discriminant;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
-use meridian_clock::Diagnostics;
-use meridian_time::Span;
+use meridian_clock::{Diagnostics, counters};
+use meridian_time::{CounterAnswer, Monotonic, Span};
 
-use super::{Shared, State};
+use super::{Comparer, Shared, State};
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Bell;
 
 /// However long the poll period, a counter that stalls or goes back is noticed this soon.
 const WAIT_MAX: Span = Span::from_millis(250);
+const WAIT_MAX_COMPARING: Span = Span::from_millis(100);
 /// A flood of datagrams must not keep requests from leaving, or the lock from being released.
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Doubts are logged when they change, and looked at this rarely so that flapping makes no noise.
@@ -31,13 +32,18 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
         if let Some(next) = state.next_socket.take() {
             (socket, logged.1) = (next, None);
         }
-        exchange(&mut state, &mut socket);
+        let answers = exchange(&mut state, &mut socket);
         shared.publish(&state);
         let now = state.counter();
-        let wait = (state.client.next_deadline() - now).min(WAIT_MAX);
+        let mut wait = (state.client.next_deadline() - now).min(WAIT_MAX);
         let news = (logged.0.elapsed() > LOG_PERIOD).then(|| state.client.diagnostics(now));
         drop(state);
 
+        if let Some(comparer) = shared.comparer.get().and_then(|it| it.upgrade()) {
+            answers.iter().for_each(|(master, answer, at)| comparer.hear(master, *answer, *at));
+            ask_counters(shared, &socket, &*comparer);
+            wait = wait.min(WAIT_MAX_COMPARING);
+        }
         if let Some(news) = news {
             log_changes(logged.1.as_ref(), &news);
             logged = (Instant::now(), Some(news));
@@ -46,7 +52,22 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
     }
 }
 
-fn exchange(state: &mut State, socket: &mut StampedSocket) {
+fn ask_counters(shared: &Shared, socket: &StampedSocket, comparer: &dyn Comparer) {
+    let Some((question, masters)) = comparer.question() else { return };
+    let state = shared.lock();
+    for (source, address) in state.sources.iter().zip(&state.addresses) {
+        if let Some(address) = address.filter(|_| masters.contains(&source.name)) {
+            socket.send(&counters::encode_question(question, source.key.as_ref()), address);
+        }
+    }
+}
+
+/// Returns the answers that are for the [`Comparer`].
+fn exchange(
+    state: &mut State,
+    socket: &mut StampedSocket,
+) -> Vec<(String, CounterAnswer, Monotonic)> {
+    let mut answers = vec![];
     while let Some((source, request)) = state.client.poll_transmit(state.counter()) {
         if let Some(address) = state.addresses[source] {
             socket.send(&request, address);
@@ -55,8 +76,15 @@ fn exchange(state: &mut State, socket: &mut StampedSocket) {
     for arrival in std::iter::from_fn(|| socket.receive()).take(DATAGRAMS_PER_TURN) {
         let source = state.addresses.iter().position(|address| *address == Some(arrival.from));
         let received = state.oscillator.read(arrival.at);
-        state.client.receive(source, arrival.bytes(), received, state.counter());
+        if let Some(master) = source.map(|place| &state.sources[place])
+            && let Some(answer) = counters::decode_answer(arrival.bytes(), master.key.as_ref())
+        {
+            answers.push((master.name.clone(), answer, received));
+        } else {
+            state.client.receive(source, arrival.bytes(), received, state.counter());
+        }
     }
+    answers
 }
 
 fn log_changes(before: Option<&Diagnostics>, now: &Diagnostics) {

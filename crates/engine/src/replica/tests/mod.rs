@@ -56,7 +56,11 @@ impl Scene {
             limits: Limits::default(),
             seed: 1,
             era: 1,
+            former: None,
         });
+        let zero = meridian_time::Timestamp::ZERO;
+        lane.reckoning
+            .recall(Some((lane.now, meridian_time::Interval { earliest: zero, latest: zero })));
         let state = ReplicaState {
             replica: ME.0,
             term: BASE.term,

@@ -1,0 +1,128 @@
+//! The lane's part in its node's mark: what a change of era leaves of its replicas' proofs, and the
+//! questions by which peers compare their counters.
+//!
+//! A step back of the sources can hide a restore from the restored machine's clock, and frames no longer
+//! seem to come from its future. So for a while they also say when they left on the *old line*. A lane that
+//! is behind that too takes them as from the future, until its referees have borne it out. If they do not,
+//! its replicas recover as from an old disk.
+
+use std::collections::BTreeMap;
+
+use meridian_model::{Endpoint, NodeId};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Tally, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use super::Lane;
+use super::reckoning::reckon;
+use crate::ports::FormerEra;
+use crate::timing::{self, VERDICT_WAIT};
+use crate::wire::Message;
+
+/// More than any turn has, unless a peer floods it.
+const ANSWERS_MAX: usize = 256;
+/// A restore that the clock does not show has undone an unknown time. Snapshots are seldom older than this.
+const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
+
+#[derive(Default)]
+pub struct Referees {
+    /// See [`Standing`](crate::Standing).
+    pub borne_out_at: Option<Monotonic>,
+    pub old_line: Option<(Monotonic, Interval)>,
+    /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.
+    lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
+    must_recover: bool,
+    recovered_at: Option<Monotonic>,
+    /// To our own questions, until the driver takes them.
+    pub answers: Vec<(NodeId, CounterAnswer)>,
+    /// The highest that each peer has told us under its newest id.
+    tallies: BTreeMap<NodeId, Tally>,
+}
+
+/// The lane may have missed some of the mark's changes, and then keeps less.
+#[derive(Clone, Copy)]
+pub struct EraChange {
+    pub is_new: bool,
+    /// The eras whose proofs the present former era stands for.
+    pub carried: [Option<u32>; 2],
+}
+
+impl Lane {
+    pub fn change_eras(&mut self, (era, former): (u32, Option<FormerEra>)) -> EraChange {
+        let is_new = era != self.config.era;
+        if is_new {
+            self.counters.eras_begun += 1;
+            // The counter may have gone back.
+            self.referees.lines_ahead.clear();
+            self.referees.recovered_at = None;
+            // A second future must not draw the incarnations of the first.
+            self.rng =
+                SmallRng::seed_from_u64(self.rng.random::<u64>() ^ u64::from(self.config.era));
+            if self.config.former.is_none() {
+                self.links.skip_frames_of(UNDONE_AT_A_GUESS);
+            }
+        }
+        let carried = match self.config.former.map(|it| it.era) {
+            Some(it) if it == era => {
+                [Some(era), former.filter(|it| it.is_borne_out).map(|it| it.era)]
+            }
+            Some(it) if former.is_some_and(|last| last.era == it) => [Some(era), Some(it)],
+            _ => [None; 2],
+        };
+        EraChange { is_new, carried }
+    }
+
+    #[inline]
+    pub(super) fn tell_old_line(&mut self) {
+        if let Some(line) = self.referees.old_line {
+            self.links.begin_frames_with(&Message::OldLine(reckon(line, self.counter()).earliest));
+        }
+    }
+
+    pub fn hear_old_line(&mut self, from: NodeId, time: Timestamp) {
+        let (now, it) = (self.counter(), &mut self.referees);
+        let reaches = |line| time <= reckon(line, now).latest + timing::LOST_TIME_MAX;
+        let cleared_at = it.borne_out_at.max(it.recovered_at);
+        let cleared = it.lines_ahead.values().filter(|line| Some(line.0) <= cleared_at);
+        let own = self.reckoning.at(now).map(|time| (now, time));
+        if own.into_iter().chain(it.old_line).chain(cleared.copied()).any(reaches) {
+            return;
+        }
+        let heard = (now, Interval { earliest: time, latest: time });
+        let known = it.lines_ahead.entry(from).or_insert(heard);
+        if known.0 > now || !reaches(*known) {
+            *known = heard;
+        }
+        it.must_recover |= now - known.0 > VERDICT_WAIT;
+        self.reckoning.frame_left_after = Timestamp::MAX;
+    }
+
+    /// Once, if a peer's old line has been ahead of ours for too long.
+    pub fn gives_up_on_referees(&mut self) -> Option<EraChange> {
+        std::mem::take(&mut self.referees.must_recover).then(|| {
+            self.referees.recovered_at = Some(self.counter());
+            self.links.skip_frames_of(UNDONE_AT_A_GUESS);
+            EraChange { is_new: true, carried: [None; 2] }
+        })
+    }
+
+    pub fn tell_counter(&mut self, from: Endpoint, question: CounterQuestion) {
+        let tally = self.referees.tallies.entry(from.node).or_default();
+        if tally.id != question.tally.id || tally.count < question.tally.count {
+            *tally = question.tally;
+        }
+        let answer = CounterAnswer {
+            question: CounterQuestion { tally: *tally, ..question },
+            counter: self.counter(),
+            time: self.reckoning.at(self.counter()).map_or(Timestamp::ZERO, |it| it.earliest),
+        };
+        self.send(from, Message::CounterAnswer(answer));
+    }
+
+    pub fn hear_counter(&mut self, from: NodeId, answer: CounterAnswer) {
+        self.counters.counters_heard += 1;
+        if self.referees.answers.len() < ANSWERS_MAX {
+            self.referees.answers.push((from, answer));
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! A step of the time sources and a restore from a snapshot look alike to one machine's clock. Other
+//! machines' counters tell them apart: the first must stop no group, and the second must lose nothing.
+
+use meridian_model::NodeId;
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_time::Span;
+
+use crate::snapshots::{is_recovering, put_at_stake, restart_process, with_the_only_copy_at_stake};
+use crate::story::{Ending, Story, secs};
+
+const fn millis(count: i64) -> Span {
+    Span::from_millis(count)
+}
+
+fn step(story: &mut Story, offset: Span) {
+    story.then(Fault::StepSources { offset, within: Span::ZERO });
+}
+
+fn begin(nodes: u16, regions: u16, stock_masters: bool) -> Result<Story, Violation> {
+    let shape = Shape { nodes, regions, groups: regions.into(), stock_masters, ..Shape::default() };
+    Story::begin_in(shape, Options::default())
+}
+
+/// The transfer must be confirmed with `absent` still down.
+fn goes_on_without(mut story: Story, absent: &[NodeId]) -> Ending {
+    // Two machines that are missing could be serving the old line until their clocks refuse.
+    story.wait(secs(if absent.len() > 1 { 75 } else { 10 }))?;
+    let front = story.world.node_ids().find(|it| !absent.contains(it)).unwrap();
+    assert!(story.pay(front, 2, secs(5))?, "a step of the sources has stopped the group");
+    absent.iter().for_each(|&node| story.start(node));
+    step(&mut story, Span::ZERO);
+    story.end(&[])
+}
+
+#[test]
+fn a_step_of_the_sources_does_not_stop_a_group_that_has_a_voter_down() -> Ending {
+    for offset in [secs(3), secs(-3), millis(150), millis(-150)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [leader, _, absent] = story.nodes();
+        story.stop(absent);
+        story.wait(secs(2))?;
+        let term = story.replica(leader).unwrap().term;
+        step(&mut story, offset);
+        story.wait(secs(1))?;
+        assert!(offset < Span::ZERO || story.replica(leader).unwrap().term == term);
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_one_that_has_lost_a_region() -> Ending {
+    for (nodes, stock_masters) in [(3, false), (6, false), (6, true), (12, true)] {
+        for offset in [secs(2), secs(-2)] {
+            let mut story = begin(nodes, 3, stock_masters)?;
+            let lost: Vec<_> = (0..nodes).filter(|it| it % 3 == 2).collect();
+            lost.iter().for_each(|&node| story.stop(node));
+            story.wait(secs(2))?;
+            step(&mut story, offset);
+            goes_on_without(story, &lost)?;
+        }
+    }
+    Ok(())
+}
+
+/// Every process is up and every link works, and no machine was restored or has rebooted.
+#[test]
+fn a_proof_outlasts_a_step_of_the_sources() -> Ending {
+    for (nodes, stock_masters) in [(3, false), (4, true)] {
+        let mut story = begin(nodes, 1, stock_masters)?;
+        let [emptied, restarted, _] = story.nodes();
+        story.stop(emptied);
+        story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
+        step(&mut story, millis(-200));
+        story.then(Fault::Start { node: emptied, loss: Loss::Everything });
+        goes_on_without(story, &[])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn masters_may_step_in_turn_and_twice_and_die_while_a_process_restarts() -> Ending {
+    for restart_after in 0..6 {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, restarted, absent] = story.nodes();
+        story.stop(absent);
+        let turns = [(0..2, 2), (2..4, 2), (0..3, -1), (3..5, 3), (3..5, -1), (0..5, 1)];
+        for (turn, (masters, offset)) in turns.into_iter().enumerate() {
+            story.then(Fault::StepMasters {
+                region: 0,
+                masters: masters.collect(),
+                offset: secs(offset),
+            });
+            story.wait(millis(450))?;
+            if turn == restart_after {
+                restart_process(&mut story, restarted);
+            }
+        }
+        for master in 0..2 {
+            story.then(Fault::Master { region: 0, master, fault: None, length: secs(20) });
+        }
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// Its one peer may have been frozen for as long as it was put back, and stock servers cannot say.
+#[test]
+fn two_machines_under_stock_servers_wait_after_a_step_for_the_third_or_a_release() -> Ending {
+    for is_released in [false, true] {
+        let mut story = begin(3, 1, true)?;
+        let [first, second, absent] = story.nodes();
+        story.stop(absent);
+        step(&mut story, secs(3));
+        story.wait(secs(10))?;
+        for node in [first, second] {
+            assert!(is_recovering(&story, node));
+            assert_eq!(story.replica(node).unwrap().waiting_for, [absent]);
+        }
+        match is_released {
+            true => [first, second]
+                .into_iter()
+                .for_each(|node| story.then(Fault::Release { node, group: 0 })),
+            false => story.start(absent),
+        }
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// The machine is put back by 3 s, among its peers, with its masters at hand or silent for a while.
+#[test]
+fn no_step_hides_a_restore() {
+    for (nodes, stock_masters) in [(3, false), (3, true), (6, true)] {
+        for (offset, is_deaf) in [(-3, false), (-3, true), (-5, true), (-1, false), (3, false)] {
+            let with_a_step = |story: &mut Story, node| {
+                if is_deaf {
+                    story.then(Fault::SlowTime { node, lag: secs(100), length: secs(6) });
+                }
+                story.then(Fault::Revert { node });
+                step(story, secs(offset));
+                let back = Fault::StepSources { offset: Span::ZERO, within: Span::ZERO };
+                story.then(Fault::Later { after: secs(20), fault: Box::new(back) });
+                story.wait(secs(1))
+            };
+            let has_waited = put_at_stake(begin(nodes, 1, stock_masters).unwrap(), with_a_step);
+            assert_eq!(has_waited, Ok(true), "{nodes} nodes, a step of {offset} s, {is_deaf}");
+        }
+    }
+}
+
+fn revert_and_set_forward(story: &mut Story, node: NodeId) {
+    let counter = story.world.counter(node);
+    story.then(Fault::Revert { node });
+    let by = counter - story.world.counter(node);
+    story.then(Fault::Jump { node, by });
+}
+
+/// The machine then reads what it would after a pause, but its masters remember the undone time.
+#[test]
+fn a_host_that_sets_the_counter_forward_does_not_hide_a_restore() {
+    for (alone_for, deaf_for, restarts) in
+        [(3, 0, false), (0, 0, false), (0, 5, false), (0, 0, true), (0, 5, true)]
+    {
+        let set_forward = |story: &mut Story, node| {
+            story.then(Fault::SlowTime { node, lag: secs(100), length: secs(deaf_for) });
+            revert_and_set_forward(story, node);
+            if restarts {
+                restart_process(story, node);
+            }
+            story.wait(secs(alone_for))
+        };
+        assert_eq!(with_the_only_copy_at_stake(None, set_forward), Ok(true));
+    }
+}
+
+#[test]
+fn a_pause_beside_a_dead_node_ends_unaided_with_one_master_or_once_one_answers() -> Ending {
+    for (dead, deaf_for) in [(0, 0), (4, 0), (0, 4)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, paused, absent] = story.nodes();
+        story.stop(absent);
+        for master in 0..dead {
+            story.then(Fault::Master { region: 0, master, fault: None, length: secs(10) });
+        }
+        story.then(Fault::SlowTime { node: paused, lag: secs(100), length: secs(deaf_for) });
+        story.then(Fault::Pause { node: paused, length: secs(2) });
+        story.wait(secs(3))?;
+        assert_eq!(is_recovering(&story, paused), deaf_for > 0);
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// Stock servers remember nothing, and the one peer that is left has not heard from the undone time.
+#[test]
+#[should_panic(expected = "a counter that is set forward hides the restore")]
+fn known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward() {
+    let set_forward = |story: &mut Story, node| {
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    };
+    let has_waited = put_at_stake(begin(3, 1, true).unwrap(), set_forward);
+    assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
+}

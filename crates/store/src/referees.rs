@@ -1,0 +1,256 @@
+//! How a node's counter stands against those of other machines, its *referees*.
+//!
+//! A step of the time sources moves no counter. A restore from a snapshot sets one back against all the
+//! others. A host that hides this by setting the counter forward cannot hide the [`Tally`], of which the
+//! referees then remember more than the node does.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use meridian_engine::LOST_TIME_MAX;
+use meridian_model::{NodeId, Topology};
+use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally, Timestamp};
+
+use crate::Moment;
+
+/// So that a mark fits its file.
+const REFEREES_MAX: usize = 16;
+/// Three regions have at most three of these each, so half are left when one is lost.
+const PEERS_MAX: usize = 8;
+/// Two counters have run on alike if they have parted by at most this. A master's round trip may hide as much again.
+pub(crate) const SLACK: Span = Span::from_nanos(LOST_TIME_MAX.as_nanos() / 2);
+/// More than any two healthy counters drift apart.
+pub(crate) const DRIFT_ONE_IN: i64 = 1_000;
+
+/// Whom a node asks. Each is on a machine of its own, which is not the node's.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Referees {
+    /// The numbers that the driver has given to its masters, or else node ids.
+    pub ids: Vec<u32>,
+    pub are_masters: bool,
+    /// More than may lie, and never one alone, which may have been frozen for as long as we were put back.
+    pub(crate) needed: usize,
+}
+
+impl Referees {
+    /// `masters` are those on other machines that tell their counters, which a stock NTP server does not.
+    pub fn new(mut masters: Vec<u32>, liars: usize, topology: &Topology, me: NodeId) -> Self {
+        masters.truncate(REFEREES_MAX);
+        let needed = (liars + 1).max(2);
+        if masters.len() >= needed {
+            return Self { ids: masters, are_masters: true, needed };
+        }
+        let ids = peers(topology, me);
+        Self { needed: ids.len().div_ceil(2).max(2), ids, are_masters: false }
+    }
+
+    pub(crate) fn period(&self) -> Span {
+        Span::from_millis(if self.are_masters { 100 } else { 250 })
+    }
+
+    fn round_trip_max(&self) -> Span {
+        if self.are_masters { SLACK } else { Span::from_millis(250) }
+    }
+}
+
+/// From each region in turn, and spread over it, since neighbours in the file often share a host.
+fn peers(topology: &Topology, me: NodeId) -> Vec<u32> {
+    let (nodes, regions) = (&topology.nodes, topology.sharding.regions as usize);
+    let mut machines = std::collections::BTreeSet::from([nodes[usize::from(me)].machine]);
+    let mut by_region = vec![vec![]; regions];
+    for id in (1..nodes.len()).map(|after| (usize::from(me) + after) % nodes.len()) {
+        if !nodes[id].retired && machines.insert(nodes[id].machine) {
+            by_region[usize::from(nodes[id].region) % regions].push(id as u32);
+        }
+    }
+    let share = PEERS_MAX.div_ceil(regions);
+    let mut ranked: Vec<_> = (by_region.iter())
+        .flat_map(|ids| ids.iter().copied().step_by((ids.len() / share).max(1)).enumerate())
+        .collect();
+    ranked.sort_by_key(|it| it.0);
+    ranked.into_iter().take(PEERS_MAX).map(|it| it.1).collect()
+}
+
+/// What a referee's newest answer says of our counter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Finding {
+    /// It has run on as the referee's has.
+    Alike,
+    /// It has lost time. If the referee tells the time as we do, our clock will never show that.
+    Behind {
+        is_hidden: bool,
+    },
+    Ahead,
+    /// The answer was slow, or there is nothing to compare it with.
+    Unsure,
+    /// The referee remembers a count that we do not.
+    Undone,
+}
+
+/// How far a referee's counter was ahead of ours, give or take `error`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Lead {
+    by: i64,
+    error: i64,
+    at: Monotonic,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Record {
+    referee: u32,
+    lead: Option<Lead>,
+    /// With when its question was asked.
+    finding: Option<(Finding, Monotonic)>,
+    /// The time that the referee told in that answer.
+    time: Timestamp,
+}
+
+/// Where an answer came from, and in what circumstances.
+#[derive(Clone, Copy)]
+pub(crate) struct Arrival {
+    pub referee: u32,
+    pub at: Monotonic,
+    /// The referee tells the time as we do, so we have lost none that our clock is yet to show.
+    pub is_on_our_line: bool,
+    /// The leads are from before a break that they are yet to explain.
+    pub keeps_leads: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Comparisons {
+    tally: Tally,
+    /// The count rises only once most referees are known to have no higher one. A restored node would
+    /// otherwise catch up with them while it cannot hear them.
+    raised_at: Monotonic,
+    asked_at: Option<Monotonic>,
+    /// Earlier questions count for nothing.
+    since: Monotonic,
+    records: Vec<Record>,
+}
+
+impl Comparisons {
+    pub fn new(id: u64, since: Monotonic) -> Self {
+        let tally = Tally { id, count: 0 };
+        Self { tally, raised_at: since, asked_at: None, since, records: vec![] }
+    }
+
+    /// Whatever the referees have said so far, something may have happened since.
+    pub fn ask_anew(&mut self, now: Monotonic) {
+        (self.since, self.raised_at, self.asked_at) = (now, now, None);
+        self.records.iter_mut().for_each(|it| it.finding = None);
+    }
+
+    pub fn since(&self) -> Monotonic {
+        self.since
+    }
+
+    pub fn question(&mut self, now: Monotonic, period: Span) -> Option<CounterQuestion> {
+        if self.asked_at.is_some_and(|then| (Span::ZERO..period).contains(&(now - then))) {
+            return None;
+        }
+        self.since = self.since.min(now);
+        self.asked_at = Some(now);
+        Some(CounterQuestion { tally: self.tally, asked_at: now })
+    }
+
+    /// Forgets those who are no longer referees, and the leads that drift has worn out.
+    pub fn prune(&mut self, referees: &Referees, now: Monotonic, life: Span) {
+        self.records.retain(|it| referees.ids.contains(&it.referee));
+        self.records.iter_mut().for_each(|it| _ = it.lead.take_if(|lead| now - lead.at > life));
+    }
+
+    pub fn has_been_heard(&self) -> bool {
+        !self.records.is_empty()
+    }
+
+    pub fn leads(&self) -> usize {
+        self.records.iter().filter(|it| it.lead.is_some()).count()
+    }
+
+    pub fn count(&self, is_it: impl Fn(Finding) -> bool) -> usize {
+        self.findings().filter(|it| is_it(it.0)).count()
+    }
+
+    fn findings(&self) -> impl Iterator<Item = (Finding, Monotonic)> {
+        self.records.iter().filter_map(|it| it.finding)
+    }
+
+    /// Enough referees have found our counter like theirs, in answer to questions from then or later.
+    pub fn borne_out_at(&self, referees: &Referees) -> Option<Monotonic> {
+        let alike = self.findings().filter(|it| it.0 == Finding::Alike);
+        let mut moments: Vec<_> = alike.map(|it| it.1).collect();
+        moments.sort_unstable();
+        moments.iter().rev().nth(referees.needed - 1).copied()
+    }
+
+    /// Whether enough referees have moved their time to this line, while their counters ran on like ours.
+    pub fn show_a_step_to(&self, line: Moment, referees: &Referees) -> bool {
+        let shows = |it: &&Record| match it.finding {
+            Some((Finding::Alike, asked_at)) => line.holds(it.time, asked_at, asked_at),
+            _ => false,
+        };
+        self.records.iter().filter(shows).count() >= referees.needed
+    }
+
+    pub fn hear(&mut self, referees: &Referees, arrival: Arrival, answer: CounterAnswer) {
+        let CounterQuestion { tally, asked_at } = answer.question;
+        if tally.id != self.tally.id || !(self.since..=arrival.at).contains(&asked_at) {
+            return;
+        }
+        let (took, borne_out_at) = (arrival.at - asked_at, self.borne_out_at(referees));
+        let error = took.as_nanos() / 2;
+        let by = answer.counter.as_nanos().saturating_sub(asked_at.as_nanos() + error);
+        let lead = (took <= referees.round_trip_max()).then_some(Lead { by, error, at: asked_at });
+        let is_undone = tally.count > self.tally.count;
+        let record = self.record_of(arrival.referee);
+        let last = record.finding;
+        if last.is_some_and(|it| it.1 >= asked_at) {
+            return;
+        }
+        let finding = match record.lead.zip(lead) {
+            _ if is_undone => Finding::Undone,
+            Some((then, now)) => compare(then, now, arrival.is_on_our_line),
+            None => Finding::Unsure,
+        };
+        (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
+        // One that finds us behind has jumped itself, if the others have since found otherwise.
+        let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
+        let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
+        if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
+            record.lead = lead.or(record.lead);
+        }
+        let is_news = |it: &(_, _)| it.0 != Finding::Undone && it.1 > self.raised_at;
+        if self.findings().filter(is_news).count() >= referees.needed {
+            (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
+        }
+    }
+
+    fn record_of(&mut self, referee: u32) -> &mut Record {
+        match self.records.iter().position(|it| it.referee == referee) {
+            Some(place) => &mut self.records[place],
+            None => self.records.push_mut(Record {
+                referee,
+                lead: None,
+                finding: None,
+                time: Timestamp::ZERO,
+            }),
+        }
+    }
+
+    pub fn move_forward(&mut self, by: Span) {
+        for lead in self.records.iter_mut().flat_map(|it| &mut it.lead) {
+            (lead.by, lead.at) = (lead.by - by.as_nanos(), lead.at + by);
+        }
+    }
+}
+
+fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
+    let lost = now.by.saturating_sub(then.by);
+    let drift = (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN;
+    match lost.saturating_abs() {
+        apart if apart <= SLACK.as_nanos() => Finding::Alike,
+        apart if apart <= SLACK.as_nanos() + drift + then.error + now.error => Finding::Unsure,
+        _ if lost > 0 => {
+            Finding::Behind { is_hidden: is_hidden && lost > LOST_TIME_MAX.as_nanos() }
+        }
+        _ => Finding::Ahead,
+    }
+}
