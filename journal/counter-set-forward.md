@@ -9,9 +9,12 @@ It took the gap for a pause, voted with its old log, and the transfer was lost.
 A master remembers the highest, and tells it back. If more masters than may lie know a higher one than the node does, its era ends. The node raises the tally only when that many have answered, so it cannot catch up unheard.
 
 It must not vote before they have answered. So after a gap of over 300 ms in its counter, and so after a restart too, its lanes take no turn until enough masters say that nothing is missing.
-After 100 ms one master's word will do if none contradicts it, or a pause beside a dead machine could stop a group. With no answer at all the replicas recover, but keep their proofs, and come back by themselves when a master answers.
+After 100 ms all but as many as may fail will do, if none contradicts them, or a pause beside a dead machine could stop a group. With fewer the replicas recover, but keep their proofs, and come back by themselves when the masters answer.
 
-**What it costs.** A pause ends one round trip to the masters later, or 100 ms if most are silent. A node that is paused while all its masters are silent needs a leader's word, every voter, or a master before it votes again.
+Stock NTP servers remember nothing, so there the node's peers keep the tally. Its lanes must run to ask them. So until half of them have answered, or after 250 ms any one with none against it,
+its replicas take nothing from any frame. After a second without that they recover, as above.
+
+**What it costs.** A pause ends one round trip to the masters later, or 100 ms if some are silent. Under stock servers it is a round trip to the peers, or 250 ms if half are down. A node that is paused while most of its masters are silent needs them, a leader's word, or every voter before it votes again.
 A master keeps up to 131,072 tallies, in some megabytes.
 
 ## What cannot be told
@@ -19,11 +22,8 @@ A master keeps up to 131,072 tallies, in some megabytes.
 A and B confirm a transfer that C misses, and A goes down. B is put back, with its counter set forward. In the other run B is paused for as long, and there is no transfer.
 If no machine that B can ask has heard from it in the undone time, all that are up read the same in both runs. Waiting for A would stop the group after every pause beside a dead node. That is so:
 
-- under stock NTP servers, which remember nothing, if its peers did not hear from it either;
-- if most of its masters did not hear it in the undone time, or have restarted since;
+- if most of its referees did not hear it in the undone time, or have restarted since. Of three machines under stock servers, that is C alone;
 - if less than about 300 ms was undone.
 
-Under stock servers its peers remember the tally too, and half of them can end its era. But the lanes do not wait for them after a pause, so it may vote in the quarter of a second before they are asked. That could still be closed where enough peers are up.
-
-**Tests.** `a_host_that_sets_the_counter_forward_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_with_one_master_or_once_one_answers` are in `sim/tests/membership/steps_or_restores.rs`,
+**Tests.** `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
 with `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`. `models/era.pml` finds the loss with `NO_TALLY` or `IGNORES_GAPS`.

@@ -28,7 +28,7 @@ bool is_restored, has_gap;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
-bool in_doubt, awaits_masters, has_ended;
+bool in_doubt, awaits_referees, has_ended;
 bool is_cleared;         /* Borne out since the peer's line was first found ahead of ours. */
 bool has_heard_ahead;
 byte finding[REFEREES];
@@ -54,7 +54,7 @@ inline hear(r) {
     :: else
     fi;
     if
-    :: count(is_not_undone) >= NEEDED -> awaits_masters = false
+    :: count(is_not_undone) >= NEEDED -> awaits_referees = false
     :: else
     fi;
     if
@@ -81,7 +81,7 @@ end:
     do
     :: d_step { has_gap -> has_gap = false;
 #ifndef IGNORES_GAPS
-            awaits_masters = true; ask_anew
+            awaits_referees = true; ask_anew
 #endif
             }
     :: d_step { !has_gap && line != sources + lost ->
@@ -100,7 +100,7 @@ end:
     :: d_step { !has_gap -> hear(3) }
     :: d_step { !has_gap -> hear(4) }
     /* The peer's frame. */
-    :: d_step { !has_gap && !awaits_masters && !in_doubt && !has_ended && sources + lost <= line ->
+    :: d_step { !has_gap && !awaits_referees && !in_doubt && !has_ended && sources + lost <= line ->
             if
 #ifndef NO_OLD_LINE
             :: highest + lost > old_line && !is_cleared ->

@@ -176,7 +176,7 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at);
-        referees.old_line = standing.old_line;
+        (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
         reckoning.recall(standing.moment);
     }
 

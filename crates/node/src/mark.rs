@@ -232,7 +232,7 @@ fn log_change(before: &Mark, now: &Mark) {
              majority to rejoin"
         ),
         Some(former) if former.has_stepped => recover(BROKEN_TIME),
-        Some(_) => recover("it was paused, and no master has answered since"),
+        Some(_) => recover("it was paused, and too few other machines have answered since"),
         None => recover("other machines do not bear its counter out"),
     }
 }

@@ -21,8 +21,8 @@ use crate::referees::{Arrival, Comparisons, DRIFT_ONE_IN, Finding, Referees, SLA
 
 /// A counter that moves on further between two looks at it may have been set forward after a restore.
 const GAP_MAX: Span = Span::from_millis(300);
-/// The lanes then wait this long at most for the masters, before the era ends for want of an answer.
-const PATIENCE: Span = Span::from_millis(100);
+/// The referees are then asked this often, since the replicas wait for them.
+const URGING: Span = Span::from_millis(50);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
@@ -38,8 +38,8 @@ pub struct Mark {
     old_line: Option<(Moment, Monotonic)>,
     comparisons: Comparisons,
     looked_at: Monotonic,
-    /// There was a gap, and the masters are yet to say whether they heard from us in it.
-    awaits_masters: bool,
+    /// There was a gap, and the referees are yet to say whether they heard from us in it.
+    awaits_referees: bool,
 }
 
 /// The machine's counter and the time, read together.
@@ -77,7 +77,7 @@ impl Mark {
             old_line: None,
             comparisons: Comparisons::new(fresh(), counter),
             looked_at: counter,
-            awaits_masters: false,
+            awaits_referees: false,
         }
     }
 
@@ -94,7 +94,8 @@ impl Mark {
     /// None while no lane may take a turn.
     pub fn standing(&self, referees: &Referees) -> Option<Standing> {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
-        (!self.awaits_masters).then(|| Standing {
+        (!self.awaits_referees || !referees.are_masters).then(|| Standing {
+            awaits_peers: self.awaits_referees,
             era: self.era,
             former: self.former,
             borne_out_at: self.comparisons.borne_out_at(referees),
@@ -111,9 +112,8 @@ impl Mark {
     /// Takes a new reading, with its time if it has one. The first time may be from a clock's pause.
     pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
         let is_gap = now - std::mem::replace(&mut self.looked_at, now) > GAP_MAX;
-        // Peers cannot be waited for: with one of three nodes dead, a pause would stop its groups.
-        if is_gap && by.are_masters && self.comparisons.has_been_heard() {
-            self.awaits_masters = true;
+        if is_gap && self.comparisons.has_been_heard() {
+            self.awaits_referees = true;
             self.comparisons.ask_anew(now);
         }
         if let Some(time) = time {
@@ -156,7 +156,7 @@ impl Mark {
         let open = self.open_doubt();
         let former = open.unwrap_or(FormerEra { era: self.era, has_stepped, is_borne_out: false });
         self.former = Some(FormerEra { has_stepped: has_stepped || former.has_stepped, ..former });
-        (self.era, self.awaits_masters) = ((fresh() as u32).max(1), false);
+        (self.era, self.awaits_referees) = ((fresh() as u32).max(1), false);
         self.comparisons.ask_anew(now);
     }
 
@@ -166,7 +166,7 @@ impl Mark {
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
     pub fn question(&mut self, now: Monotonic, by: &Referees) -> Option<CounterQuestion> {
-        self.comparisons.question(now, by.period())
+        self.comparisons.question(now, if self.awaits_referees { URGING } else { by.period() })
     }
 
     /// `at` is when the answer came.
@@ -196,21 +196,23 @@ impl Mark {
         if undone >= by.needed || hidden >= by.needed && !has_stepped {
             return self.end_era(now, fresh);
         }
-        let is_overdue = !(Span::ZERO..PATIENCE).contains(&(now - found.since()));
-        // After a gap one answer must do, or a pause beside a machine that is down could stop a group.
+        let has_waited = |span| !(Span::ZERO..span).contains(&(now - found.since()));
+        let (for_more, for_any) = by.patience();
+        // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         let others = found.count(|it| it != Finding::Undone);
-        let is_nothing_undone = others >= by.needed || is_overdue && others > 0 && undone == 0;
+        let is_nothing_undone =
+            others >= by.needed || has_waited(for_more) && others >= by.fewest && undone == 0;
         let differ = found.count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead));
         if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {
             (self.former, self.old_line, self.absence) = (None, None, None);
-            self.awaits_masters = false;
+            self.awaits_referees = false;
             self.comparisons = Comparisons::new(fresh(), now);
         } else if is_nothing_undone {
-            self.awaits_masters = false;
+            self.awaits_referees = false;
             if let Some(former) = &mut self.former {
                 former.is_borne_out |= !has_stepped || found.borne_out_at(by).is_some();
             }
-        } else if self.awaits_masters && is_overdue {
+        } else if self.awaits_referees && has_waited(for_any) {
             self.doubt_era(false, now, fresh);
         }
     }

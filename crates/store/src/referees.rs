@@ -5,7 +5,7 @@
 //! referees then remember more than the node does.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::LOST_TIME_MAX;
+use meridian_engine::{LOST_TIME_MAX, VERDICT_WAIT};
 use meridian_model::{NodeId, Topology};
 use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally, Timestamp};
 
@@ -28,6 +28,8 @@ pub struct Referees {
     pub are_masters: bool,
     /// More than may lie, and never one alone, which may have been frozen for as long as we were put back.
     pub(crate) needed: usize,
+    /// After a pause, so many will do if the rest stay silent: all but the masters that may fail, or one peer.
+    pub(crate) fewest: usize,
 }
 
 impl Referees {
@@ -36,14 +38,25 @@ impl Referees {
         masters.truncate(REFEREES_MAX);
         let needed = (liars + 1).max(2);
         if masters.len() >= needed {
-            return Self { ids: masters, are_masters: true, needed };
+            let fewest = (masters.len() - liars).min(needed);
+            return Self { ids: masters, are_masters: true, needed, fewest };
         }
         let ids = peers(topology, me);
-        Self { needed: ids.len().div_ceil(2).max(2), ids, are_masters: false }
+        Self { needed: ids.len().div_ceil(2).max(2), ids, are_masters: false, fewest: 1 }
     }
 
     pub(crate) fn period(&self) -> Span {
         Span::from_millis(if self.are_masters { 100 } else { 250 })
+    }
+
+    /// After a pause: how long the slower referees are waited for, and how long the fewest.
+    pub(crate) fn patience(&self) -> (Span, Span) {
+        // The lanes stand still for the masters. They run on for peers, who may have yet to be connected.
+        if self.are_masters {
+            (SLACK * 2, SLACK * 2)
+        } else {
+            (self.round_trip_max(), VERDICT_WAIT)
+        }
     }
 
     fn round_trip_max(&self) -> Span {

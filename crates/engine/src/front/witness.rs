@@ -271,7 +271,8 @@ mod tests {
         });
         let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
         let limits = Limits::default();
-        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1 });
+        let mut lane =
+            Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1, former: None });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
         assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
         for _ in 0..200 {

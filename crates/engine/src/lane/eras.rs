@@ -29,6 +29,7 @@ pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
     pub old_line: Option<(Monotonic, Interval)>,
+    pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
     must_recover: bool,

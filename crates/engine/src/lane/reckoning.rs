@@ -65,11 +65,12 @@ impl Lane {
         self.reckoning.last.is_some()
     }
 
+    /// After a pause any frame may be, until the referees have answered.
     #[inline]
     pub fn is_frame_from_the_future(&self) -> bool {
         let is_ahead =
             |now: Interval| self.reckoning.frame_left_after > now.latest + timing::LOST_TIME_MAX;
-        self.reckoning.at(self.counter()).is_some_and(is_ahead)
+        (self.referees.are_awaited || self.reckoning.at(self.counter()).is_some_and(is_ahead))
             && self.keeps(Safeguard::FutureFrames)
     }
 

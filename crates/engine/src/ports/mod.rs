@@ -89,6 +89,8 @@ pub struct Standing {
     pub former: Option<FormerEra>,
     /// Other machines have found that the counter has lost no time, up to this reading of it or beyond.
     pub borne_out_at: Option<Monotonic>,
+    /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
+    pub awaits_peers: bool,
     /// A reading by which the mark will be judged. A lane reckons from it until it has one of its own.
     pub moment: Option<(Monotonic, Interval)>,
     /// For a while after the sources have stepped back: the last reading from before.
@@ -102,7 +104,7 @@ pub struct Standing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FormerEra {
     pub era: u32,
-    /// The time moved against the counter. Otherwise the process was paused, and no master answered it.
+    /// The time moved against the counter. Otherwise the process was paused, and too few referees answered it.
     pub has_stepped: bool,
     pub is_borne_out: bool,
 }

@@ -87,7 +87,7 @@ impl TimeMaster {
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),
         };
-        self.logic.answer(request, client.into(), moment).filter(|_| !self.dead)
+        if self.dead { None } else { self.logic.answer(request, client.into(), moment) }
     }
 }
 

@@ -174,19 +174,72 @@ fn a_host_that_sets_the_counter_forward_does_not_hide_a_restore() {
     }
 }
 
+/// Its peers remember the undone time, but the first to reach it is the one that asks for its vote.
 #[test]
-fn a_pause_beside_a_dead_node_ends_unaided_with_one_master_or_once_one_answers() -> Ending {
-    for (dead, deaf_for) in [(0, 0), (4, 0), (0, 4)] {
+fn nor_under_stock_servers() {
+    for (nodes, restarts) in [(3, false), (3, true), (6, false), (6, true)] {
+        let set_forward = |story: &mut Story, node| {
+            let group = story.nodes::<3>();
+            let others: Vec<_> = story.world.node_ids().filter(|it| !group.contains(it)).collect();
+            story.then(Fault::Mend);
+            story.part(&[node], &others);
+            revert_and_set_forward(story, node);
+            if restarts {
+                restart_process(story, node);
+            }
+            story.wait(secs(5))
+        };
+        assert_eq!(put_at_stake(begin(nodes, 1, true).unwrap(), set_forward), Ok(true));
+    }
+}
+
+#[test]
+fn under_stock_servers_a_pause_or_a_restart_beside_a_dead_node_is_brief() -> Ending {
+    for (nodes, restarts) in [(3, false), (3, true), (6, false), (6, true)] {
+        let mut story = begin(nodes, 1, true)?;
+        let [leader, node, absent] = story.nodes();
+        story.stop(absent);
+        story.then(match restarts {
+            true => Fault::Kill { node, loss: Loss::Unsynced, length: secs(1) },
+            false => Fault::Pause { node, length: secs(1) },
+        });
+        story.wait(secs(1))?;
+        assert!(story.pay(leader, 2, secs(2))?, "{nodes} nodes, {restarts}");
+        story.start(absent);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// The masters that heard it in the undone time are silent. One that did not is no proof of a mere pause.
+#[test]
+fn one_master_that_remembers_nothing_does_not_hide_a_restore() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    story.then(Fault::Master { region: 0, master: 0, fault: None, length: secs(60) });
+    let set_forward = |story: &mut Story, node| {
+        for master in 1..5 {
+            story.then(Fault::Master { region: 0, master, fault: None, length: secs(15) });
+        }
+        story.then(Fault::Master { region: 0, master: 0, fault: None, length: Span::ZERO });
+        revert_and_set_forward(story, node);
+        Ok(())
+    };
+    assert_eq!(put_at_stake(story, set_forward), Ok(true));
+}
+
+#[test]
+fn a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer() -> Ending {
+    for (dead, deaf_for) in [(0, 0), (2, 0), (4, 0), (0, 4)] {
         let mut story = Story::begin(3, 3, Options::default())?;
         let [_, paused, absent] = story.nodes();
         story.stop(absent);
         for master in 0..dead {
-            story.then(Fault::Master { region: 0, master, fault: None, length: secs(10) });
+            story.then(Fault::Master { region: 0, master, fault: None, length: secs(5) });
         }
         story.then(Fault::SlowTime { node: paused, lag: secs(100), length: secs(deaf_for) });
         story.then(Fault::Pause { node: paused, length: secs(2) });
         story.wait(secs(3))?;
-        assert_eq!(is_recovering(&story, paused), deaf_for > 0);
+        assert_eq!(is_recovering(&story, paused), dead > 2 || deaf_for > 0);
         goes_on_without(story, &[absent])?;
     }
     Ok(())
@@ -200,6 +253,9 @@ fn known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forw
         revert_and_set_forward(story, node);
         story.wait(secs(3))
     };
-    let has_waited = put_at_stake(begin(3, 1, true).unwrap(), set_forward);
+    let mut story = begin(3, 1, true).unwrap();
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    let has_waited = put_at_stake(story, set_forward);
     assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
 }
