@@ -80,8 +80,10 @@ fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
     story.start(survivor);
     story.wait(secs(9))?;
     story.then(Fault::Rot { node: learner, group: 0, damage: Damage::Book, ticks: 0 });
-    // The scrubber may have just passed that file.
+    // A pass of the scrubber takes up to 10 s, and may have just left that file.
     assert!(story.wait_until(secs(20), |it| it.replica(learner).unwrap().role == Role::Damaged)?);
+    // Until its last report has aged, the survivor would not write it off.
+    story.wait(secs(1))?;
     assert!(story.write_off(&[survivor], &[leader, second, learner])?);
     story.then(Fault::Start { node: leader, loss: Loss::Everything });
     let votes = |it: &Story| it.replica(survivor).unwrap().voters.contains(&learner);

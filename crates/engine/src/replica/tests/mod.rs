@@ -109,7 +109,8 @@ impl Scene {
         self.lane.end_turn(&mut effects);
         for effect in effects {
             if let Effect::Send { frame, .. } = effect {
-                messages.extend(wire::messages_of(&frame));
+                let is_news = |it: &_| !matches!(it, wire::Message::Reckoning(_));
+                messages.extend(wire::messages_of(&frame).into_iter().filter(is_news));
             }
         }
         messages
