@@ -221,6 +221,9 @@ impl Mark {
     pub fn move_forward(&mut self, by: Span) {
         self.moment.iter_mut().for_each(|it| it.counter += by);
         self.looked_at += by;
+        if let Some((line, stepped_at)) = &mut self.old_line {
+            (line.counter, *stepped_at) = (line.counter + by, *stepped_at + by);
+        }
         self.comparisons.move_forward(by);
     }
 }

@@ -249,6 +249,9 @@ impl Comparisons {
     }
 
     pub fn move_forward(&mut self, by: Span) {
+        let asked = self.records.iter_mut().flat_map(|it| &mut it.finding).map(|it| &mut it.1);
+        let own = [&mut self.since, &mut self.raised_at].into_iter().chain(&mut self.asked_at);
+        own.chain(asked).for_each(|it| *it += by);
         for lead in self.records.iter_mut().flat_map(|it| &mut it.lead) {
             (lead.by, lead.at) = (lead.by - by.as_nanos(), lead.at + by);
         }
