@@ -195,6 +195,7 @@ impl Replica {
             taking_over_until: Monotonic::ZERO,
             heard: vec![],
         };
+        replica.pass_unsaved_term();
         replica.await_leader(lane);
         if is_proved {
             replica.start_proved(lane, rejoined_in);

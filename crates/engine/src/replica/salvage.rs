@@ -161,6 +161,14 @@ impl Replica {
         self.raft.raft.become_follower(term, INVALID_ID);
     }
 
+    /// At a start. A sole survivor needs no vote, so after the term that it skipped to it may have led the
+    /// next without saving that. The others may yet return, and hold an ordinary election.
+    pub(super) fn pass_unsaved_term(&mut self) {
+        if may_have_lost_entries(self.log_end().term, self.term()) {
+            self.raft.raft.become_follower(self.term().saturating_add(1), INVALID_ID);
+        }
+    }
+
     /// Whether a write-off has replaced an entry that we know to be committed, which a late message
     /// from the lost can bring about. Raft would take our log to match the leader's up to there.
     pub fn is_overruled_by(&self, message: &Message) -> bool {

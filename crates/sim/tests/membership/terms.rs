@@ -55,6 +55,22 @@ fn a_survivor_that_has_forgotten_its_takeover_takes_a_higher_term() -> Ending {
     Ok(())
 }
 
+/// It had saved the term that it skipped to, and not the next. Then the others return.
+#[test]
+fn nor_does_an_ordinary_election_use_the_term_of_a_forgotten_takeover() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    [second, third].into_iter().for_each(|node| story.stop(node));
+    story.restart(survivor, Loss::Unsynced);
+    story.wait(secs(9))?;
+    story.then(Fault::WriteOff { node: survivor, group: 0, lost: vec![second, third] });
+    assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
+    story.restart(survivor, Loss::Unsynced);
+    [second, third].into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
+    story.end(&[])
+}
+
 /// The learner had no more than the survivor when it was asked. Then the lost leader's last append came.
 #[test]
 fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
