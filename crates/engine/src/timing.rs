@@ -116,6 +116,8 @@ pub const FOLLOW_UP_MAX: Span = ms(400);
 pub const DOUBTED_GAP: Span = ms(100);
 /// A frame that nothing has borne out by then is lost.
 pub const HELD_MAX: Span = ms(10_000);
+/// A replica that could recover as from an old disk first gives the node's referees this long to spare it that.
+pub const VERDICT_WAIT: Span = ms(1_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);

@@ -13,7 +13,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Serial};
@@ -220,6 +220,11 @@ pub enum Message {
     ClockAnswer(Box<ClockAnswer>),
     /// The sender's frames below this number may be from a restored machine. It is said until one from there on is named.
     Break(Sequence),
+    /// From a node whose masters do not tell their counters: see the store's `Referees`.
+    CounterQuestion(CounterQuestion),
+    CounterAnswer(CounterAnswer),
+    /// The frame left after this, on the line that the sources have lately stepped back from.
+    OldLine(Timestamp),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -452,6 +457,9 @@ impl Message {
                 | Self::Digests { .. }
                 | Self::Reckoning(_)
                 | Self::Break(_)
+                | Self::CounterQuestion(_)
+                | Self::CounterAnswer(_)
+                | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })

@@ -56,7 +56,11 @@ impl Scene {
             limits: Limits::default(),
             seed: 1,
             era: 1,
+            former: None,
         });
+        let zero = meridian_time::Timestamp::ZERO;
+        lane.reckoning
+            .recall(Some((lane.now, meridian_time::Interval { earliest: zero, latest: zero })));
         let state = ReplicaState {
             replica: ME.0,
             term: BASE.term,
@@ -106,7 +110,8 @@ impl Scene {
         self.lane.end_turn(&mut effects);
         for effect in effects {
             if let Effect::Send { frame, .. } = effect {
-                messages.extend(wire::messages_of(&frame));
+                let is_news = |it: &_| !matches!(it, wire::Message::Reckoning(_));
+                messages.extend(wire::messages_of(&frame).into_iter().filter(is_news));
             }
         }
         messages
