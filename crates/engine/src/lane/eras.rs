@@ -60,7 +60,7 @@ impl Lane {
             self.rng =
                 SmallRng::seed_from_u64(self.rng.random::<u64>() ^ u64::from(self.config.era));
             if self.config.former.is_none() {
-                self.links.skip_frames_of(UNDONE_AT_A_GUESS);
+                self.links.break_after(UNDONE_AT_A_GUESS);
             }
         }
         let carried = match self.config.former.map(|it| it.era) {
@@ -95,14 +95,14 @@ impl Lane {
             *known = heard;
         }
         it.must_recover |= now - known.0 > VERDICT_WAIT;
-        self.reckoning.frame_left_after = Timestamp::MAX;
+        self.reckoning.is_old_line_ahead = true;
     }
 
     /// Once, if a peer's old line has been ahead of ours for too long.
     pub fn gives_up_on_referees(&mut self) -> Option<EraChange> {
         std::mem::take(&mut self.referees.must_recover).then(|| {
             self.referees.recovered_at = Some(self.counter());
-            self.links.skip_frames_of(UNDONE_AT_A_GUESS);
+            self.links.break_after(UNDONE_AT_A_GUESS);
             EraChange { is_new: true, carried: [None; 2] }
         })
     }

@@ -19,6 +19,7 @@ mod rejoin;
 mod salvage;
 mod search;
 mod shortcut;
+mod tail;
 #[cfg(test)]
 mod tests;
 pub mod vetting;
@@ -36,7 +37,7 @@ use rand::Rng;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
-use crate::wire::{LogEnd, Members, RaftMessage, ReplicaId, ReplicaMessage};
+use crate::wire::{LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
 use fence::Fence;
 use handover::Handover;
 use healing::Healing;
@@ -48,6 +49,7 @@ use rejoin::Rejoin;
 use salvage::Salvage;
 pub use salvage::may_have_lost_entries;
 use shortcut::Shortcut;
+use tail::Tail;
 use words::Words;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -87,13 +89,14 @@ pub struct Replica {
     answers: Answers,
     /// Numbers our polls, so that a late answer is not taken for one to a later poll.
     round: u64,
-    /// The nodes whose polls we have yet to answer, and their rounds.
-    pollers: Vec<(NodeId, u64)>,
+    /// The nodes whose polls we have yet to answer, and what they asked.
+    pollers: Vec<(NodeId, Poll)>,
     roster: Roster,
     healing: Healing,
     words: Words,
     salvage: Salvage,
     shortcut: Shortcut,
+    tail: Tail,
     started_at: Monotonic,
     beat_at: Monotonic,
     election_at: Monotonic,
@@ -161,6 +164,7 @@ impl Replica {
         let rejoined_in = state.rejoined_in;
         let is_proved = rejoined_in == lane.config.era
             || lane.config.former.is_some_and(|it| it.era == rejoined_in);
+        let tail = Tail { term: state.led, ..Tail::default() };
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -183,6 +187,7 @@ impl Replica {
             words: Words::new(first),
             salvage: Salvage::default(),
             shortcut: Shortcut::default(),
+            tail,
             started_at: lane.now,
             beat_at: lane.now,
             election_at: lane.now,
@@ -223,6 +228,7 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Lane) {
         lane.write(self.group, LogWrite::Clear);
+        self.tail.is_forgotten = false;
         let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
@@ -231,13 +237,15 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
+        let whole_in = self.whole_in(lane.config.era).filter(|_| !self.tail.is_forgotten);
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
+            led: self.tail.term,
             incarnations: self.fence.incarnations.clone(),
-            rejoined_in: self.whole_in(lane.config.era).filter(|_| has_all_voters).unwrap_or(0),
+            rejoined_in: whole_in.filter(|_| has_all_voters).unwrap_or(0),
         }
     }
 
@@ -284,6 +292,7 @@ impl Replica {
 
     pub fn propose(&mut self, lane: &mut Lane, entry: Vec<u8>) {
         lane.counters.entries_proposed += 1;
+        self.tail.proposed_before = lane.links.next_sequence();
         self.raft.propose(vec![], entry).expect("a serving leader may propose");
     }
 
@@ -292,6 +301,7 @@ impl Replica {
         if !lane.keeps(Safeguard::Rejoin) {
             self.rejoin = None;
         }
+        self.shield_tail(lane, &mut message);
         let from = ReplicaId(message.from);
         let mut copy_from = None;
         match message.msg_type {
@@ -358,6 +368,13 @@ impl Replica {
         }
         let entries = ready.take_entries();
         if !entries.is_empty() {
+            self.tail.is_forgotten = false;
+            if self.leads() {
+                if std::mem::replace(&mut self.tail.term, self.raft.raft.term) != self.term() {
+                    self.tail.announced = Some(0);
+                }
+                self.tail.proposed_before = lane.links.next_sequence();
+            }
             self.log_mut().append(&entries);
             lane.write(self.group, LogWrite::Append(entries));
         }

@@ -17,5 +17,6 @@ mod snapshots;
 mod steps_or_restores;
 mod story;
 mod terms;
+mod undone_answers;
 mod voters;
 mod written_off;
