@@ -31,6 +31,7 @@ pub(super) enum Claim {
 pub(super) struct Source {
     pub options: SourceOptions,
     drift: Drift,
+    offset: Span,
     /// The last few requests, oldest first: the nonce and time of sending of each that is unanswered.
     open: VecDeque<Option<(u64, Monotonic)>>,
     last_nonce: Option<u64>,
@@ -49,10 +50,11 @@ pub(super) struct Source {
 }
 
 impl Source {
-    pub fn new(options: SourceOptions, drift: Drift) -> Self {
+    pub fn new(options: SourceOptions, drift: Drift, offset: Span) -> Self {
         Self {
             options,
             drift,
+            offset,
             open: VecDeque::new(),
             last_nonce: None,
             samples: VecDeque::new(),
@@ -83,7 +85,8 @@ impl Source {
             self.last_answer = Some((received, Claim::Unsynchronised));
             return Ok(());
         };
-        let (arrived, left) = (packet.receive.to_timestamp(), packet.transmit.to_timestamp());
+        let [arrived, left] =
+            [packet.receive, packet.transmit].map(|it| it.to_timestamp() + self.offset);
         let at_sending = Interval { earliest: Timestamp::ZERO, latest: arrived + bound };
         let drift = self.drift;
         let latest = Estimate { at: sent, interval: at_sending, drift }.project(received).latest;
@@ -201,7 +204,8 @@ fn a_late_answer_is_taken_for_a_few_rounds_even_if_all_later_ones_have_come() {
     use crate::{Master, Moment};
     for (later_rounds, taken) in [(3, Ok(())), (4, Err(Reject::Unsolicited))] {
         let drift = Drift::UNDER_SERVERS;
-        let mut source = Source::new(SourceOptions { name: String::new(), key: None }, drift);
+        let mut source =
+            Source::new(SourceOptions { name: String::new(), key: None }, drift, Span::ZERO);
         let at = |ms| Monotonic::ZERO + Span::from_millis(ms);
         let ask = |source: &mut Source, round: i64| {
             let now = at(100 * round);

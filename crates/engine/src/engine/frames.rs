@@ -5,7 +5,7 @@ use meridian_model::packing::Unpacker;
 use meridian_time::{Interval, Timestamp};
 
 use super::{Engine, PREFETCH_BATCH};
-use crate::lane::LateFrame;
+use crate::lane::{EraChange, LateFrame};
 use crate::ports::{Disk, Safeguard};
 use crate::wire::{self, Header, Message};
 
@@ -22,12 +22,13 @@ impl<D: Disk> Engine<D> {
         let earliest = header.time.earliest;
         lane.reckoning.frame_left =
             (earliest != Timestamp::ZERO).then_some(Interval { earliest, latest: earliest });
+        lane.reckoning.is_old_line_ahead = false;
         let fresh = lane.links.receive(from, &header, lane.now);
         let mut rest = Unpacker(messages);
         // The first messages may say more of the frame itself.
         let first = loop {
             match self.unpack(from, &mut rest).then(|| self.last_unpacked()) {
-                Some(it @ (Message::Reckoning(_) | Message::Break(_))) => {
+                Some(it @ (Message::Reckoning(_) | Message::OldLine(_) | Message::Break(_))) => {
                     self.take_at_once(from, &header, fresh, it)
                 }
                 Some(message) => break message,
@@ -72,7 +73,7 @@ impl<D: Disk> Engine<D> {
             self.groups.each(|group| {
                 let (id, term) = (group.replica.group, group.replica.term());
                 lane.note(id, term, "recovering: a peer has heard what this node never sent");
-                group.begin_era(lane);
+                group.change_eras(lane, EraChange { is_new: true, carried: [None; 2] });
                 true
             });
         }
@@ -149,6 +150,9 @@ impl<D: Disk> Engine<D> {
                     Message::Replica { .. } if !is_fresh => {
                         lane.counters.frames_fenced += 1;
                         lane.links.greet(from, lane.now);
+                    }
+                    Message::Replica { .. } if lane.is_frame_from_the_future() => {
+                        lane.counters.frames_from_the_future += 1;
                     }
                     Message::Replica { group, message, incarnations } => {
                         self.groups.receive(lane, from, group, message, &incarnations)

@@ -41,6 +41,8 @@ pub struct Witnesses {
     questions: VecDeque<Timestamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
+    /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
+    held: VecDeque<(Monotonic, CallId)>,
     asked_at: Monotonic,
     ping_after: Monotonic,
     /// Since the last answer or hedge, if a round is unanswered.
@@ -63,6 +65,7 @@ impl Witnesses {
             round,
             questions: VecDeque::new(),
             waiting: VecDeque::new(),
+            held: VecDeque::new(),
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
             waiting_since: None,
@@ -126,12 +129,27 @@ impl Witnesses {
         }
     }
 
-    pub fn enqueue(&mut self, call: CallId) {
-        self.waiting.push_back((self.round + 1, call));
+    pub fn enqueue(&mut self, lane: &Lane, call: CallId) {
+        if lane.clock_doubt() > Span::ZERO {
+            self.held.push_back((lane.now, call));
+        } else {
+            self.waiting.push_back((self.round + 1, call));
+        }
+    }
+
+    /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
+    #[inline]
+    pub fn release_held(&mut self, lane: &Lane) -> Span {
+        let came_by = lane.now - lane.clock_doubt();
+        while let Some((_, call)) = self.held.pop_front_if(|(came, _)| *came <= came_by) {
+            self.waiting.push_back((self.round + 1, call));
+        }
+        self.held.front().map_or(Span::MAX, |&(came, _)| came - came_by)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
+        self.held.retain(|&(_, call)| keep(call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
@@ -288,7 +306,8 @@ mod tests {
         });
         let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
         let limits = Limits::default();
-        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1 });
+        let mut lane =
+            Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1, former: None });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
         assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
         for _ in 0..200 {

@@ -1,6 +1,7 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
 mod counters;
+mod eras;
 mod gate;
 mod haste;
 mod health;
@@ -11,6 +12,7 @@ mod past;
 mod reckoning;
 mod roll;
 mod routes;
+mod support;
 mod unsynced;
 
 use std::collections::BTreeMap;
@@ -29,6 +31,8 @@ use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
 pub use counters::Counters;
+pub use eras::EraChange;
+use eras::Referees;
 use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
@@ -73,7 +77,8 @@ pub struct Lane {
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
     pub reckoning: Reckoning,
-    /// See [`Engine::recall_absence`](crate::Engine::recall_absence).
+    pub referees: Referees,
+    /// See [`Standing`](crate::Standing).
     pub absence: Option<Interval>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
@@ -137,6 +142,7 @@ impl Lane {
             now: Monotonic::ZERO,
             last_counter: None,
             reckoning: Reckoning::default(),
+            referees: Referees::default(),
             absence: None,
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
@@ -224,6 +230,7 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        self.tell_old_line();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
         }
@@ -313,7 +320,7 @@ impl Lane {
     pub fn frontier(&self, since: Sequence) -> Timestamp {
         match self.clock {
             Ok(own) if self.needs_second_clock() => {
-                own.earliest.min(self.gate.second_earliest(since))
+                (own.earliest - self.clock_doubt()).min(self.gate.second_earliest(since))
             }
             Ok(own) => own.earliest,
             Err(_) => Timestamp::ZERO,

@@ -13,7 +13,7 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Serial};
@@ -220,6 +220,11 @@ pub enum Message {
     ClockAnswer(Box<ClockAnswer>),
     /// The sender's frames below this number may be from a restored machine. It is said until one from there on is named.
     Break(Sequence),
+    /// From a node whose masters do not tell their counters: see the store's `Referees`.
+    CounterQuestion(CounterQuestion),
+    CounterAnswer(CounterAnswer),
+    /// The frame left after this, on the line that the sources have lately stepped back from.
+    OldLine(Timestamp),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -233,6 +238,14 @@ pub struct ClockQuestion {
     pub is_urgent: bool,
 }
 
+/// How far along a line the nodes have come without which no other line can begin.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Support {
+    pub agreed: Timestamp,
+    /// The proof that is on their disks.
+    pub saved: Timestamp,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnswer {
     /// It comes back unchanged.
@@ -241,6 +254,11 @@ pub struct ClockAnswer {
     pub reading: Option<Interval>,
     pub has_joined: bool,
     pub is_fresh: bool,
+    /// How far other lines that serve may be from its own.
+    pub doubt: Span,
+    pub support: Support,
+    /// Since it was first past its pause and above its bar in its present run.
+    pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
     /// The proof that is on its node's disk.
@@ -452,6 +470,9 @@ impl Message {
                 | Self::Digests { .. }
                 | Self::Reckoning(_)
                 | Self::Break(_)
+                | Self::CounterQuestion(_)
+                | Self::CounterAnswer(_)
+                | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })

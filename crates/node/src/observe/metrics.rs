@@ -98,6 +98,8 @@ fn clock(page: &mut Page, node: &Node) {
         .sample("", clock.steps);
     let last_step = seconds(clock.last_step.unwrap_or_default());
     page.gauge("clock_last_step_seconds", "How far it last stepped; back if negative.", last_step);
+    let behind = seconds(node.clock_behind().unwrap_or_default());
+    page.gauge("clock_wait_seconds", "How far the clock is below a time that was used.", behind);
 
     let masters =
         || clock.sources.iter().map(|source| (format!("{{master=\"{}\"}}", source.name), source));

@@ -5,7 +5,7 @@ use meridian_time::Span;
 
 use super::Run;
 use super::stories::{Story, tell};
-use crate::dice::{millis, secs};
+use crate::dice::{Dice, millis, secs};
 
 /// Longer than any holdover.
 const LONG: Span = secs(30);
@@ -92,20 +92,58 @@ fn a_short_pause_or_a_restart_of_a_standby_moves_no_lead() {
     });
 }
 
-/// One standby follows the drift. The other, which hears only that one, cannot tell which is right.
+/// One standby could follow the drift. The other, which hears only that one, could not tell which is right.
 #[test]
-#[should_panic(expected = "one host stopped the others")]
-fn known_bug_an_unseen_drift_behind_a_cut_link_stops_no_node() {
-    let mut run = Run::new(0, crate::Options::default());
-    run.recover().expect("time begins");
-    let ([active, near, far], raw) = (run.cast(), run.hosts.raw());
-    run.only_victim = Some(active);
-    run.break_clock(active, None);
-    run.hosts.machines[active].cut_from = !(1 << active | 1 << near);
-    for (machine, ppm) in [(active, -650), (near, -200), (far, 200)] {
-        run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+fn an_unseen_drift_behind_a_cut_link_stops_no_node() {
+    for sign in [1, -1] {
+        for drift in [450, 650, 700, 900] {
+            tell(2, |run| {
+                let ([active, near, far], raw) = (run.cast(), run.hosts.raw());
+                run.only_victim = Some(active);
+                run.break_clock(active, None);
+                run.hosts.machines[active].cut_from = !(1 << active | 1 << near);
+                for (machine, ppm) in [(active, -drift), (near, -200), (far, 200)] {
+                    run.hosts.machines[machine].oscillator.set_drift(raw, sign * ppm * 1_000);
+                }
+                run.run_for(LONG)
+            });
+        }
     }
-    let failed = run.run_for(LONG).err().map(|it| it.check);
-    assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
-    assert_eq!(failed, None);
+}
+
+/// Its links fail, slow down and mend at about the pace of the ranking's own waits, which could keep
+/// the lead moving. Its disk and its counter may be bad too.
+fn shuffle_links(run: &mut Run, seed: u64) -> Story {
+    let (mut dice, raw) = (Dice::new(seed), run.hosts.raw());
+    let cast = run.cast();
+    let victim = dice.pick(&[cast[0], cast[0], cast[1], cast[2]]);
+    let others: Vec<_> = cast.into_iter().filter(|&it| it != victim).collect();
+    run.only_victim = Some(victim);
+    run.hosts.machines[victim].disk_is_dead = dice.percent(25);
+    if dice.percent(50) {
+        run.break_clock(victim, None);
+        run.hosts.machines[victim].oscillator.set_drift(raw, dice.between(-900_000, 900_000));
+    }
+    let longest = millis(dice.pick(&[300, 1_500, 4_500, 9_000]));
+    let from_masters = dice.pick(&[0, !0b111]);
+    let end = run.hosts.now + LONG * 2;
+    while run.hosts.now < end {
+        let machine = &mut run.hosts.machines[victim];
+        machine.cut_from = from_masters;
+        for &other in &others {
+            machine.cut_from |= u8::from(dice.percent(40)) << other;
+            machine.lag_to[other] = millis(dice.pick(&[0, 0, 0, 0, 3, 7, 9, 40]));
+        }
+        run.run_for(longest - dice.up_to(longest))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_host_whose_links_keep_changing_stops_no_node() {
+    for seed in 0..12 {
+        let mut run = Run::new(seed, crate::Options::default());
+        let told = run.recover().and_then(|()| shuffle_links(&mut run, seed));
+        assert_eq!(told.and_then(|()| run.recover()), Ok(()), "seed {seed}");
+    }
 }
