@@ -1,9 +1,17 @@
-# A kill soon after a pause costs more than promised
+# A kill soon after a pause cost more than promised
 
-**This is open.**
+**How it showed.** A node was paused for a second, and killed 2 to 4.5 s after it had gone on. Transfers waited for up to 770 ms, where 250 are promised. None was lost.
 
-**How it shows.** A node is paused for a second, and killed 2 to 4.5 s after it has gone on. Transfers wait for up to 770 ms, where 250 are promised. None is lost.
+**The cause.** Its groups were being handed back to it just then.
+- A leader that handed a group to the dead node waited 500 ms before it served again.
+- If the node died as a candidate, those who had voted for it waited 400 ms, since they watched only a known leader's silence.
+- A leader whose link has stalled gets 110 ms more patience, for the sake of networks that lose packets. The pause counted as such a stall. So did a pause of the follower.
 
-**The cause**, by reading. Its groups are being handed back to it just then. One that is handed to it after its death serves nobody for 500 ms (`replica/handover.rs`), and those that it leads again give it 110 ms more patience for its earlier stall.
+**The fix.** An heir is missed as soon as a leader would be, both by the leader that chose it and by those who voted for it (`replica/elections.rs`, `handover.rs`).
+A lane that has stood still says so, in the figure for its turns that every frame already had. A stall that one pause of either end explains earns no patience (`is_unsteady` in `lane/health.rs`).
 
-**The test** is `known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second` in `crates/sim/tests/long_waits.rs`. It tries the kill at eleven moments.
+**What it costs.** A handover to a node that is over 110 ms late is called off, and tried again 2 s later. A leader that was paused once loses its groups at a second pause as soon as at the first.
+
+**What is left.** A link that has stalled for any other reason, or after several pauses, still earns the 110 ms for five seconds. A kill in that time costs about 250 ms under load, and 330 without.
+
+**The tests** are the first three in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after a pause of each other node, and at thirty moments of a handover.

@@ -1,8 +1,8 @@
-//! Waits that are longer than docs/promises.md states. Each test asks for the promise in several
+//! One fault follows another, and the wait is still what docs/promises.md states. Each test has several
 //! runs, so that it does not hang on the luck of one.
 
 use meridian_bench::{Config, Load, Mix, Workload};
-use meridian_sim::{Fault, Hardware, LoadRun, Loss, Shape};
+use meridian_sim::{Fault, Hardware, LoadRun, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 fn ms(millis: i64) -> Span {
@@ -38,8 +38,7 @@ fn six(
 }
 
 #[test]
-#[should_panic(expected = "a kill after a pause costs over 250 ms")]
-fn known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
+fn a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
     for (seed, after) in (1..).zip((2_250..5_000).step_by(250)) {
         let faults = vec![
             (ms(1_000), Fault::Pause { node: 0, length: ms(1_000) }),
@@ -52,6 +51,43 @@ fn known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_secon
             "a kill after a pause costs over 250 ms: {longest}, after {after}"
         );
     }
+}
+
+/// It is the followers that wait longer for a leader whose link has stalled, and a pause of their own looks like that.
+#[test]
+fn so_does_a_leader_that_is_killed_soon_after_a_pause_of_its_follower() {
+    for node in 1..6 {
+        let pause = Fault::Pause { node, length: ms(200) * node.into() };
+        let faults = vec![(ms(500), pause), (ms(3_100), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, 4.0), node.into(), faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "{longest} ms after a pause of node {node}");
+    }
+}
+
+/// Before it has the word, as a candidate, and as a leader of which nobody has heard.
+#[test]
+fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation> {
+    let step = Span::from_micros(100);
+    for steps in 0..30 {
+        let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, steps as u64, Options::default());
+        world.run_for(ms(8_000))?;
+        let heir = world.leader_of(0).unwrap();
+        world.inject(Fault::Pause { node: heir, length: ms(1_000) });
+        world.run_for(ms(2_900))?;
+        assert!(world.leader_of(0).is_some_and(|it| it != heir));
+        let began = world.now();
+        while world.leader_of(0).is_some() {
+            assert!(world.now() - began < ms(5_000), "the group is not handed back");
+            world.run_for(step)?;
+        }
+        world.run_for(step * steps)?;
+        world.inject(killed(Span::MAX, heir));
+        world.run_for(ms(250))?;
+        assert!(world.leader_of(0).is_some(), "nobody leads, after a kill at step {steps}");
+    }
+    Ok(())
 }
 
 #[test]

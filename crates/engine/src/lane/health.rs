@@ -31,6 +31,8 @@ const WINDOW: Span = Span::from_millis(250);
 const WINDOWS: usize = 20;
 /// A link is late if it was in so many windows in a row.
 const LATE_WINDOWS: usize = 3;
+/// A lane tells of a pause for at most so many of its peer's windows.
+const PAUSE_WINDOWS: usize = LATE_WINDOWS + 3;
 /// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
 const STALL: Span = Span::from_millis(150);
 /// A sick lane is this many times as late as its peers...
@@ -66,6 +68,8 @@ pub struct Trips {
     /// each end tells the other.
     ours: [Brief; WINDOWS],
     theirs: [Brief; WINDOWS],
+    /// A bit for each window in which either end said that it had lately stood still itself.
+    pauses: u32,
 }
 
 impl Trips {
@@ -96,7 +100,9 @@ impl Trips {
         self.distance.map(|it| it.max(self.told.distance.into()))
     }
 
-    pub fn end_window(&mut self, is_far: bool) {
+    pub fn end_window(&mut self, is_far: bool, own: Vitals) {
+        let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
+        self.pauses = (self.pauses << 1 | u32::from(has_paused)) % (1 << WINDOWS);
         let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
         self.ours.rotate_right(1);
         self.theirs.rotate_right(1);
@@ -121,6 +127,12 @@ impl Trips {
     pub fn longest_stall(&self) -> Span {
         let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
+    }
+
+    /// Whether it has stalled in a way that one pause of either end does not explain.
+    pub fn is_unsteady(&self) -> bool {
+        let is_one_pause = self.pauses.count_ones() as usize <= PAUSE_WINDOWS;
+        self.stalls() & if is_one_pause { !self.pauses } else { u32::MAX } != 0
     }
 
     fn excess(&self, trip: Brief) -> Span {
@@ -216,6 +228,8 @@ pub struct Health {
     newest: [Span; LATE_WINDOWS],
     /// How late its turns were in the last windows.
     turns: [Span; LATE_WINDOWS + 1],
+    /// For how long it stood still in this window and the last ones, if that was a stall.
+    stood_still: [Span; LATE_WINDOWS + 1],
     /// The busiest group, if it leads several, and whether that has twice the records of all the others.
     busiest: Option<GroupId>,
     has_hot_group: bool,
@@ -246,6 +260,8 @@ impl Health {
         if passed > STALL {
             self.answers[2] = self.answers[2].max(passed);
             self.vitals.answers = self.vitals.answers.max(passed.into());
+            self.stood_still[0] = passed;
+            self.vitals.turns = self.vitals.turns.max(passed.into());
         }
     }
 
@@ -327,7 +343,7 @@ impl Lane {
         }
         let (topology, me) = (&self.config.topology, self.config.me.node);
         let region = |node: NodeId| topology.nodes.get(usize::from(node)).map(|it| it.region);
-        self.links.end_window(|peer| region(peer) != region(me));
+        self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
 
         let health = &mut self.health;
         // Early by half a tick, so that it is always as many ticks.
@@ -336,10 +352,12 @@ impl Lane {
         health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
         health.excused = health.excused << 1 | health.flat_out & 1;
         health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
-        let running = (100 * ticks.count - ticks.withheld).max(1);
         health.turns.rotate_right(1);
-        health.turns[0] = Span::from_nanos(2 * LATE.as_nanos() * ticks.withheld / running);
-        health.vitals.turns = health.turns.into_iter().fold(Span::ZERO, Span::max).into();
+        health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
+        let turns = health.turns.into_iter().chain(health.stood_still);
+        health.vitals.turns = turns.fold(Span::ZERO, Span::max).into();
+        health.stood_still.rotate_right(1);
+        health.stood_still[0] = Span::ZERO;
 
         let (all, busiest) = (led.iter().map(|it| it.0).sum::<u64>(), led.iter().max());
         health.busiest = busiest.filter(|_| led.len() > 1).map(|it| it.1);
@@ -431,6 +449,11 @@ impl Lane {
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }
+}
+
+/// How long twice [`LATE`] of work waits, if so many gauges add up to this many percent.
+fn wait_for_a_core(withheld: i64, count: i64) -> Span {
+    Span::from_nanos(2 * LATE.as_nanos() * withheld / (100 * count - withheld).max(1))
 }
 
 /// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.

@@ -313,11 +313,13 @@ impl Links {
     }
 
     pub fn has_stalled(&self, peer: Endpoint) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.trips.longest_stall() > Span::ZERO)
+        self.links.get(&peer).is_some_and(|link| link.trips.is_unsteady())
     }
 
-    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool) {
-        self.links.iter_mut().for_each(|(peer, link)| link.trips.end_window(is_far(peer.node)));
+    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {
+        for (peer, link) in &mut self.links {
+            link.trips.end_window(is_far(peer.node), own);
+        }
     }
 
     /// Returns how many frames, and bytes, it sent.

@@ -37,10 +37,11 @@ impl Replica {
         }
         if self.leads() {
             self.failed_candidacies = 0;
+            let has_abandoned = self.abandon_overdue_handover(lane);
             if beat {
                 self.beat(lane);
             }
-            return beat;
+            return beat || has_abandoned;
         }
         if beat {
             self.meet_voters(lane);
@@ -78,13 +79,25 @@ impl Replica {
         polls || campaigns || insists
     }
 
+    /// The leader, or else the heir that has our vote. An heir may die before we hear that it has won.
+    fn awaited(&self) -> Option<ReplicaId> {
+        let raft = &self.raft.raft;
+        let heir =
+            self.backed_heir.filter(|&(heir, term)| raft.vote == heir.0 && raft.term == term);
+        self.leader().or(heir.filter(|_| raft.state == StateRole::Follower).map(|it| it.0))
+    }
+
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: &Lane) -> Option<Span> {
-        let leader = lane.endpoint(self.leader()?.node(), self.group)?;
+        self.patience_left_with(lane, self.awaited()?)
+    }
+
+    pub(super) fn patience_left_with(&self, lane: &Lane, peer: ReplicaId) -> Option<Span> {
+        let peer = lane.endpoint(peer.node(), self.group)?;
         // Otherwise a network that loses packets everywhere would unseat one leader after another.
-        let stall = if lane.links.has_stalled(leader) { timing::OVERDUE } else { Span::ZERO };
-        let patience = timing::OVERDUE + stall + lane.links.lag(leader, lane.now) * 2;
-        Some(patience - lane.links.overdue(leader))
+        let stall = if lane.links.has_stalled(peer) { timing::OVERDUE } else { Span::ZERO };
+        let patience = timing::OVERDUE + stall + lane.links.lag(peer, lane.now) * 2;
+        Some(patience - lane.links.overdue(peer))
     }
 
     /// Whether it is our turn to stand for that silence. If it soon will be, the lane ticks then.
@@ -176,7 +189,6 @@ impl Replica {
             self.raft.raft.become_follower(self.term(), INVALID_ID);
             return self.await_leader(lane);
         }
-        self.abandon_overdue_handover(lane);
         self.log_mut().renew_allowance();
         let first_cached = self.raft.store().first_cached();
         let is_near = |voter: &&ReplicaId| {
@@ -263,7 +275,7 @@ impl Replica {
 
     fn place_in_line(&self, lane: &Lane) -> i64 {
         let wanted = &lane.config.topology.placement[self.group as usize].wanted;
-        let leader = self.leader().map(ReplicaId::node);
+        let leader = self.awaited().map(ReplicaId::node);
         let line = wanted.iter().filter(|&&node| Some(node) != leader);
         line.take_while(|&&node| node != self.id.node()).count() as i64
     }
@@ -304,6 +316,9 @@ impl Replica {
         }
         let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
         lane.counters.votes_withheld += u64::from(!supported);
+        if request.context == raft::CAMPAIGN_TRANSFER {
+            self.backed_heir = Some((ReplicaId(request.from), request.term));
+        }
         if supported
             && request.msg_type == MessageType::MsgRequestPreVote
             && request.term > self.term()

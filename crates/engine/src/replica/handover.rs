@@ -55,7 +55,9 @@ impl Replica {
     fn ready(&self, lane: &Lane, node: NodeId, least: Fitness, steady: Span) -> Option<ReplicaId> {
         let voter = self.members.voters.iter().copied().find(|voter| voter.node() == node)?;
         let (fitness, fit_for) = lane.links.fitness(lane.endpoint(node, self.group)?, lane.now);
-        (fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter)).then_some(voter)
+        let is_there = self.patience_left_with(lane, voter)? > Span::ZERO;
+        (is_there && fitness >= least && fit_for >= steady && self.is_caught_up(lane, voter))
+            .then_some(voter)
     }
 
     /// The nodes that should hold the group, its preferred leader first.
@@ -167,12 +169,21 @@ impl Replica {
         self.tell(lane, to.node(), ReplicaMessage::Raft(RaftMessage(Box::new(word))));
     }
 
-    pub(super) fn abandon_overdue_handover(&mut self, lane: &mut Lane) {
-        let is_overdue = |it: &Handover| lane.now > it.overdue_at;
-        if self.is_handing_over() && self.handover.as_ref().is_none_or(is_overdue) {
-            lane.counters.handovers_abandoned += 1;
-            self.raft.raft.abort_leader_transfer();
+    /// Nobody serves meanwhile, so an heir is missed as soon as a leader would be. Returns whether it did.
+    pub(super) fn abandon_overdue_handover(&mut self, lane: &mut Lane) -> bool {
+        if !self.is_handing_over() {
+            return false;
         }
+        let left = self.handover.as_ref().and_then(|it| {
+            Some(self.patience_left_with(lane, it.to)?.min(it.overdue_at - lane.now))
+        });
+        if let Some(left) = left.filter(|&left| left > Span::ZERO) {
+            lane.tick_at = lane.tick_at.min(lane.now + left);
+            return false;
+        }
+        lane.counters.handovers_abandoned += 1;
+        self.raft.raft.abort_leader_transfer();
+        true
     }
 
     pub(super) fn is_handing_over(&self) -> bool {

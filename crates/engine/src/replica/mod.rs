@@ -106,6 +106,8 @@ pub struct Replica {
     led_since: Monotonic,
     handover: Option<Handover>,
     taking_over_until: Monotonic,
+    /// The last heir that asked for our vote, and in which term.
+    backed_heir: Option<(ReplicaId, u64)>,
     /// When each follower last answered.
     heard: Vec<(ReplicaId, Monotonic)>,
 }
@@ -190,6 +192,7 @@ impl Replica {
             led_since: lane.now,
             handover: None,
             taking_over_until: Monotonic::ZERO,
+            backed_heir: None,
             heard: vec![],
         };
         replica.await_leader(lane);
