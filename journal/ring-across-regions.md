@@ -1,9 +1,16 @@
-# A ring across regions costs more than promised
+# A ring across regions cost more than promised
 
-**This is open.**
+**How it showed.** Six nodes in three regions each reached only two others, in a ring. Transfers waited once for up to 1.34 s, where 1.18 are promised. None was lost.
 
-**How it shows.** Six nodes in three regions each reach only two others, in a ring. Transfers wait once for up to 1.34 s, where 1.18 are promised. None is lost.
+**The cause.** The routers found their ways round within about 650 ms, but the lanes were slow to use them. A lane had given its leader up for silence by then, and looked for it at gaps that doubled.
+What the cut had swallowed was sent again only after 600 ms, which the long detour stretched, since it counts as lag.
 
-**The cause** is the time that it takes to notice each cut and to find a way round, over several links between regions. [A design that met the promise](failover.md#a-design-that-is-built-and-not-kept) was not kept.
+**The fix.**
+- A lane that has given a leader up for its silence pings it at every tick, for the first 800 ms of that silence. It takes the leader back as soon as any frame comes from it (`lane/routes.rs`).
+- Lanes count their frames to each other, so the first that passes tells both ends that some were lost. Questions from before that are then sent again at once (`lane/links.rs`). This is a part of [a design that was not kept](failover.md#a-design-that-is-built-and-not-kept).
 
-**The test** is `known_bug_nor_a_ring_in_which_every_link_crosses_between_regions` in `crates/sim/tests/cut_links.rs`.
+In the simulator the longest wait fell from 1.28 to 1.06 s where every link crosses between regions. It fell from 1.25 to 0.88 s where the two nodes of each region are neighbours.
+
+**What it costs.** A frame's header has 65 bytes, and had 62. A lane with work for a dead leader sends it up to 14 more pings.
+
+**The tests** are the last two in `crates/sim/tests/cut_links.rs`, one for each ring, in four seeds each.

@@ -71,12 +71,23 @@ fn nor_a_ring_in_which_each_node_reaches_only_two() {
 
 /// In several seeds, so that it does not hang on the luck of one.
 #[test]
-#[should_panic(expected = "a ring across regions costs over 1.18 s")]
-fn known_bug_nor_a_ring_in_which_every_link_crosses_between_regions() {
+fn nor_a_ring_in_which_every_link_crosses_between_regions() {
     let (shape, links) = (cluster(6, 3, 63), all_but_a_ring(6));
     for seed in 1..=4 {
         let wait = run(shape, &links, true, seed).longest_gap_ms;
         assert!(wait < 1_180.0, "a ring across regions costs over 1.18 s: {wait} ms");
     }
     under_load(shape, &links, true);
+}
+
+/// Leaders then lose both their followers, so there are elections too.
+#[test]
+fn nor_one_in_which_the_nodes_of_each_region_are_neighbours() {
+    let in_place = |at: NodeId| [0, 3, 1, 4, 2, 5][usize::from(at)];
+    let links = all_but_a_ring(6).into_iter().map(|(from, to)| (in_place(from), in_place(to)));
+    let links = Vec::from_iter(links);
+    for seed in 1..=4 {
+        let report = run(cluster(6, 3, 63), &links, seed > 3, seed);
+        assert!(report.longest_gap_ms < 1_180.0 && report.missed == 0, "{report}");
+    }
 }

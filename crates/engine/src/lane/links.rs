@@ -6,6 +6,9 @@
 //!
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
+//!
+//! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
+//! their questions need not wait for a timeout.
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
@@ -46,6 +49,11 @@ struct Link {
     sent_at: Monotonic,
     /// Counts up to [`STREAM_FRAMES`].
     streak: u8,
+    /// [`Header::count`] and [`Header::gaps`], as we tell them and as we last heard them.
+    ours: (u16, u8),
+    theirs: (u16, u8),
+    /// When we last learnt that a frame had been lost, either way.
+    lost_at: Monotonic,
     round_trips: RoundTrips,
     fitness: Fitness,
     trips: Trips,
@@ -143,6 +151,12 @@ impl Links {
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
             return false;
         }
+        let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));
+        let has_gap = header.count != count.wrapping_add(1);
+        link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
+        if has_gap || header.gaps != gaps {
+            link.lost_at = now;
+        }
         link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
@@ -171,6 +185,11 @@ impl Links {
     /// How late a leader's next frame is, of any group or none.
     pub fn overdue(&self, peer: Endpoint) -> Span {
         self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
+    }
+
+    /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.
+    pub fn has_lost_since(&self, peer: Endpoint, sent: Monotonic) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.lost_at > sent)
     }
 
     /// When the next turn must come, for the sequels that were promised.
@@ -266,6 +285,19 @@ impl Links {
         now - first >= patience
     }
 
+    /// For a peer that is presumed gone. A way round a cut is soon found, but we hear of that only
+    /// when something that we send gets through.
+    pub fn ping_again(&mut self, peer: Endpoint, now: Monotonic) {
+        let pinged = self.links.get_mut(&peer).and_then(|link| link.pinged.as_mut());
+        if let Some((first, last)) = pinged
+            && now - *first < timing::QUORUM
+            && now - *last >= timing::TICK
+        {
+            *last = now;
+            self.send(peer, &Message::Ping);
+        }
+    }
+
     /// For a peer that has just won an election. If it was paused, its first answers were seconds
     /// late, and nothing may have come from it since. If it is really slow, that will soon show.
     pub fn forget_round_trips(&mut self, peer: Endpoint) {
@@ -351,6 +383,7 @@ impl Links {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
                 self.streams.extend((link.streak == STREAM_FRAMES).then_some(to));
             }
+            link.ours.0 = link.ours.0.wrapping_add(1);
             let header = Header {
                 from_boot: self.boot,
                 sequence: self.sequence,
@@ -362,6 +395,8 @@ impl Links {
                 echo: link.round_trips.echo(now),
                 backlog_ms,
                 has_sequel: link.streak == STREAM_FRAMES,
+                count: link.ours.0,
+                gaps: link.ours.1,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;

@@ -101,11 +101,20 @@ impl Lane {
     /// The group's leader if one is known. If not, it is being looked for.
     #[inline]
     pub fn route(&mut self, group: GroupId) -> Option<Endpoint> {
-        let leader = self.routes.leader(group);
-        if leader.is_none() {
-            self.probe(group);
+        self.routes.leader(group).or_else(|| self.search(group))
+    }
+
+    /// Probes grow rare, so a leader that was only out of reach is taken back as soon as it is heard.
+    #[cold]
+    fn search(&mut self, group: GroupId) -> Option<Endpoint> {
+        match self.routes.routes[group as usize].silent {
+            Some(silent) if !self.links.was_pinged(silent) => self.routes.learn(group, silent),
+            silent => {
+                silent.inspect(|&silent| self.links.ping_again(silent, self.now));
+                self.probe(group);
+            }
         }
-        leader
+        self.routes.leader(group)
     }
 
     /// Sends a question to the group's leader, if one is known.
@@ -127,7 +136,7 @@ impl Lane {
     }
 
     /// Whether a question that is still unanswered should be sent now. `patience` is for a leader
-    /// with no delay.
+    /// with no delay, none of whose frames have been lost since.
     pub fn should_resend(&mut self, group: GroupId, sent: Option<Sent>, patience: Span) -> bool {
         let age = sent.map_or(Span::MAX, |sent| self.now - sent.at);
         if age > self.links.patience()
@@ -140,8 +149,14 @@ impl Lane {
         }
         let version = self.routes.routes[group as usize].version;
         self.route(group).is_some_and(|leader| {
+            let may_be_lost = age > self.links.patience()
+                && sent.is_some_and(|sent| self.links.has_lost_since(leader, sent.at));
+            let (patience, delays) = match may_be_lost {
+                true => (self.links.patience(), DELAYS / 2),
+                false => (patience, DELAYS),
+            };
             sent.is_some_and(|sent| sent.version != version)
-                || age > patience && age > patience + self.delay_at(leader) * DELAYS
+                || age > patience && age > patience + self.delay_at(leader) * delays
         })
     }
 

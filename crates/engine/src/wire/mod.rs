@@ -42,6 +42,10 @@ pub struct Header {
     pub backlog_ms: u16,
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
+    /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
+    /// that came the other way. Both wrap, and only decide when to send a question again.
+    pub count: u16,
+    pub gaps: u8,
 }
 
 /// What a frame says of the time.
@@ -119,7 +123,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 62;
+    pub const BYTES: usize = 65;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

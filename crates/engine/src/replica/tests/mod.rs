@@ -83,6 +83,8 @@ impl Scene {
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,
+            count: 0,
+            gaps: 0,
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
