@@ -1,9 +1,19 @@
-# A restart beside a dead node costs seconds more than promised
+# A restart beside a dead node cost seconds more than promised
 
-**This is open.**
+**How it showed.** Six nodes in three regions took 30,000 transfers a second. One was down, and the process of another restarted. Its shards served again within the promised 2 s, but some transfers waited for nearly 8. None was lost.
 
-**How it shows.** Six nodes in three regions take 30,000 transfers a second. One is down, and the process of another restarts. Its shards serve again within the promised 2 s, but some transfers wait for nearly 8. None is lost. At 5,000 a second the promise holds.
+**The cause.** Both ends took the outage for an overload.
+- Requests for the groups without a leader filled each front's free places, and their Prepares blocked other groups' readers. So the healthy groups had queues too, and those counted as strain. When the outage ended, the front refused its whole queue as `lasting`, and let in only half as much.
+- The Rust client sends what was refused only as fast as leaves new requests as quick as in their best recent second. With a node down they never were, so the backlog got a tenth of the room.
+- Its budget for retries had run dry during the outage, and grew again only by a tenth of the successes.
 
-**The cause**, by reading. The Rust client holds its backlog back after the refusals (`client/src/pipeline/courtesy.rs`), and works it off more slowly than the cluster could.
+**The fix.**
+- A lane's strain does not grow while over a quarter of its requests wait for leaders that finish nothing (`front/admission/mod.rs`).
+- The client knows an *outage* (`pipeline/outage.rs`). Its signs are a node in use that breaks or falls silent, and a `slow_leader` refusal for a group that has decided nothing for 200 ms.
+  Until 2 s after the last sign, the backlog is not held back, no refusal makes the excess final, and each retry that succeeds pays for two more. The budget still bounds the retries that fail.
 
-**The test** is `known_bug_a_restart_beside_a_dead_node_costs_two_seconds` in `crates/sim/tests/long_waits.rs`.
+**What it costs.** New requests share the nodes with the backlog for those seconds, and are slower than they were. A real overload that comes with a fault is shed later: by up to one deadline, since no outage counts for longer.
+
+**What is left.** The promise rests on the other nodes having room. A backlog still takes as long as their spare capacity needs for it.
+
+**The tests** are `a_restart_beside_a_dead_node_costs_two_seconds` in `crates/sim/tests/long_waits.rs`, and `the_backlog_of_an_outage_is_neither_held_back_nor_given_up` in `crates/client/src/pipeline/tests/overload.rs`.

@@ -79,8 +79,11 @@ impl Budget {
         Self { tenths: 10 * Self::RETRIES_MAX, trickled_at: now }
     }
 
-    pub fn succeeded(&mut self, on_paid_retry: bool) {
-        self.earn(if on_paid_retry { 11 } else { 1 });
+    /// An outage has used up all the tokens by the time that it ends. So then each retry that succeeds
+    /// pays for two more.
+    pub fn succeeded(&mut self, on_paid_retry: bool, is_outage: bool) {
+        let repaid = if is_outage { 20 } else { 10 };
+        self.earn(1 + if on_paid_retry { repaid } else { 0 });
     }
 
     pub fn spend(&mut self, now: Monotonic) -> bool {

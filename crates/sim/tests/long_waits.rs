@@ -33,7 +33,7 @@ fn six(
     };
     let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 20_000, rate, seconds)));
     let report = LoadRun { faults, ..LoadRun::new(shape, config, seed) }.run().unwrap();
-    assert_eq!(report.violations, 0, "{report}");
+    assert_eq!((report.violations, report.missed), (0, 0), "{report}");
     report
 }
 
@@ -91,14 +91,11 @@ fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation
 }
 
 #[test]
-#[should_panic(expected = "the client's backlog outlasts the restart")]
-fn known_bug_a_restart_beside_a_dead_node_costs_two_seconds() {
+fn a_restart_beside_a_dead_node_costs_two_seconds() {
     let down = ms(500);
     // And three round trips between regions.
     let promised = 500.0 + 2_000.0 + 180.0;
-    for (seed, rate, restart_s) in
-        [(1, 35_000.0, 2), (1, 30_000.0, 4), (2, 35_000.0, 4), (3, 40_000.0, 4)]
-    {
+    let play = |(seed, rate, restart_s): (u64, f64, i64)| {
         let at = Span::from_secs(restart_s);
         let faults = vec![(ms(250 * restart_s), killed(Span::MAX, 0)), (at, killed(down, 1))];
         let wait = six(3, (rate, 3.0 * restart_s as f64), seed, faults).longest_gap_ms;
@@ -106,5 +103,10 @@ fn known_bug_a_restart_beside_a_dead_node_costs_two_seconds() {
             wait <= promised,
             "the client's backlog outlasts the restart: {wait} ms at {rate}/s"
         );
-    }
+    };
+    std::thread::scope(|scope| {
+        for run in [(1, 35_000.0, 2), (1, 30_000.0, 4), (2, 35_000.0, 4), (3, 40_000.0, 4)] {
+            scope.spawn(move || play(run));
+        }
+    });
 }

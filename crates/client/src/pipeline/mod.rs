@@ -9,6 +9,7 @@ mod alarms;
 mod courtesy;
 mod dispatch;
 mod link;
+mod outage;
 mod overload;
 mod pump;
 mod table;

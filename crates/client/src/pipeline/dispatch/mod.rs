@@ -21,6 +21,7 @@ use rand::rngs::SmallRng;
 use super::alarms::Alarms;
 use super::courtesy::Courtesy;
 use super::link::{Link, State, Try};
+use super::outage::Outage;
 use super::overload::Refusals;
 use super::table::{Key, Table};
 use super::{Answer, Completion, Item, Snapshot};
@@ -95,6 +96,7 @@ pub struct Dispatcher<T> {
     budget: Budget,
     courtesy: Courtesy,
     refusals: Refusals,
+    outage: Outage,
     rng: SmallRng,
     completed: Vec<Completion<T>>,
 }
@@ -112,6 +114,7 @@ impl<T> Dispatcher<T> {
             eager: options.eager,
             links,
             refusals: Refusals::new(routes.groups(), options.deadline.into()),
+            outage: Outage::new(routes.groups(), options.deadline.into()),
             routes,
             routes_asked_at: Monotonic::ZERO,
             to_dial,
@@ -360,8 +363,11 @@ impl<T> Dispatcher<T> {
                 return self.try_failed(node, key, Malformed("an answer of the wrong kind").into());
             }
         };
-        self.budget.succeeded(current && pending.paid);
+        self.budget.succeeded(current && pending.paid, self.outage.is_on(self.now));
         self.refusals.answered();
+        if matches!(pending.item, Item::Transfer(_)) {
+            self.outage.decided(self.now, pending.destination.group);
+        }
         self.courtesy.out -= usize::from(pending.resumed);
         let took = self.now + self.deadline - pending.deadline;
         if pending.failures == 0 {
@@ -383,6 +389,7 @@ impl<T> Dispatcher<T> {
         }
         // If every node is silent the fault is likelier here, and moving would only add load.
         if self.link(node).is_silent() && self.link(node).has_work() && self.any_usable() {
+            self.outage.note_sign(now);
             let link = self.link(node);
             for Try { key, .. } in
                 mem::take(&mut link.flying).into_iter().chain(mem::take(&mut link.queued))
@@ -405,6 +412,9 @@ impl<T> Dispatcher<T> {
         wires.close(node);
         let (now, link) = (self.now, &mut self.links[usize::from(node)]);
         let was_open = link.state == State::Open;
+        if was_open {
+            self.outage.note_sign(now);
+        }
         link.broke(now);
         let (flying, queued) = (mem::take(&mut link.flying), mem::take(&mut link.queued));
         // Of a stream's many items, only a denial speaks for each: the token is the same for all,

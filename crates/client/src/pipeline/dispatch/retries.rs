@@ -15,16 +15,20 @@ use crate::retry::{FREE_MOVES, NEARBY_TRIES, Tried, backoff};
 /// In the last such part of its deadline, an item is unlikely to be answered in time.
 const LAST_SHARE: i64 = 10;
 
+fn overload(cause: &Cause) -> Option<Overload> {
+    match *cause {
+        Cause::Node(Failure::Refused(Refusal::Overloaded { cause, .. })) => Some(cause),
+        _ => None,
+    }
+}
+
 /// A slow leader is left out: it is usually a fault, which passes, and not a load that is too high.
 fn is_excess(cause: &Cause) -> bool {
-    matches!(cause, Cause::Node(Failure::Refused(Refusal::Overloaded { cause, .. })) if *cause != Overload::SlowLeader)
+    overload(cause).is_some_and(|it| it != Overload::SlowLeader)
 }
 
 fn is_lasting(cause: &Cause) -> bool {
-    matches!(
-        cause,
-        Cause::Node(Failure::Refused(Refusal::Overloaded { cause: Overload::Lasting, .. }))
-    )
+    overload(cause) == Some(Overload::Lasting)
 }
 
 impl<T> Pending<T> {
@@ -40,8 +44,14 @@ impl<T> Dispatcher<T> {
         let now = self.now;
         if let Some(pending) = self.table.get_mut(key).filter(|_| cause.rules_out_effect()) {
             pending.open_tries = pending.open_tries.saturating_sub(1);
+            if overload(&cause) == Some(Overload::SlowLeader) {
+                self.outage.note_slow_leader(now, pending.destination.group);
+            }
         }
-        if is_excess(&cause) && self.refusals.note(now, self.table.len(), is_lasting(&cause)) {
+        if is_excess(&cause)
+            && !self.outage.is_on(now)
+            && self.refusals.note(now, self.table.len(), is_lasting(&cause))
+        {
             mem::take(&mut self.refused).into_iter().for_each(|key| self.resume(key));
         }
         if cause.blames_node() {
@@ -64,7 +74,7 @@ impl<T> Dispatcher<T> {
         self.courtesy.out -= usize::from(mem::take(&mut pending.resumed));
         let wait = backoff(pending.failures, &cause, &mut self.rng);
         // Another node would only pass the work on to the overloaded one.
-        let overloaded = matches!(cause, Cause::Node(Failure::Refused(Refusal::Overloaded { .. })));
+        let overloaded = overload(&cause).is_some();
         if overloaded {
             pending.tried = Tried::default();
         } else {
@@ -73,7 +83,8 @@ impl<T> Dispatcher<T> {
         pending.destination.nearby &= overloaded || pending.failures < NEARBY_TRIES;
         if pending.failures == 1 {
             // A node is also full during a failover, and its other groups must go on then.
-            self.refusals.first_try_ended(pending.destination.group, is_lasting(&cause));
+            let is_too_much = is_lasting(&cause) && !self.outage.is_on(self.now);
+            self.refusals.first_try_ended(pending.destination.group, is_too_much);
             if overloaded {
                 self.courtesy.first_try_refused();
             }
@@ -170,7 +181,7 @@ impl<T> Dispatcher<T> {
         let queue = if of_refused { &mut self.refused } else { &mut self.parked };
         while queue.pop_front_if(|key| !self.table.is_current(*key)).is_some() {}
         while queue.pop_back_if(|key| !self.table.is_current(*key)).is_some() {}
-        let has_room = !of_refused || self.courtesy.has_room();
+        let has_room = !of_refused || self.courtesy.has_room() || self.outage.is_on(self.now);
         if queue.is_empty() || !has_room || !self.budget.spend(self.now) {
             return false;
         }

@@ -143,3 +143,26 @@ fn a_node_that_was_full_during_a_fault_is_sent_every_new_item() {
     let later = world.done.iter().filter(|(_, done)| done.tag > over);
     assert!(later.map(|&(took, _)| took).max() < Some(MILLISECOND * 5));
 }
+
+/// Nodes also call a queue lasting that has stood behind a missing leader.
+#[test]
+fn the_backlog_of_an_outage_is_neither_held_back_nor_given_up() {
+    for millis in [1_000, 4_000] {
+        let mut world = World::new();
+        let load = vec![world.transfer_to(0); 20];
+        world.run(2_000, || load.clone());
+        for (cause, millis) in [(Overload::SlowLeader, 300), (Overload::Lasting, 200)]
+            .into_iter()
+            .cycle()
+            .take(2 * millis / 500)
+        {
+            world.set_all(Mood::Failing(cause.refusal().into()));
+            world.run(millis, || load.clone());
+        }
+        world.set_all(Mood::Healthy);
+        world.on_the_way.resize_with(50, Vec::new);
+        world.run(1_000, || load.clone());
+        assert!(world.dispatcher.len() < 1_200, "{} are left", world.dispatcher.len());
+        world.slowest_success();
+    }
+}

@@ -27,6 +27,9 @@ const UNDER_WAY_FREE: usize = 8_192;
 /// is also the longest burst that a queue here can help.
 const WAIT_MAX: Span = Span::from_secs(1);
 
+/// There is an outage while over one in so many of the lane's requests wait for leaders that finish nothing.
+const OUTAGE_SHARE: usize = 4;
+
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
 
@@ -127,7 +130,7 @@ impl<T> Admission<T> {
 
     /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
     pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
-        let mut is_strained = false;
+        let (mut is_strained, is_outage) = (false, self.is_outage(now));
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
@@ -136,7 +139,7 @@ impl<T> Admission<T> {
                 (false, true) => Overload::Lasting,
                 (false, false) => Overload::Waited,
             };
-            is_strained |= cause != Overload::SlowLeader;
+            is_strained |= cause != Overload::SlowLeader && !is_outage;
             let is_over =
                 |it: &mut (Monotonic, T)| cause == Overload::Lasting || now - it.0 > WAIT_MAX;
             while let Some((_, item)) = self.queues[group as usize].pop_front_if(is_over) {
@@ -151,6 +154,16 @@ impl<T> Admission<T> {
             true => (self.strain + passed.min(self.profile.silence)).min(WAIT_MAX * 2),
             false => (self.strain - passed).max(Span::ZERO),
         };
+    }
+
+    /// What is stuck behind leaders that are gone takes the free places, and blocks other groups' readers.
+    /// The queues for the leaders that work then say nothing of the load.
+    fn is_outage(&self, now: Monotonic) -> bool {
+        let stalled = self.waiting.iter().filter(|&&group| self.is_stalled(now, group));
+        let held = |&group: &GroupId| {
+            self.windows[group as usize].under_way() + self.queues[group as usize].len()
+        };
+        stalled.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
     }
 
     fn end_turn_of(&mut self, group: GroupId) {

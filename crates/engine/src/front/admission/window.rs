@@ -24,6 +24,10 @@ impl Window {
         self.under_way < self.earned.max(self.finished) + REQUESTS_MIN
     }
 
+    pub fn under_way(&self) -> usize {
+        self.under_way
+    }
+
     /// Whether its leader has had requests for `silence` and finished none.
     pub fn is_stalled(&self, now: Monotonic, silence: Span) -> bool {
         self.under_way > 0 && now - self.progress_at > silence
