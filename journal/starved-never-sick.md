@@ -9,7 +9,10 @@ A starved lane that leads nothing never does catch up.
 
 **What it costs.** A node that returns on a machine that is short of cores may now be called sick, and then gets its groups back 10 s later.
 
-**What is left.** A lane judges itself over four windows of its own time, and the more starved it is, the longer those take. Beside 16 loops reads were quick again after 6 s, where 5 are promised.
-Beside 60 the node had not judged itself after 9 s.
+**It was still too slow.** A lane judged itself over four windows of its own time, which counts at most 200 ms for each turn. Beside 60 loops its turns were 3 s apart, so it had not judged itself after 9 s.
+Meanwhile the Rust client sent it reads again each time that it spoke. Two more rules mend that.
+- A lane whose every tick, for a second by the counter, finds that it has waited for a core nine tenths of the time is judged at once (`watch_core`).
+- A node that hardly runs cannot say anything in time. So the client puts a node on probation after a silence of 500 ms: it gets only pings for 400 ms, and for 2 s each time that it falls silent again (`client/src/pipeline/link.rs`).
+  That costs an extra hop meanwhile, if the node still leads something. Calls that go one by one, and the Python client, have no probation.
 
 **The tests** are in `crates/sim/tests/sick_node.rs`: `a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick`, and `known_bug_a_badly_starved_node_is_avoided_within_five_seconds` for what is left.

@@ -137,11 +137,20 @@ fn a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick() {
     assert!(report.servers.counters_per_s["fell_sick"] > 0.0, "{report}");
 }
 
-/// It judges itself only after four windows, and each takes several of its rare turns.
+/// Its turns are seconds apart, so it cannot wait for four windows of its own time.
 #[test]
-#[should_panic(expected = "reads are slow after five seconds")]
-fn known_bug_a_badly_starved_node_is_avoided_within_five_seconds() {
-    for loops in [60, 40, 16] {
+fn and_it_says_so_within_five_seconds() {
+    let shape = Shape { wan_delay: Span::from_millis(30), ..shape(6, 3) };
+    for (seed, loops) in (1..).zip([40, 50, 60]) {
+        let report = from_seed(seed, 10, shape, peak(7.0), [sick(0, Crowded(loops), 100)]);
+        assert!(report.servers.counters_per_s["fell_sick"] > 0.0, "beside {loops} loops");
+    }
+}
+
+/// Beside the most loops it hardly runs, and the client must find that out by itself.
+#[test]
+fn a_badly_starved_node_is_avoided_within_five_seconds() {
+    for loops in [200, 60, 40, 16] {
         let seconds = &badly_starved(loops).timeline[..11];
         let p99s = Vec::from_iter(seconds.iter().map(|it| it.read_p99_ms.unwrap()));
         let is_quick = p99s[7..].iter().all(|&p99| p99 <= 2.0 * p99s[0] + 180.0);

@@ -4,6 +4,9 @@
 //! a healthy one whose shards are electing. So a node that owes answers and says nothing is pinged,
 //! and only one that ignores the ping is suspect. Its connection stays open for a while: whatever
 //! it says next both counts as an answer and clears it.
+//!
+//! A badly starved node speaks for a moment every few seconds, and may be slow to say that it is sick.
+//! So after a long silence a node is on *probation*: it gets pings, and work only if no other can.
 
 use std::collections::VecDeque;
 
@@ -27,6 +30,12 @@ const QUIET_BEFORE_PING: Span = Span::from_millis(20);
 
 /// TCP backs off while a path is dead, so after this long a new connection recovers sooner.
 const SILENCE_BEFORE_REDIAL: Span = Span::from_secs(4);
+
+/// After this much silence a node has lost its leads, so to do without it costs little.
+const LONG_SILENCE: Span = Span::from_millis(500);
+const PROBATION: Span = Span::from_millis(400);
+/// For one that falls silent again, on probation or this soon after. It gets no lead back any sooner.
+const PROBATION_AFTER_RELAPSE: Span = Span::from_secs(2);
 
 /// Connecting takes about this many round trips: TCP, TLS and the stream's headers.
 const ROUND_TRIPS_TO_CONNECT: i64 = 3;
@@ -65,6 +74,9 @@ pub struct Link {
     /// Its last connection broke or fell silent, and nothing has been heard from it since.
     suspect: bool,
     shunned_until: Monotonic,
+    /// The probation that will begin when it is next heard, and the end of the last.
+    probation_due: Option<Span>,
+    probation_until: Option<Monotonic>,
     quiet_since: Monotonic,
     /// When the unanswered ping, or the attempt to connect, began.
     asked_at: Option<Monotonic>,
@@ -76,6 +88,14 @@ pub struct Link {
 impl Link {
     pub fn is_usable(&self, now: Monotonic) -> bool {
         !self.suspect && self.shunned_until <= now
+    }
+
+    pub fn is_best_avoided(&self, now: Monotonic) -> bool {
+        self.is_sick || self.is_on_probation(now)
+    }
+
+    fn is_on_probation(&self, now: Monotonic) -> bool {
+        Some(now) < self.probation_until
     }
 
     pub fn is_silent(&self) -> bool {
@@ -125,6 +145,9 @@ impl Link {
     }
 
     pub fn heard(&mut self, now: Monotonic) {
+        if let Some(length) = self.probation_due.take() {
+            self.probation_until = Some(now + length);
+        }
         self.suspect = false;
         self.asked_at = None;
         self.quiet_since = now;
@@ -148,7 +171,7 @@ impl Link {
     /// Whether to send a ping now. It then counts as sent.
     pub fn take_ping(&mut self, now: Monotonic) -> bool {
         let due = self.asked_at.is_none()
-            && !self.flying.is_empty()
+            && (!self.flying.is_empty() || self.is_on_probation(now))
             && now - self.quiet_since >= QUIET_BEFORE_PING.max(self.round_trip);
         if due {
             self.asked_at = Some(now);
@@ -162,6 +185,13 @@ impl Link {
         let slowness =
             (self.slowness() - QUIET_BEFORE_PING * 2).clamp(Span::ZERO, SLOW_SILENCE_MAX);
         self.suspect |= silence > SILENCE + self.round_trip + slowness;
+        if self.suspect && self.state == State::Open {
+            if self.probation_until.is_some_and(|it| now < it + PROBATION_AFTER_RELAPSE) {
+                self.probation_due = Some(PROBATION_AFTER_RELAPSE);
+            } else if silence > LONG_SILENCE {
+                self.probation_due.get_or_insert(PROBATION);
+            }
+        }
         silence > SILENCE_BEFORE_REDIAL
     }
 

@@ -230,6 +230,8 @@ pub struct Health {
     turns: [Span; LATE_WINDOWS + 1],
     /// For how long it stood still in this window and the last ones, if that was a stall.
     stood_still: [Span; LATE_WINDOWS + 1],
+    /// By the counter: since when each tick has found its turns late by a stall.
+    starved_since: Option<Monotonic>,
     /// The busiest group, if it leads several, and whether that has twice the records of all the others.
     busiest: Option<GroupId>,
     has_hot_group: bool,
@@ -262,6 +264,16 @@ impl Health {
             self.vitals.answers = self.vitals.answers.max(passed.into());
             self.stood_still[0] = passed;
             self.vitals.turns = self.vitals.turns.max(passed.into());
+        }
+    }
+
+    /// Windows are in the lane's own time, of which a badly starved one has little: its turns may be
+    /// seconds apart. So a wait that has lasted for as long by the counter stands for them all.
+    fn watch_core(&mut self, withheld: Percent, counter: Monotonic) {
+        let by = wait_for_a_core(withheld.into(), 1);
+        self.starved_since = (by > STALL).then(|| self.starved_since.unwrap_or(counter));
+        if self.starved_since.is_some_and(|it| counter - it >= WINDOW * self.turns.len() as i64) {
+            self.turns.iter_mut().for_each(|it| *it = by.max(*it));
         }
     }
 
@@ -398,7 +410,8 @@ impl Lane {
 
     pub fn examine(&mut self, examination: Examination) {
         let Examination { writes, is_store_stalled, is_returning } = examination;
-        let health = &mut self.health;
+        let (counter, health) = (self.counter(), &mut self.health);
+        health.watch_core(self.load.withheld, counter);
         health.ticks.count += 1;
         health.ticks.flat_out += i64::from(self.load.is_flat_out);
         health.ticks.wanted += i64::from(self.load.wanted);

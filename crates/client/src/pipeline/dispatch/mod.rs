@@ -245,7 +245,7 @@ impl<T> Dispatcher<T> {
                 if link.is_due_a_probe(*now) {
                     dial(node, link);
                 }
-                link.is_usable(*now) && !link.is_sick && !tried.contains(&node)
+                link.is_usable(*now) && !link.is_best_avoided(*now) && !tried.contains(&node)
             })
         });
         let is_usable = |node| links[usize::from(node)].is_usable(*now);

@@ -317,6 +317,28 @@ fn a_paused_or_killed_node_costs_little_and_is_used_again_when_it_returns() {
 }
 
 #[test]
+fn a_node_that_speaks_only_for_a_moment_now_and_then_gets_no_more_work() {
+    let mut world = World::new();
+    let item = world.transfer_to(0);
+    world.run(100, || vec![item.clone()]);
+    let mut received = vec![];
+    for _ in 0..4 {
+        for (mood, millis) in [(Mood::Paused, 1_500), (Mood::Healthy, 100)] {
+            if mood == Mood::Healthy {
+                // For the ping that it has slept through.
+                world.wires.events.push((0, Event::Answers(Box::default())));
+            }
+            world.set(0, mood);
+            world.run(millis, || vec![item.clone()]);
+        }
+        received.push(world.received()[0]);
+    }
+    assert!(received.iter().all(|&it| it == received[0]), "{received:?}");
+    world.run(2_100, || vec![item.clone()]);
+    assert!(world.received()[0] > received[0], "it is used again once it stays well");
+}
+
+#[test]
 fn a_slow_node_keeps_its_work_through_a_failover_but_not_for_ever() {
     let mut world = World::new();
     world.set(0, Mood::Holding);
