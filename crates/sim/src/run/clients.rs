@@ -44,11 +44,16 @@ impl Clients {
         self.due.push(at, (self.submitted, 0));
     }
 
-    /// A request that has no final answer yet, or a call that has no reply, if there is one.
-    pub fn unfinished(&self) -> Option<String> {
+    /// A request that has no final answer yet, if there is one.
+    pub fn unanswered(&self) -> Option<String> {
         let job = self.jobs.values().next();
-        let job = job.map(|it| format!("{:?} is unfinished after {} tries", it.request, it.tries));
-        job.or(self.waiting.keys().next().map(|call| format!("call {call} has no reply")))
+        job.map(|it| format!("{:?} is unfinished after {} tries", it.request, it.tries))
+    }
+
+    /// The same, or a call that has no reply.
+    pub fn unfinished(&self) -> Option<String> {
+        let call = self.waiting.keys().next();
+        self.unanswered().or(call.map(|call| format!("call {call} has no reply")))
     }
 
     /// Stops early at a [moment](crate::Moment).

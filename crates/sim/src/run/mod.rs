@@ -9,6 +9,7 @@ mod damage;
 mod dispatchers;
 mod forgetting;
 mod large;
+mod lasting;
 mod load;
 mod membership;
 mod nemesis;
@@ -121,6 +122,8 @@ pub struct Run {
     slowing: Option<Dice>,
     /// In every eighth, all time sources step once the storm is over.
     stepping: Option<Dice>,
+    /// In as many others, one fault then stays.
+    lasting: Option<Dice>,
 }
 
 impl Run {
@@ -132,6 +135,7 @@ impl Run {
         let mut whole = (seed % HARDWARE_EVERY == 2).then(|| Dice::new(seed.rotate_left(16)));
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
+        run.lasting = (seed % 8 == 2).then(|| Dice::new(seed.rotate_left(40)));
         run.clients.dispatchers = whole.map(|dice| Dispatchers::new(dice, &mut run.world));
         run
     }
@@ -166,6 +170,7 @@ impl Run {
             nemesis: nemesis(Dice::new(dice.seed())),
             slowing: None,
             stepping: None,
+            lasting: None,
             dice,
             world,
         }
@@ -181,6 +186,9 @@ impl Run {
         self.calm(quiet_from, true)?;
         if let Some(dice) = self.stepping.take() {
             self.step_sources(dice)?;
+        }
+        if let Some(dice) = self.lasting.take() {
+            self.outlast_a_fault(dice)?;
         }
         self.insist_on(self.workload.closing(self.world.now()));
         self.calm(self.world.now(), true)?;
@@ -257,8 +265,15 @@ impl Run {
         let Some(dice) = &mut self.slowing else { return };
         let node = dice.below(self.world.node_ids().len()) as NodeId;
         let (by, length) = (dice.scaled(millis(10), millis(100)), dice.up_to(FAULT_LENGTH_MAX));
-        self.world.count("fault: late frames");
-        self.world.inject(Fault::Sick { node, sickness: Sickness::Late(by), length });
+        let per_byte = dice.scaled(micros(20), millis(1));
+        let (name, fault) = match dice.percent(50) {
+            true => ("fault: starved node", Fault::Starve { node, per_byte, length }),
+            false => {
+                ("fault: late frames", Fault::Sick { node, sickness: Sickness::Late(by), length })
+            }
+        };
+        self.world.count(name);
+        self.world.inject(fault);
     }
 
     /// Returns the time over which the requests are spread.
