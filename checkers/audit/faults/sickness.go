@@ -26,28 +26,57 @@ var sickness = []episode{
 	}},
 	{"sick-wrong-clock", func(s *scene) { s.whileSick(s.jumps) }},
 	{"sick-one-way", func(s *scene) { s.whileSick(s.tangle) }},
+	// A delay makes a node sick even if starving never would, so these have none.
+	{"starved", func(s *scene) { s.besideLoops(3+s.random.IntN(8), func() { s.othersServe(starvedFor, 11, s.a) }) }},
+	{"starved-badly", func(s *scene) {
+		s.besideLoops(25+s.random.IntN(36), func() {
+			await(starvedFor+answerTime, s.a.Name+" to say that it is sick", func() bool {
+				return s.node(s.a).Status(false).GetSickBecause() != ""
+			})
+			s.othersServe(time.Second, 7, s.a)
+		})
+	}},
+	{"starved-struck", func(s *scene) {
+		strikes := []func(){s.jumps, s.tangle, func() { s.kill(s.a); s.pause(0, 2); s.start(s.a) }}
+		s.besideLoops(5+s.random.IntN(21), func() { s.pause(0.5, 3); strikes[s.random.IntN(len(strikes))]() })
+	}},
 }
+
+// promises.md: a starved node costs nothing after this long.
+const starvedFor = 5 * time.Second
 
 // whileSick starves and delays a, and strikes as soon as it hands over a lead, which it must.
 // Afterwards every group must be home or on loan.
 func (s *scene) whileSick(strike func()) {
 	status := func() *pb.NodeStatus { return s.node(s.a).Status(false) }
-	// An earlier episode may have left it on probation, with nothing to hand over.
-	await(90*time.Second, s.a.Name+" to lead", func() bool {
-		now := status()
-		return now.GetSickBecause() == "" && now.GetGroupsLed() > 0
-	})
+	s.awaitLead()
 	before := status().GetCounters()["handovers"]
-	func() {
-		defer s.starve(5, s.a.Pid)()
+	s.besideLoops(5, func() {
 		s.fault(s.a, "delay", "30ms")
 		await(8*time.Second, s.a.Name+" to fall sick and hand over a lead", func() bool {
 			now := status()
 			return now.GetSickBecause() != "" && now.GetCounters()["handovers"] > before
 		})
 		strike()
+	})
+}
+
+// An earlier episode may have left a on probation, with nothing to hand over.
+func (s *scene) awaitLead() {
+	await(90*time.Second, s.a.Name+" to lead", func() bool {
+		now := s.node(s.a).Status(false)
+		return now.GetSickBecause() == "" && now.GetGroupsLed() > 0
+	})
+}
+
+// besideLoops has a, which leads, share one core with busy loops for as long as meanwhile takes.
+func (s *scene) besideLoops(busyLoops int, meanwhile func()) {
+	s.awaitLead()
+	func() {
+		defer s.starve(busyLoops, s.a.Pid)()
+		meanwhile()
 	}()
-	await(recovery, s.a.Name+" to answer", func() bool { return status() != nil })
+	await(recovery, s.a.Name+" to answer", func() bool { return s.node(s.a).Status(false) != nil })
 	s.fault(s.a, "heal")
 	s.toAll(s.masters, "heal")
 	s.meridian("status", "--wait", "settled", "--timeout-s", "90")
