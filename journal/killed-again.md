@@ -8,10 +8,10 @@
 - A leader whose link has stalled gets 110 ms more patience, for the sake of networks that lose packets. The pause counted as such a stall. So did a pause of the follower.
 
 **The fix.** An heir is missed as soon as a leader would be, both by the leader that chose it and by those who voted for it (`replica/elections.rs`, `handover.rs`).
-A lane that has stood still says so, in the figure for its turns that every frame already had. A stall that one pause of either end explains earns no patience (`is_unsteady` in `lane/health.rs`).
+A lane that has stood still says so, in the figure for its turns that every frame already had. A stall that a pause of either end explains earns no patience (`is_unsteady` in `lane/health.rs`).
 
-**What it costs.** A handover to a node that is over 110 ms late is called off, and tried again 2 s later. A leader that was paused once loses its groups at a second pause as soon as at the first.
+**What it costs.** A handover to a node that is over 110 ms late is called off, and tried again 2 s later. A leader that is paused again and again loses its groups each time as soon as at the first.
 
 **What is left.** A link that has stalled for any other reason, or after several pauses, still earns the 110 ms for five seconds. A kill in that time costs about 250 ms under load, and 330 without.
 
-**The tests** are the first three in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after a pause of each other node, and at thirty moments of a handover.
+**The tests** are the first four in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after two pauses, after a pause of each other node, and at thirty moments of a handover.

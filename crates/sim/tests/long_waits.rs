@@ -53,6 +53,17 @@ fn a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
     }
 }
 
+#[test]
+fn so_does_one_that_was_paused_twice() {
+    for (seed, after) in [(5, 5_400), (6, 6_000)] {
+        let pause = |at| (ms(at), Fault::Pause { node: 0, length: ms(600) });
+        let faults = vec![pause(200), pause(1_400), (ms(after), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, after as f64 / 1e3 + 1.0), seed, faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "a kill after two pauses costs over 250 ms: {longest} ms");
+    }
+}
+
 /// It is the followers that wait longer for a leader whose link has stalled, and a pause of their own looks like that.
 #[test]
 fn so_does_a_leader_that_is_killed_soon_after_a_pause_of_its_follower() {

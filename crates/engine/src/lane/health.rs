@@ -31,8 +31,6 @@ const WINDOW: Span = Span::from_millis(250);
 const WINDOWS: usize = 20;
 /// A link is late if it was in so many windows in a row.
 const LATE_WINDOWS: usize = 3;
-/// A lane tells of a pause for at most so many of its peer's windows.
-const PAUSE_WINDOWS: usize = LATE_WINDOWS + 3;
 /// A busy host makes healthy threads wait for less than this, and TCP waits longer to send again.
 const STALL: Span = Span::from_millis(150);
 /// A sick lane is this many times as late as its peers...
@@ -102,7 +100,7 @@ impl Trips {
 
     pub fn end_window(&mut self, is_far: bool, own: Vitals) {
         let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
-        self.pauses = (self.pauses << 1 | u32::from(has_paused)) % (1 << WINDOWS);
+        self.pauses = self.pauses << 1 | u32::from(has_paused);
         let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
         self.ours.rotate_right(1);
         self.theirs.rotate_right(1);
@@ -129,10 +127,9 @@ impl Trips {
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
     }
 
-    /// Whether it has stalled in a way that one pause of either end does not explain.
+    /// Whether it has stalled in a way that no pause of either end explains.
     pub fn is_unsteady(&self) -> bool {
-        let is_one_pause = self.pauses.count_ones() as usize <= PAUSE_WINDOWS;
-        self.stalls() & if is_one_pause { !self.pauses } else { u32::MAX } != 0
+        self.stalls() & !self.pauses != 0
     }
 
     fn excess(&self, trip: Brief) -> Span {
