@@ -12,5 +12,6 @@ What the cut had swallowed was sent again only after 600 ms, which the long deto
 In the simulator the longest wait fell from 1.28 to 1.06 s where every link crosses between regions. It fell from 1.25 to 0.88 s where the two nodes of each region are neighbours.
 
 **What it costs.** A frame's header has 65 bytes, and had 62. A lane with work for a dead leader sends it up to 14 more pings.
+With over six nodes the pings are rarer in proportion. At the full rate, 66 nodes buried a starved one, and `a_few_starved_payers_do_not_block_the_merchants_reads` failed.
 
 **The tests** are the last two in `crates/sim/tests/cut_links.rs`, one for each ring, in four seeds each.

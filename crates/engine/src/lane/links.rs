@@ -24,6 +24,8 @@ use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
 const STREAM_FRAMES: u8 = 16;
+/// The most that docs/promises.md lets be cut into a ring.
+const RING_NODES: usize = 6;
 /// Of the numbers of frames. Another boot's must stay unlikely to be among ours.
 const SKIPPED_MAX: u64 = 1 << 40;
 const SPARES_MAX: usize = 256;
@@ -286,12 +288,13 @@ impl Links {
     }
 
     /// For a peer that is presumed gone. A way round a cut is soon found, but we hear of that only
-    /// when something that we send gets through.
-    pub fn ping_again(&mut self, peer: Endpoint, now: Monotonic) {
+    /// when something that we send gets through. The peer may only be starved, and must not be buried.
+    /// So the pings of all `nodes` together are no more than those of the largest ring that is promised.
+    pub fn ping_again(&mut self, peer: Endpoint, now: Monotonic, nodes: usize) {
         let pinged = self.links.get_mut(&peer).and_then(|link| link.pinged.as_mut());
         if let Some((first, last)) = pinged
             && now - *first < timing::QUORUM
-            && now - *last >= timing::TICK
+            && now - *last >= timing::TICK * nodes.div_ceil(RING_NODES) as i64
         {
             *last = now;
             self.send(peer, &Message::Ping);

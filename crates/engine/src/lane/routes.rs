@@ -110,7 +110,8 @@ impl Lane {
         match self.routes.routes[group as usize].silent {
             Some(silent) if !self.links.was_pinged(silent) => self.routes.learn(group, silent),
             silent => {
-                silent.inspect(|&silent| self.links.ping_again(silent, self.now));
+                let nodes = self.config.topology.nodes.len();
+                silent.inspect(|&silent| self.links.ping_again(silent, self.now, nodes));
                 self.probe(group);
             }
         }
