@@ -227,8 +227,8 @@ pub struct Health {
     turns: [Span; LATE_WINDOWS + 1],
     /// For how long it stood still in this window and the last ones, if that was a stall.
     stood_still: [Span; LATE_WINDOWS + 1],
-    /// By the counter: since when each tick has found its turns late by a stall.
-    starved_since: Option<Monotonic>,
+    /// By the counter: the last tick that did not find its turns late by a stall.
+    fed_at: Option<Monotonic>,
     /// The busiest group, if it leads several, and whether that has twice the records of all the others.
     busiest: Option<GroupId>,
     has_hot_group: bool,
@@ -268,8 +268,8 @@ impl Health {
     /// seconds apart. So a wait that has lasted for as long by the counter stands for them all.
     fn watch_core(&mut self, withheld: Percent, counter: Monotonic) {
         let by = wait_for_a_core(withheld.into(), 1);
-        self.starved_since = (by > STALL).then(|| self.starved_since.unwrap_or(counter));
-        if self.starved_since.is_some_and(|it| counter - it >= WINDOW * self.turns.len() as i64) {
+        let fed_at = *self.fed_at.insert(self.fed_at.filter(|_| by > STALL).unwrap_or(counter));
+        if counter - fed_at >= WINDOW * self.turns.len() as i64 {
             self.turns.iter_mut().for_each(|it| *it = by.max(*it));
         }
     }
