@@ -2,7 +2,7 @@
 //! runs, so that it does not hang on the luck of one.
 
 use meridian_bench::{Config, Load, Mix, Workload};
-use meridian_sim::{Fault, Hardware, LoadRun, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
 
 fn ms(millis: i64) -> Span {
@@ -99,6 +99,19 @@ fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation
         assert!(world.leader_of(0).is_some(), "nobody leads, after a kill at step {steps}");
     }
     Ok(())
+}
+
+/// For five seconds its followers cannot tell that its silence is not another lost packet.
+#[test]
+#[should_panic(expected = "a kill after lost packets costs over 250 ms")]
+fn known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second() {
+    for seed in 1..=8 {
+        let lossy = Fault::Sick { node: 0, sickness: Sickness::Lossy(5), length: ms(500) };
+        let faults = vec![(ms(1_000), lossy), (ms(3_100), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, 4.0), seed, faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "a kill after lost packets costs over 250 ms: {longest} ms");
+    }
 }
 
 #[test]
