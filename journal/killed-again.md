@@ -12,6 +12,7 @@ A lane that has stood still says so, in the figure for its turns that every fram
 
 **What it costs.** A handover to a node that is over 110 ms late is called off, and tried again 2 s later. A leader that is paused again and again loses its groups each time as soon as at the first.
 
-**What is left.** A link that has stalled for any other reason, or after several pauses, still earns the 110 ms for five seconds. A kill in that time costs about 250 ms under load, and 330 without.
+**What is left.** A link that has stalled for any other reason still earns the 110 ms for five seconds, and a kill in that time can cost that much too long.
+Without that patience a network that loses packets everywhere unseats one leader after another. `known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second` shows it.
 
 **The tests** are the first four in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after two pauses, after a pause of each other node, and at thirty moments of a handover.

@@ -9,9 +9,10 @@ What the cut had swallowed was sent again only after 600 ms, which the long deto
 - A lane that has given a leader up for its silence pings it at every tick, for the first 800 ms of that silence. It takes the leader back as soon as any frame comes from it (`lane/routes.rs`).
 - Lanes count their frames to each other, so the first that passes tells both ends that some were lost. Questions from before that are then sent again at once (`lane/links.rs`). This is a part of [a design that was not kept](failover.md#a-design-that-is-built-and-not-kept).
 
-In the simulator the longest wait fell from 1.28 to 1.06 s where every link crosses between regions. It fell from 1.25 to 0.88 s where the two nodes of each region are neighbours.
+In the simulator the longest wait fell from 1.28 s to within the promise where every link crosses between regions, and from 1.10 to 0.93 s where the two nodes of each region are neighbours.
+On real processes, on a host with five times as much work as cores, that second ring cost 0.85 to 1.24 s.
 
 **What it costs.** A frame's header has 65 bytes, and had 62. A lane with work for a dead leader sends it up to 14 more pings.
 With over six nodes the pings are rarer in proportion. At the full rate, 66 nodes buried a starved one, and `a_few_starved_payers_do_not_block_the_merchants_reads` failed.
 
-**The tests** are the last two in `crates/sim/tests/cut_links.rs`, one for each ring, in four seeds each.
+**The tests** are the last two in `crates/sim/tests/cut_links.rs`, one for each ring, in four seeds each. Only the first fails without the fix.

@@ -11,7 +11,7 @@ A starved lane that leads nothing never does catch up.
 
 **It was still too slow.** A lane judged itself over four windows of its own time, which counts at most 200 ms for each turn. Beside 60 loops its turns were 3 s apart, so it had not judged itself after 9 s.
 Meanwhile the Rust client sent it reads again each time that it spoke. Two more rules mend that.
-- A lane whose every tick, for a second by the counter, finds that it has waited for a core nine tenths of the time is judged at once (`watch_core`).
+- A lane that has waited for a core nine tenths of the time, for a second by the counter, is judged at once (`watch_core`).
 - A node that hardly runs cannot say anything in time. So the client puts a node on probation after a silence of 500 ms: it gets only pings for 400 ms, and for 2 s each time that it falls silent again (`client/src/pipeline/link.rs`).
   That costs an extra hop meanwhile, if the node still leads something. Calls that go one by one, and the Python client, have no probation.
 
