@@ -17,6 +17,6 @@ Meanwhile the Rust client sent it reads again each time that it spoke. Two more 
 
 **The checks had lost the fault.** The seeds and the audit had come to delay a sick node's frames, which makes it sick whether or not starving would. Half of the seeds' slow nodes are now merely starved.
 One seed in eight also ends with a fault that stays, and wants its requests answered before that is over (`crates/sim/src/run/lasting.rs`): a starved node, one slow disk, all disks slow, or a disk whose writes fail.
-The audit has the episodes `starved`, `starved-badly` and `starved-struck`, which have no delay.
+That found [a fault that is open](ever-later-leader.md). The audit has the episodes `starved`, `starved-badly` and `starved-struck`, which have no delay.
 
 **The tests** are in `crates/sim/tests/sick_node.rs`: `a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick` and the two after it. The client's is `a_node_that_speaks_only_for_a_moment_now_and_then_gets_no_more_work`.

@@ -134,3 +134,23 @@ fn a_restart_beside_a_dead_node_costs_two_seconds() {
         }
     });
 }
+
+/// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
+/// heartbeats keep its followers loyal.
+#[test]
+#[should_panic(expected = "a leader whose frames are ever later keeps its group")]
+fn known_bug_a_leader_whose_frames_are_ever_later_loses_its_group() {
+    for (seed, micros) in (1..).zip([150, 250, 400, 600]) {
+        let shape = Shape { groups: 2, lanes: 2, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(ms(8_000)).unwrap();
+        let (node, per_byte) = (world.leader_of(0).unwrap(), Span::from_micros(micros));
+        world.inject(Fault::Starve { node, per_byte, length: ms(60_000) });
+        world.run_for(ms(15_000)).unwrap();
+        let has_moved = world.leader_of(0).is_some_and(|it| it != node);
+        assert!(
+            has_moved,
+            "a leader whose frames are ever later keeps its group: {micros} us a byte"
+        );
+    }
+}
