@@ -32,6 +32,8 @@ use crate::lane::Lanes;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// A client's deadline runs from the last part, and adding up totals has no parts of its own.
 pub const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+/// A part is promised every second, and none can be sent without the timestamp.
+pub const TIMESTAMP_WAIT: Duration = Duration::from_millis(900);
 
 pub type Parts<T> = stream::BoxStream<'static, Result<T, Status>>;
 
@@ -129,6 +131,15 @@ pub async fn pick_timestamp(
     }
 }
 
+/// An answer whose timestamp has not been `picked` when it is `due` is refused, so that it is not silent.
+pub async fn in_time<T>(
+    due: Instant,
+    picked: impl Future<Output = Result<T, Status>>,
+) -> Result<T, Status> {
+    let picked = tokio::time::timeout_at(due, picked).await;
+    picked.unwrap_or_else(|_| Err(status_of(Refusal::Unavailable)))
+}
+
 pub struct LongReads {
     lanes: Arc<Lanes>,
     sharding: Sharding,
@@ -162,7 +173,12 @@ impl LongReads {
         let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
         let began = Instant::now();
         // Every part names the timestamp, and none may do so before it has passed.
-        let at = pick_timestamp(&self.lanes, caller.as_ref(), at).await?;
+        let ahead = match (at, &caller) {
+            (ReadAt::Timestamp(at), Some(caller)) => caller.time_until(at),
+            _ => Duration::ZERO,
+        };
+        let due = began + TIMESTAMP_WAIT.max(ahead + SIGN_OF_LIFE);
+        let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), at)).await?;
         Ok(LongRead {
             reader,
             at,
