@@ -20,7 +20,7 @@ const STEP: Span = millis(200);
 /// journal/ever-later-leader.md.
 const PER_BYTE_MAX: Span = micros(30);
 /// A lane with a stalled disk may have this much unsynced. The smaller limits of some seeds do not
-/// hold one round's entries, so every leader would step down, as it is meant to.
+/// hold one round's entries, so every leader steps down and nothing commits.
 const UNSAVED_BYTES_MIN: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -51,8 +51,8 @@ impl Run {
             _ => ("lasting: failing writes", Lasting::FailingWrites),
         };
         self.world.count(name);
-        self.afflict(fault, node, ONSET + (ROUND_MAX + STEP) * ROUNDS as i64);
-        let began = self.world.now();
+        let (began, length) = (self.world.now(), ONSET + (ROUND_MAX + STEP) * ROUNDS as i64);
+        self.afflict(fault, node, length);
         while self.world.now() - began < ONSET {
             self.endure(fault, node)?;
         }
@@ -69,7 +69,9 @@ impl Run {
             }
         }
         self.afflict(fault, node, Span::ZERO);
-        self.calm(self.world.now(), true)
+        // Frames that already wait for a starved node keep their times, up to the end that was planned.
+        let is_queued = matches!(fault, Lasting::Starved { .. });
+        self.calm(if is_queued { began + length } else { self.world.now() }, true)
     }
 
     /// Those without which two machines are left to tell the time.
