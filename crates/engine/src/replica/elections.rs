@@ -19,8 +19,9 @@ use crate::ports::Safeguard;
 use crate::timing;
 use crate::wire::{Fitness, LogEnd, ReplicaId};
 
-/// Of the time that a candidate waits for its votes.
-const DOUBLINGS_MAX: u8 = 2;
+/// Of the time that a candidate waits for its votes. They take two syncs, its own and a voter's, and
+/// disks that are idle between elections do not show how slow they are.
+const DOUBLINGS_MAX: u8 = 4;
 /// Appends that may be on their way to a follower with a lag. The entries then gather, and it pays
 /// for a few packets and syncs in each round trip instead of one for every entry.
 const IN_FLIGHT_SLOW: usize = 8;
