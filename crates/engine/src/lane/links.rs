@@ -6,6 +6,9 @@
 //!
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
+//!
+//! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
+//! their questions need not wait for a timeout.
 
 mod presence;
 
@@ -25,6 +28,8 @@ use presence::{Held, Own, Trail};
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
 const STREAM_FRAMES: u8 = 16;
+/// The most that docs/promises.md lets be cut into a ring.
+const RING_NODES: usize = 6;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
@@ -56,6 +61,11 @@ struct Link {
     sent_at: Monotonic,
     /// Counts up to [`STREAM_FRAMES`].
     streak: u8,
+    /// [`Header::count`] and [`Header::gaps`], as we tell them and as we last heard them.
+    ours: (u16, u8),
+    theirs: (u16, u8),
+    /// When we last learnt that a frame had been lost, either way.
+    lost_at: Monotonic,
     round_trips: RoundTrips,
     fitness: Fitness,
     trips: Trips,
@@ -193,6 +203,12 @@ impl Links {
             return false;
         }
         link.trail.is_doubted = header.presence.doubts;
+        let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));
+        let has_gap = header.count != count.wrapping_add(1);
+        link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
+        if has_gap || header.gaps != gaps {
+            link.lost_at = now;
+        }
         link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
@@ -223,6 +239,11 @@ impl Links {
     /// How late a leader's next frame is, of any group or none.
     pub fn overdue(&self, peer: Endpoint) -> Span {
         self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
+    }
+
+    /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.
+    pub fn has_lost_since(&self, peer: Endpoint, sent: Monotonic) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.lost_at > sent)
     }
 
     /// When the next turn must come, for the sequels that were promised.
@@ -306,6 +327,20 @@ impl Links {
         now - first >= patience
     }
 
+    /// For a peer that is presumed gone. A way round a cut is soon found, but we hear of that only
+    /// when something that we send gets through. The peer may only be starved, and must not be buried.
+    /// So the pings of all `nodes` together are no more than those of the largest ring that is promised.
+    pub fn ping_again(&mut self, peer: Endpoint, now: Monotonic, nodes: usize) {
+        let pinged = self.links.get_mut(&peer).and_then(|link| link.pinged.as_mut());
+        if let Some((first, last)) = pinged
+            && now - *first < timing::QUORUM
+            && now - *last >= timing::TICK * nodes.div_ceil(RING_NODES) as i64
+        {
+            *last = now;
+            self.send(peer, &Message::Ping);
+        }
+    }
+
     /// For a peer that has just won an election. If it was paused, its first answers were seconds
     /// late, and nothing may have come from it since. If it is really slow, that will soon show.
     pub fn forget_round_trips(&mut self, peer: Endpoint) {
@@ -353,11 +388,13 @@ impl Links {
     }
 
     pub fn has_stalled(&self, peer: Endpoint) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.trips.longest_stall() > Span::ZERO)
+        self.links.get(&peer).is_some_and(|link| link.trips.is_unsteady())
     }
 
-    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool) {
-        self.links.iter_mut().for_each(|(peer, link)| link.trips.end_window(is_far(peer.node)));
+    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {
+        for (peer, link) in &mut self.links {
+            link.trips.end_window(is_far(peer.node), own);
+        }
     }
 
     /// Returns how many frames, and bytes, it sent.
@@ -397,6 +434,7 @@ impl Links {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
                 self.streams.extend((link.streak == STREAM_FRAMES).then_some(to));
             }
+            link.ours.0 = link.ours.0.wrapping_add(1);
             let header = Header {
                 from_boot: self.boot,
                 sequence: self.sequence,
@@ -409,6 +447,8 @@ impl Links {
                 backlog_ms,
                 presence,
                 has_sequel: link.streak == STREAM_FRAMES,
+                count: link.ours.0,
+                gaps: link.ours.1,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;

@@ -88,6 +88,8 @@ impl Scene {
             backlog_ms: 0,
             has_sequel: false,
             presence: Default::default(),
+            count: 0,
+            gaps: 0,
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
