@@ -14,12 +14,12 @@ The test is `known_bug_nodes_that_restart_do_not_see_a_step_that_hides_in_a_roun
 
 ## A frozen machine bears out the one that was left behind
 A node hears no master and no peer, so a step forward of 2 s leaves it on the old line. A leader follows the step, and is then frozen with its counter for 2 s, which puts it on the old line too.
-If the two reach only each other, and neither hears a master, they serve a strong read that misses a confirmed transfer. That can last for the holdover.
+If the two reach only each other, and neither hears a master, they tell a time that is 2 s behind. That can last for the holdover.
 
 A new line could wait for the holdover whenever any machine is missing. Every step or restart beside one dead node would then stop all payments for 18 s to a minute.
-Strong reads that a group's majority confirms would end the stale read, as for two frozen machines, but not a wrong order of `Now`.
+They also served a stale strong read, until [a majority had to confirm those](two-frozen-machines.md). The wrong order is left, as for two frozen machines.
 
-The test is `known_bug_a_frozen_machine_bears_out_one_that_missed_a_step`.
+The test of the read is `a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read`.
 
 ## A time that only two missing machines told is forgotten
 Three nodes of five are down for 80 s, and the other two answer `Now`. Those stop, the sources step back by 70 s, and the three start. They hold a majority of every group, so they serve after

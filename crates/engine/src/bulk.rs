@@ -81,6 +81,7 @@ impl BulkReads {
         let past = || groups.get(group)?.safe_at(at);
         match query {
             Query::Balances { wallets, .. } if wallets.len() > BULK_WALLETS => true,
+            _ if query.is_strong() => false,
             Query::Balances { .. } => {
                 groups.get(group).is_some_and(|it| it.closed() - BULK_AGE > at) && past().is_some()
             }
@@ -132,7 +133,8 @@ impl BulkReads {
             return self.finish(job, Some(Answer::Again));
         }
         let Some(group) = groups.get(job.group) else { return self.finish(job, None) };
-        let Some(ledger) = group.safe_at(job.at) else { return self.finish(job, None) };
+        let ledger = group.safe_at(job.at).filter(|_| !job.query.is_strong());
+        let Some(ledger) = ledger else { return self.finish(job, None) };
         let read = |most: usize| match job.query {
             Query::Balances { ref wallets, .. } => {
                 let rest = &wallets[job.balances.len()..];

@@ -39,7 +39,7 @@ fn read_of(message: &LedgerMessage) -> Option<Read<'_>> {
             Query::Lookup(identity) => Read::Decision(*identity),
             Query::Balances { wallets, .. } => Read::Balances(wallets, *stamp),
             // A page is read later, as a bulk read.
-            Query::Scan { .. } | Query::Open { .. } => return None,
+            Query::Scan { .. } | Query::Open { .. } | Query::Newest => return None,
         },
         LedgerMessage::Inquire { identity, .. } => Read::Decision(*identity),
         _ => return None,

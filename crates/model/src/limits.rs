@@ -189,6 +189,7 @@ impl Request {
     pub fn weight(&self) -> usize {
         1 + match self {
             Self::Transfer(transfer) => transfer.legs.len() / 4,
+            Self::Balances { .. } if self.asks_every_group() => EVERY_GROUP_WEIGHT - 1,
             Self::Balances { wallets, .. } => wallets.len() / 4,
             Self::Open { wallets, .. } => wallets.len() / 64,
             // The page itself is read later, in the time that is set aside for bulk reads.
@@ -202,7 +203,9 @@ impl Request {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Transfer(transfer) => transfer.legs.len() > SMALL_TRANSFER_LEGS,
-            Self::Balances { wallets, .. } => wallets.len() > SMALL_READ_WALLETS,
+            Self::Balances { wallets, .. } => {
+                wallets.len() > SMALL_READ_WALLETS || self.asks_every_group()
+            }
             Self::Scan { .. } => true,
             Self::Open { .. } | Self::Now | Self::Lookup(_) => false,
         }
@@ -210,6 +213,8 @@ impl Request {
 }
 
 pub const PAGE_WEIGHT: usize = 16;
+/// Such a read is a wide one. As many fit in that limit as a token may have long reads, and few more.
+const EVERY_GROUP_WEIGHT: usize = 128;
 /// A lane takes a submission whole, so a large batch is cut into several of about this weight.
 pub const SUBMISSION_WEIGHT: usize = 512;
 /// A read of more wallets is a wide one.
@@ -260,9 +265,9 @@ impl Metered {
             Request::Transfer(it) if it.legs.len() > SMALL_TRANSFER_LEGS => Self::WideTransfer,
             Request::Transfer(_) | Request::Open { .. } => return None,
             Request::Now | Request::Lookup(_) => Self::Small,
-            Request::Balances { wallets, at } => match *at {
+            Request::Balances { at, .. } => match *at {
                 ReadAt::Timestamp(at) if is_ahead(at) => Self::Future,
-                _ if wallets.len() > SMALL_READ_WALLETS => Self::Wide,
+                _ if request.is_bulk() => Self::Wide,
                 ReadAt::Strong | ReadAt::Unblocked => Self::Small,
                 ReadAt::Timestamp(_) | ReadAt::Stale(_) => Self::Past,
             },

@@ -27,10 +27,23 @@ pub enum Request {
     /// Answered by [`Reply::Lookup`].
     Lookup(Identity),
     /// Answered by [`Reply::Balances`]. With no wallets it only picks a timestamp, which is how a
-    /// long read gets the one that all its pages share.
+    /// long read gets the one that all its pages share. Every group must confirm a strong one.
     Balances { wallets: Few<WalletId>, at: ReadAt },
     /// One page of a long read of one group. Answered by [`Reply::Page`].
     Scan { group: GroupId, at: Timestamp, scan: Scan, limit: u32 },
+}
+
+impl Request {
+    #[inline]
+    pub fn is_strong_read(&self) -> bool {
+        matches!(self, Self::Balances { at: ReadAt::Strong, .. })
+    }
+
+    /// It only picks a timestamp, at which any wallet may then be read.
+    #[inline]
+    pub fn asks_every_group(&self) -> bool {
+        matches!(self, Self::Balances { wallets, at: ReadAt::Strong } if wallets.is_empty())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

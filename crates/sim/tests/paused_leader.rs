@@ -117,6 +117,11 @@ fn leader_sleeps(mut story: Story, sleep: fn(NodeId) -> Fault) -> Result<(), Vio
     // At the instant it wakes it is asked for her balance, and to let her spend the same 70 again.
     let read = story.read_alice(leader);
     let again = story.alice_pays(leader, 70);
+    // No majority confirms this kind of read, so it has only the lease to keep it right.
+    story.ask(
+        leader,
+        Request::Balances { wallets: [ALICE].into_iter().collect(), at: ReadAt::Unblocked },
+    );
     let (balance, verdict) = (story.balance(read)?, story.verdict(again)?);
     story.end()?;
 

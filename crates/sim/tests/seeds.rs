@@ -81,7 +81,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining"]].concat();
+    let rare = [&rare[..], &["joining", "read-round"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {
         assert_is_missed(name, safeguard, 500);
     }
@@ -91,6 +91,12 @@ fn each_safeguard_is_missed_within_500_seeds() {
 #[test]
 fn a_fresh_reading_is_missed_within_5000_seeds() {
     assert_is_missed("fresh-reading", "fresh-reading".parse().unwrap(), 5_000);
+}
+
+/// About one seed in 150 shows it.
+#[test]
+fn the_round_that_confirms_a_read_is_missed_within_3000_seeds() {
+    assert_is_missed("read-round", "read-round".parse().unwrap(), 3_000);
 }
 
 fn assert_is_missed(name: &str, safeguard: Safeguard, seeds: u64) {

@@ -22,6 +22,12 @@ async fn assert_cut_short<T>(
     assert!(!parts.iter().flatten().any(is_last));
 }
 
+/// It is not strong, so it needs no group for its timestamp.
+fn audit_of_the_present() -> pb::AuditRequest {
+    let at = Some(ReadAt::Stale(meridian_time::Span::ZERO).into());
+    pb::AuditRequest { at, every_balance: false }
+}
+
 #[test]
 fn a_long_answer_that_misses_a_shard_ends_in_an_error() {
     let mut layout = small();
@@ -34,8 +40,15 @@ fn a_long_answer_that_misses_a_shard_ends_in_an_error() {
     meridian_fleet::block_on(async {
         let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
         let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
-        let audit = ledger.audit(pb::AuditRequest::default()).await.unwrap().into_inner();
-        let journal = ledger.journal(pb::JournalRequest::default()).await.unwrap().into_inner();
+        // Strong ones do not even get a timestamp.
+        let audit = ledger.audit(pb::AuditRequest::default()).await.map(drop);
+        let journal = ledger.journal(pb::JournalRequest::default()).await.map(drop);
+        for status in [audit.unwrap_err(), journal.unwrap_err()] {
+            assert!(matches!(failure_of(&status), Some(Failure::Refused(_))), "{status:?}");
+        }
+        let audit = ledger.audit(audit_of_the_present()).await.unwrap().into_inner();
+        let period = Some(pb::Period { until: audit_of_the_present().at, ..Default::default() });
+        let journal = ledger.journal(pb::JournalRequest { period }).await.unwrap().into_inner();
         tokio::join!(
             assert_cut_short(audit, |part| part.end.is_some() || !part.totals.is_empty()),
             assert_cut_short(journal, |part| part.end.is_some() || !part.commits.is_empty()),
@@ -140,7 +153,7 @@ fn an_audit_that_waits_for_another_ones_scan_shows_life() {
     meridian_fleet::block_on(async {
         let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
         let mut ledger = LedgerClient::with_interceptor(channel(&cluster).await, bearer);
-        let mut stuck = ledger.audit(pb::AuditRequest::default()).await.unwrap().into_inner();
+        let mut stuck = ledger.audit(audit_of_the_present()).await.unwrap().into_inner();
         loop {
             if let Ok(next) = ledger.audit(pb::AuditRequest::default()).await {
                 _ = next.into_inner().message().await;

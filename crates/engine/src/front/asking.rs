@@ -19,10 +19,11 @@ pub fn send(lane: &mut Lane, sharing: Option<&mut Sharing>, call: &mut Call, at:
     let group = asking.parts[at].group;
     let nearby = if asking.parts[at].nearby { lane.nearby_replica(group) } else { None };
     let sent = nearby.or_else(|| lane.route(group)).map(|to| {
-        let query = asking.query(&call.request, call.is_hasty, group);
-        if let (Query::Balances { wallets, wait }, Some(sharing), None) = (&query, sharing, nearby)
+        let query = asking.query(&call.request, call.is_hasty, call.is_unconfirmed, group);
+        if let (Query::Balances { wallets, how }, Some(sharing), None) = (&query, sharing, nearby)
             && let [wallet] = wallets[..]
-            && let question = (Question { wallet, at: call.stamp, waits: *wait })
+            && let question =
+                (Question { wallet, at: call.stamp, how: *how, turn: lane.counters.turns })
             && sharing.joins(question, (call.id, group), lane.now)
         {
             lane.counters.reads_shared += 1;

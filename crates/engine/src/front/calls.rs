@@ -7,7 +7,7 @@ use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Sent;
 use crate::ports::Ticket;
-use crate::wire::{Answer, CallId, Query, Sequence};
+use crate::wire::{Answer, CallId, MovedUp, Query, Reading, Sequence};
 
 /// A call's id is its slot and, above that, a count, so that a late answer finds no new call.
 const SLOT_BITS: u32 = 20;
@@ -28,6 +28,10 @@ pub struct Call {
     pub is_hasty: bool,
     /// An unblocked read that is now below the time of its request.
     pub has_moved_back: bool,
+    /// A strong read whose groups have yet to say that nothing confirmed lies above its timestamp.
+    pub is_unconfirmed: bool,
+    /// The group that has moved it up furthest, which need not be asked again, and its answer.
+    pub highest: Option<(GroupId, Box<MovedUp>)>,
     pub stage: Stage,
 }
 
@@ -50,6 +54,8 @@ pub struct Asking {
     /// Sorted by group.
     pub parts: Few<Part>,
     pub unanswered: usize,
+    /// For a strong read: if it must be made again, the highest timestamp that a group has named.
+    pub newest: Option<Timestamp>,
     /// For a read of balances: each wallet's group and place in the request, sorted.
     places: Few<(GroupId, u16)>,
     pub balances: Few<i64>,
@@ -74,6 +80,9 @@ impl Call {
         (self.stamp, self.stage) = (stamp, Stage::Asking(Asking::default()));
         let Stage::Asking(asking) = &mut self.stage else { unreachable!("it was just made so") };
         match &self.request {
+            request if self.is_unconfirmed && request.asks_every_group() => {
+                (0..sharding.groups).for_each(|group| asking.add(group, false));
+            }
             Request::Now => {}
             Request::Open { wallets, .. } => {
                 wallets.first().inspect(|&&wallet| asking.add(sharding.group_of(wallet), false));
@@ -95,6 +104,11 @@ impl Call {
         asking.unanswered
     }
 
+    pub fn part_for(&self, group: GroupId) -> Option<usize> {
+        let Stage::Asking(asking) = &self.stage else { return None };
+        asking.parts.binary_search_by_key(&group, |part| part.group).ok()
+    }
+
     /// Whether the answer is of the kind and the size that was asked for. Our callers rely on that.
     #[inline]
     pub fn could_get(&self, group: GroupId, after: Timestamp, answer: &Answer) -> bool {
@@ -104,6 +118,12 @@ impl Call {
             | (Answer::Conflict, Request::Transfer(_))
             | (Answer::Opened { .. }, Request::Open { .. })
             | (Answer::Found(_), Request::Lookup(_)) => true,
+            (Answer::Newest, request) => request.asks_every_group(),
+            (Answer::MovedUp(moved), Request::Balances { .. }) => {
+                self.is_unconfirmed
+                    && moved.at <= after
+                    && moved.balances.len() == asking.places_in(group).len()
+            }
             (Answer::Outcome(outcome), Request::Transfer(_)) => outcome.timestamp <= after,
             (Answer::Balances(balances), Request::Balances { .. }) => {
                 balances.len() == asking.places_in(group).len()
@@ -152,9 +172,16 @@ impl Asking {
     }
 
     #[inline(always)]
-    pub fn query(&self, request: &Request, is_hasty: bool, group: GroupId) -> Query {
+    pub fn query(
+        &self,
+        request: &Request,
+        is_hasty: bool,
+        is_strong: bool,
+        group: GroupId,
+    ) -> Query {
         match request {
             Request::Now => unreachable!("it has no parts"),
+            _ if request.asks_every_group() => Query::Newest,
             Request::Open { terms, wallets } => {
                 Query::Open { terms: *terms, wallets: wallets.clone() }
             }
@@ -165,7 +192,12 @@ impl Asking {
             Request::Balances { wallets, at } => {
                 let places = &self.places[self.places_in(group)];
                 let wallets = places.iter().map(|place| wallets[usize::from(place.1)]).collect();
-                Query::Balances { wallets, wait: *at != ReadAt::Unblocked }
+                let how = match at {
+                    ReadAt::Unblocked => Reading::Unblocked,
+                    _ if is_strong => Reading::Strong,
+                    _ => Reading::Waiting,
+                };
+                Query::Balances { wallets, how }
             }
         }
     }

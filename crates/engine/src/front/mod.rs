@@ -129,6 +129,7 @@ impl Front {
         let past = read_at(&request).filter(|&at| at < lane.proved_past());
         let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
+        let is_unconfirmed = request.is_strong_read() && lane.keeps(Safeguard::ReadRound);
         let since = lane.links.next_sequence();
         let call = |id| Call {
             id,
@@ -141,6 +142,8 @@ impl Front {
             stamp,
             is_hasty,
             has_moved_back: false,
+            is_unconfirmed,
+            highest: None,
             stage,
         };
         let id = self.calls.insert(arrived + timing::YOUNG, call);
@@ -198,11 +201,16 @@ impl Front {
         } else if at - stamp > timing::FUTURE_MAX {
             self.fail(lane, id, Invalid::FutureTimestamp { timestamp: at }.into());
         } else {
-            // A client's timestamp must not raise a floor or extend a lease before its time.
-            (call.stamp, call.stage) = (at, Stage::Early);
-            call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
-            lane.gate.enqueue(at, call.since, id);
+            self.start_once_past(lane, id, at);
         }
+    }
+
+    /// A timestamp that is not from our clocks must not raise a floor or extend a lease before its time.
+    fn start_once_past(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        (call.stamp, call.stage) = (at, Stage::Early);
+        call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
+        lane.gate.enqueue(at, call.since, id);
     }
 
     fn start(&mut self, lane: &mut Lane, id: CallId, stamp: Timestamp) {
@@ -217,7 +225,14 @@ impl Front {
             call.window.take().inspect(|&window| self.admission.finish(lane.now, window));
             return to_gate(lane, call, stamp, reply);
         }
-        (0..parts).for_each(|part| send(lane, Some(&mut self.sharing), call, part));
+        let known = call.highest.take().filter(|(_, moved)| moved.at == stamp);
+        let skipped = known.as_ref().and_then(|it| call.part_for(it.0));
+        for part in (0..parts).filter(|&part| Some(part) != skipped) {
+            send(lane, Some(&mut self.sharing), call, part);
+        }
+        if let Some((group, moved)) = known {
+            self.answered(lane, lane.config.me, group, id, stamp, Answer::Balances(moved.balances));
+        }
     }
 
     pub fn answered(
@@ -272,7 +287,20 @@ impl Front {
             Answer::Blocked(stamp) => {
                 lane.counters.reads_moved_back += 1;
                 call.has_moved_back = true;
-                return self.move_read(lane, id, stamp - Span::NANOSECOND);
+                let id = self.disown_answers(id);
+                return self.start(lane, id, stamp - Span::NANOSECOND);
+            }
+            Answer::MovedUp(moved) => {
+                if call.highest.as_ref().is_none_or(|(_, highest)| highest.at < moved.at) {
+                    call.highest = Some((group, moved));
+                }
+                return self.move_up(lane, id, at, after);
+            }
+            Answer::Newest => return self.move_up(lane, id, at, after),
+            Answer::Balances(_) | Answer::Invalid(_)
+                if call.is_unconfirmed && (after > call.stamp || asking.newest.is_some()) =>
+            {
+                return self.move_up(lane, id, at, after);
             }
             // The leader knows that time had come further than our stamp: see `Past::least_stamp`.
             Answer::Balances(_) | Answer::Invalid(_)
@@ -280,7 +308,8 @@ impl Front {
                     && matches!(call.request, Request::Balances { at: ReadAt::Strong, .. }) =>
             {
                 lane.counters.reads_moved_up += 1;
-                return self.move_read(lane, id, after);
+                let id = self.disown_answers(id);
+                return self.start(lane, id, after);
             }
             Answer::Balances(balances) => {
                 part.answered = true;
@@ -296,6 +325,10 @@ impl Front {
             }
             // The wallet may have been opened since, and its opener told so.
             Answer::Invalid(_) if call.has_moved_back => Reply::Failed(Refusal::Unavailable.into()),
+            // A wallet was opened above the transfer's stamp. A new request will get a higher one.
+            Answer::Invalid(Invalid::FutureTimestamp { .. }) => {
+                Reply::Failed(Refusal::Unavailable.into())
+            }
             Answer::Invalid(invalid) => Reply::Failed(invalid.into()),
             Answer::Outcome(outcome) => {
                 // One that was decided before it was asked tells nothing of how long commits take.
@@ -319,11 +352,26 @@ impl Front {
         }
     }
 
-    /// Starts a read again at another timestamp, under a new id that disowns the old answers.
-    fn move_read(&mut self, lane: &mut Lane, id: CallId, at: Timestamp) {
+    /// One part of a strong read must reach `newest`. The read moves once, when all its groups have
+    /// answered, and needs no second confirmation. Otherwise busy wallets would keep it moving.
+    fn move_up(&mut self, lane: &mut Lane, id: CallId, part: usize, newest: Timestamp) {
+        let Some(call) = self.calls.get(id) else { return };
+        let Stage::Asking(asking) = &mut call.stage else { return };
+        let at = newest.max(asking.newest.unwrap_or(call.stamp));
+        (asking.parts[part].answered, asking.newest) = (true, Some(at));
+        asking.unanswered -= 1;
+        if asking.unanswered == 0 {
+            lane.counters.reads_moved_up += u64::from(at > call.stamp);
+            call.is_unconfirmed = false;
+            let id = self.disown_answers(id);
+            self.start_once_past(lane, id, at);
+        }
+    }
+
+    /// Gives a new id to a read that is to be made again at another timestamp.
+    fn disown_answers(&mut self, id: CallId) -> CallId {
         let call = self.calls.remove(id).expect("it was just answered");
-        let id = self.calls.insert(call.arrived + timing::YOUNG, |id| Call { id, ..call });
-        self.start(lane, id, at);
+        self.calls.insert(call.arrived + timing::YOUNG, |id| Call { id, ..call })
     }
 
     /// Lets out all that has waited long enough.

@@ -11,7 +11,7 @@ use meridian_time::{Monotonic, Timestamp};
 use rustc_hash::FxHashMap;
 
 use crate::timing;
-use crate::wire::CallId;
+use crate::wire::{CallId, Reading};
 
 /// A wallet that comes up again within about so many others is worth sharing.
 const RECENT: usize = 128;
@@ -21,7 +21,10 @@ const RECENT: usize = 128;
 pub struct Question {
     pub wallet: WalletId,
     pub at: Timestamp,
-    pub waits: bool,
+    pub how: Reading,
+    /// A strong read is confirmed only by what is asked after it began, and a clock that stands
+    /// still gives later reads the same timestamp.
+    pub turn: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +82,8 @@ impl Sharing {
 #[test]
 fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
     let (mut sharing, now) = (Sharing::new(), Monotonic::ZERO);
-    let question = Question { wallet: 7, at: Timestamp::from_nanos(5), waits: true };
+    let question =
+        Question { wallet: 7, at: Timestamp::from_nanos(5), how: Reading::Strong, turn: 0 };
     let joined = [1, 2, 3, 4].map(|call| sharing.joins(question, (call, 9), now));
     assert_eq!(joined, [false, false, true, true]);
     let taken = [(1, 9), (2, 8), (2, 9), (2, 9)].map(|part| sharing.take(part));
@@ -88,7 +92,8 @@ fn only_the_very_same_question_is_shared_and_only_until_it_is_answered() {
     for other in [
         Question { wallet: 7 + RECENT as WalletId, ..question },
         Question { at: Timestamp::from_nanos(6), ..question },
-        Question { waits: false, ..question },
+        Question { how: Reading::Waiting, ..question },
+        Question { turn: 1, ..question },
     ] {
         assert!([6, 7, 8].map(|call| sharing.joins(question, (call, 9), now))[2]);
         assert!(!sharing.joins(other, (9, 9), now));

@@ -68,6 +68,7 @@ impl<B: Book> Group<B> {
     #[inline]
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let tenure = self.tenure.as_mut().filter(|_| self.ledger.flaw.is_none())?;
+        tenure.announced_ahead = self.replica.announced_ahead();
         Some(Leader { tenure, ledger: &mut self.ledger, lane })
     }
 
@@ -183,7 +184,7 @@ impl<B: Book> Group<B> {
     #[inline]
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
         let (None, Query::Balances { wallets, .. }) = (&self.tenure, query) else { return None };
-        let answer = self.safe_at(at)?.balances(wallets, at).ok()?;
+        let answer = self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at).ok()?;
         lane.counters.reads_from_followers += 1;
         Some(answer)
     }

@@ -41,7 +41,7 @@ pub use routes::Sent;
 use unsynced::Unsynced;
 
 /// Where an answer goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
     pub front: Endpoint,
     pub call: CallId,

@@ -5,7 +5,7 @@ use meridian_time::Timestamp;
 
 use super::Leader;
 use crate::ledger::Posting;
-use crate::ports::{Book, Slot};
+use crate::ports::{Book, Safeguard, Slot};
 
 /// Why a transfer's legs cannot be looked up.
 pub enum Unfit {
@@ -45,7 +45,9 @@ impl<B: Book> Leader<'_, B> {
         let (slot, account) = match self.ledger.find_at(wallet, stamp) {
             Ok(found) => found,
             Err(_) if self.tenure.openings.any_by(stamp) => return Err(Unfit::NotYet),
-            Err(invalid) => return Err(Unfit::Invalid(invalid)),
+            Err(unknown) => {
+                return Err(Unfit::Invalid(self.opened_later(wallet).unwrap_or(unknown)));
+            }
         };
         let holds = account.terms.currency;
         let expected = *currency.get_or_insert(holds);
@@ -53,5 +55,14 @@ impl<B: Book> Leader<'_, B> {
             return Err(Unfit::Invalid(Invalid::WrongCurrency { wallet, holds, expected }));
         }
         Ok(slot)
+    }
+
+    /// If the stamp is from clocks that stood still, the opening may have been confirmed before the
+    /// request began. So the wallet is not denied, and the front makes a refusal of this verdict.
+    #[cold]
+    fn opened_later(&self, wallet: WalletId) -> Option<Invalid> {
+        let book = &self.ledger.book;
+        let slot = book.find(wallet).filter(|_| self.lane.keeps(Safeguard::ReadRound))?;
+        Some(Invalid::FutureTimestamp { timestamp: book.account(slot).opened_at })
     }
 }

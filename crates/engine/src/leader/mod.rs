@@ -15,6 +15,7 @@ mod participant;
 mod prefetch;
 mod reads;
 mod recall;
+mod strong;
 mod tables;
 mod transfers;
 
@@ -38,6 +39,7 @@ use opening::Openings;
 use participant::{Aging, Guest};
 use reads::{BlockedReads, Served};
 use recall::Search;
+use strong::{Overshoots, Unconfirmed};
 use tables::{Spares, shrink_after_burst};
 use transfers::Underway;
 
@@ -112,6 +114,10 @@ pub struct Tenure {
     openings: Openings,
     reads: BlockedReads,
     served: Served,
+    overshoots: Overshoots,
+    unconfirmed: Unconfirmed,
+    /// A follower may know so many of the entries that we have yet to apply to be committed.
+    pub announced_ahead: usize,
     /// Something has happened that a blocked read may have been waiting for.
     reads_stirred: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
@@ -120,8 +126,8 @@ pub struct Tenure {
     batches_proposed: u64,
     batches_applied: u64,
     batches_at_sweep: u64,
-    /// When each batch that is yet to be applied was proposed, and its bytes.
-    unapplied: VecDeque<(Monotonic, usize)>,
+    /// When each batch that is yet to be applied was proposed, its bytes, and `closing` then.
+    unapplied: VecDeque<(Monotonic, usize, Timestamp)>,
     unapplied_bytes: usize,
     then: VecDeque<(u64, Then)>,
 }
@@ -169,6 +175,9 @@ impl Tenure {
             openings: Openings::default(),
             reads: BlockedReads::new(lane.config.seed),
             served: Served::default(),
+            overshoots: Overshoots::default(),
+            unconfirmed: Unconfirmed::default(),
+            announced_ahead: 0,
             reads_stirred: false,
             batch: Draft::default(),
             batch_awaited: false,
@@ -197,7 +206,7 @@ impl Tenure {
 
     /// How long its oldest entry has been waiting for a majority.
     pub fn backlog(&self, now: Monotonic) -> Span {
-        self.unapplied.front().map_or(Span::ZERO, |&(at, _)| now - at)
+        self.unapplied.front().map_or(Span::ZERO, |&(at, ..)| now - at)
     }
 
     pub fn batch_is_full(&self) -> bool {
@@ -216,7 +225,7 @@ impl Tenure {
         let entry = self.batch.take();
         self.batch_awaited &= self.batch.len() > 0;
         self.batches_proposed += 1;
-        self.unapplied.push_back((now, entry.len()));
+        self.unapplied.push_back((now, entry.len(), self.closing));
         self.unapplied_bytes += entry.len();
         self.most_under_way = self.most_under_way.max(self.transfers.len() + self.guests.len());
         Some(entry)
@@ -284,7 +293,7 @@ impl<B: Book> Leader<'_, B> {
                 *self.ledger.prepared(prepare);
             if let Some(timestamp) = committed {
                 self.lane.counters.commits_relogged += 1;
-                self.tenure.log_commit(prepare, timestamp);
+                self.log_posted(prepare, timestamp);
                 continue;
             }
             let claimant =
@@ -344,6 +353,7 @@ impl<B: Book> Leader<'_, B> {
                 Then::Rarely(rare) => self.follow_up(*rare),
             }
         }
+        self.answer_confirmed();
     }
 
     fn follow_up(&mut self, then: Rare) {
@@ -420,6 +430,7 @@ impl<B: Book> Leader<'_, B> {
     /// again what seems lost and give up on what is too old.
     pub fn sweep(&mut self, thorough: bool) {
         self.tenure.watermark = self.ledger.watermark();
+        self.tenure.overshoots.forget(self.ledger.safe_time());
         self.end_patience();
         self.end_rests();
         self.search_history();
@@ -434,6 +445,7 @@ impl<B: Book> Leader<'_, B> {
             shrink_after_burst(&mut self.tenure.attempts, needed);
             shrink_after_burst(&mut self.tenure.guests, needed);
             self.tenure.escrow.shrink(needed);
+            self.tenure.unconfirmed.shrink();
             self.tenure.spare_transfers.shrink(needed);
             self.tenure.spare_attempts.shrink(needed);
         }
@@ -448,6 +460,7 @@ impl<B: Book> Leader<'_, B> {
     pub fn resign(mut self, heir: Option<NodeId>) -> Draft {
         self.tenure.log(&Record::CutLease { end: self.tenure.floor });
         let mut fronts: Vec<Endpoint> = self.tenure.reads.fronts().collect();
+        fronts.extend(self.tenure.unconfirmed.fronts());
         fronts.extend(self.tenure.transfers.values().flat_map(|underway| underway.fronts()));
         fronts.extend(self.tenure.guests.values().filter_map(Guest::coordinator));
         fronts.extend(self.tenure.then.iter().filter_map(|(_, then)| then.waiter()));
@@ -462,6 +475,14 @@ impl<B: Book> Leader<'_, B> {
     /// Acts on a commit at once. Its record goes ahead of whatever is claimed because of it.
     fn post(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
         self.ledger.post(prepare, timestamp);
+        self.log_posted(prepare, timestamp);
+    }
+
+    #[inline]
+    fn log_posted(&mut self, prepare: PrepareNumber, timestamp: Timestamp) {
+        if let Some(prepared) = self.ledger.state.prepared.get(prepare) {
+            self.tenure.overshoots.add(prepared.stamp, timestamp);
+        }
         self.tenure.log_commit(prepare, timestamp);
     }
 

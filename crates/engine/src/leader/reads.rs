@@ -1,6 +1,7 @@
 //! Reads at the leader (rule 3). It raises its floor to t, so that nothing new lands at or below t,
 //! and answers once it holds a lease that reaches t and no Prepare at or below t is open on the
 //! wallets read. The lease is a range of timestamps in the log: no clock is asked whether it holds.
+//! A strong read must also be confirmed: see [`strong`](super::strong).
 //!
 //! One open Prepare on a popular wallet can hold up tens of thousands of reads. They wait in order
 //! of timestamp behind their obstacle, and cost nothing until it moves.
@@ -12,15 +13,16 @@ use meridian_model::{Endpoint, Few, Found, WalletId};
 use meridian_time::{Monotonic, Timestamp};
 
 use super::hashing::{SmallKeyMap, small_key_map};
+use super::strong::Confirmation;
 use super::{Leader, Rare, Tenure};
 use crate::lane::Caller;
 use crate::ledger::Record;
 use crate::ports::{Book, Safeguard, Slot, Unreadable};
 use crate::timing;
-use crate::wire::{Answer, Query};
+use crate::wire::{Answer, MovedUp, Query, Reading};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Obstacle {
+pub enum Obstacle {
     Lease,
     Claim(Slot),
     /// Something rare, which is tried again after every event.
@@ -29,12 +31,25 @@ enum Obstacle {
     Bulk,
 }
 
-/// A read's timestamp and caller. A read that is sent again takes no second place.
+/// The stamp up to which a read waits, and its caller. A read that is sent again takes no second place.
 type Place = (Timestamp, Caller);
 
 struct BlockedRead {
     query: Kept,
+    read: Read,
     since: Monotonic,
+}
+
+#[derive(Clone, Copy)]
+struct Read {
+    at: Timestamp,
+    confirmation: Option<Confirmation>,
+}
+
+impl Read {
+    fn waits_for(&self) -> Timestamp {
+        self.confirmation.and_then(|it| it.voted).unwrap_or(self.at)
+    }
 }
 
 /// Under a heavy load half of all reads wait, nearly all for one popular wallet. Those need no box.
@@ -46,7 +61,9 @@ enum Kept {
 impl Kept {
     fn new(query: &Query) -> Self {
         match query {
-            Query::Balances { wallets, wait: true } if wallets.len() == 1 => {
+            Query::Balances { wallets, how }
+                if wallets.len() == 1 && *how != Reading::Unblocked =>
+            {
                 Self::Balance(wallets[0])
             }
             _ => Self::Other(Box::new(query.clone())),
@@ -57,13 +74,15 @@ impl Kept {
 pub struct BlockedReads {
     queues: SmallKeyMap<Obstacle, BTreeMap<Place, BlockedRead>>,
     len: usize,
+    /// A strong read that is sent again would wait for later Prepares, and so get another place.
+    strong: SmallKeyMap<Caller, ()>,
     /// The obstacles that may have moved. A busy group has hundreds that have not.
     stirred: Vec<Obstacle>,
 }
 
 impl BlockedReads {
     pub fn new(seed: u64) -> Self {
-        Self { queues: small_key_map(seed), len: 0, stirred: vec![] }
+        Self { queues: small_key_map(seed), len: 0, strong: small_key_map(seed), stirred: vec![] }
     }
 
     pub fn len(&self) -> usize {
@@ -75,8 +94,12 @@ impl BlockedReads {
     }
 
     /// Returns whether it is new.
-    fn insert(&mut self, obstacle: Obstacle, place: Place, read: BlockedRead) -> bool {
-        let is_new = self.queues.entry(obstacle).or_default().insert(place, read).is_none();
+    fn insert(&mut self, obstacle: Obstacle, caller: Caller, blocked: BlockedRead) -> bool {
+        if blocked.read.confirmation.is_some() {
+            self.strong.insert(caller, ());
+        }
+        let place = (blocked.read.waits_for(), caller);
+        let is_new = self.queues.entry(obstacle).or_default().insert(place, blocked).is_none();
         self.len += usize::from(is_new);
         is_new
     }
@@ -95,6 +118,7 @@ impl BlockedReads {
 
     pub fn stir_all(&mut self) {
         super::tables::shrink_after_burst(&mut self.queues, 0);
+        super::tables::shrink_after_burst(&mut self.strong, self.len);
         self.stirred.extend(self.queues.keys());
     }
 
@@ -116,6 +140,9 @@ impl BlockedReads {
             while let Some(first) = queue.get_mut().first_entry()
                 && due(obstacle, first.key().0, first.get())
             {
+                if first.get().read.confirmation.is_some() {
+                    self.strong.remove(&first.key().1);
+                }
                 taken.push(first.remove_entry());
             }
             if queue.get().is_empty() {
@@ -152,21 +179,26 @@ impl Served {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn read(&mut self, caller: Caller, at: Timestamp, query: &Query) {
+        if query.is_strong() && self.tenure.reads.strong.contains_key(&caller) {
+            return;
+        }
         self.tenure.floor = self.tenure.floor.max(at);
-        if matches!(query, Query::Scan { .. }) {
+        // The scans that follow a strong timestamp would each need an entry for this.
+        if matches!(query, Query::Scan { .. } | Query::Newest) {
             self.close(at);
         } else if at + self.lane.profile.lease_renewal > self.tenure.lease_asked {
             self.renew_lease(at);
         }
-        match self.try_read(at, query) {
-            Ok((after, answer)) => self.answer_read(caller, after, answer),
+        let mut read = Read { at, confirmation: query.is_strong().then(|| self.ask_majority()) };
+        match self.try_read(&mut read, query) {
+            Ok((after, answer)) => self.answer_read(caller, read, after, answer),
             Err(Obstacle::Bulk) => self.read_later(caller, at, query),
             Err(_) if self.tenure.reads.len() >= self.lane.config.limits.requests => {
                 self.answer(caller, at, Answer::Again);
             }
             Err(obstacle) => {
-                let read = BlockedRead { query: Kept::new(query), since: self.lane.now };
-                let is_new = self.tenure.reads.insert(obstacle, (at, caller), read);
+                let blocked = BlockedRead { query: Kept::new(query), read, since: self.lane.now };
+                let is_new = self.tenure.reads.insert(obstacle, caller, blocked);
                 self.lane.counters.reads_blocked += u64::from(is_new);
             }
         }
@@ -176,9 +208,17 @@ impl<B: Book> Leader<'_, B> {
     /// attempts, and a participant declines at a timestamp of its own. So to say that a transfer has
     /// no outcome, we first commit an entry, which proves that we still led when we looked.
     #[inline]
-    fn answer_read(&mut self, caller: Caller, after: Timestamp, answer: Answer) {
+    fn answer_read(&mut self, caller: Caller, read: Read, after: Timestamp, answer: Answer) {
         let denies = matches!(answer, Answer::Found(Found::Nothing | Found::Pending));
-        if !denies || !self.lane.keeps(Safeguard::LookupRound) {
+        if let Some(confirmation) = read.confirmation {
+            let answer = match answer {
+                Answer::Balances(balances) if confirmation.has_moved_up => {
+                    Answer::MovedUp(Box::new(MovedUp { at: read.at, balances }))
+                }
+                answer => answer,
+            };
+            self.answer_once_confirmed(confirmation, caller, after, answer);
+        } else if !denies || !self.lane.keeps(Safeguard::LookupRound) {
             self.answer(caller, after, answer);
         } else if self.tenure.then.len() >= self.lane.config.limits.requests {
             self.answer(caller, after, Answer::Again);
@@ -209,40 +249,67 @@ impl<B: Book> Leader<'_, B> {
         self.lane.counters.leases += 1;
     }
 
+    /// No successor stamps at or below this. A read that moves up asks for no lease, since its
+    /// timestamp may be ahead of the clocks, but the log is about to reach it.
+    #[inline]
+    fn readable(&self) -> Timestamp {
+        self.tenure.lease_end.max(self.ledger.state.closed)
+    }
+
     pub(super) fn retry_reads(&mut self) {
-        let (now, Tenure { reads, escrow, lease_end, .. }) = (self.lane.now, &mut *self.tenure);
+        let (now, readable) = (self.lane.now, self.readable());
+        let Tenure { reads, escrow, .. } = &mut *self.tenure;
         reads.stir_others();
-        let expired = |read: &BlockedRead| now - read.since > timing::REQUEST_DEADLINE;
-        let due = reads.take_due(|obstacle, at, read| match obstacle {
-            _ if expired(read) => true,
-            Obstacle::Lease => at <= *lease_end,
+        let expired = |it: &BlockedRead| now - it.since > timing::REQUEST_DEADLINE;
+        let due = reads.take_due(|obstacle, at, blocked| match obstacle {
+            _ if expired(blocked) => true,
+            Obstacle::Lease => at <= readable,
             Obstacle::Claim(slot) => escrow.oldest_claim(slot).is_none_or(|stamp| stamp > at),
             Obstacle::Other | Obstacle::Bulk => true,
         });
-        for ((at, caller), read) in due {
-            let query = match read.query {
-                Kept::Balance(wallet) => {
-                    &Query::Balances { wallets: [wallet].into_iter().collect(), wait: true }
-                }
+        for ((_, caller), mut blocked) in due {
+            let query = match blocked.query {
+                Kept::Balance(wallet) => &Query::Balances {
+                    wallets: [wallet].into_iter().collect(),
+                    how: Reading::Waiting,
+                },
                 Kept::Other(ref query) => query,
             };
-            match self.try_read(at, query) {
-                Ok((after, answer)) => self.answer_read(caller, after, answer),
-                Err(Obstacle::Bulk) => self.read_later(caller, at, query),
-                Err(_) if expired(&read) => self.answer(caller, at, Answer::Again),
-                Err(obstacle) => drop(self.tenure.reads.insert(obstacle, (at, caller), read)),
+            let (result, read) = (self.try_read(&mut blocked.read, query), blocked.read);
+            match result {
+                Ok((after, answer)) => self.answer_read(caller, read, after, answer),
+                Err(Obstacle::Bulk) => self.read_later(caller, read.at, query),
+                Err(_) if expired(&blocked) => self.answer(caller, read.at, Answer::Again),
+                Err(obstacle) => {
+                    self.tenure.reads.insert(obstacle, caller, blocked);
+                }
             }
         }
     }
 
     /// The answer, and the timestamp that it depends on.
-    fn try_read(&mut self, at: Timestamp, query: &Query) -> Result<(Timestamp, Answer), Obstacle> {
-        let leased = at <= self.tenure.lease_end || !self.lane.keeps(Safeguard::Lease);
+    fn try_read(
+        &mut self,
+        read: &mut Read,
+        query: &Query,
+    ) -> Result<(Timestamp, Answer), Obstacle> {
+        if let Some(confirmation) = &mut read.confirmation
+            && let Some(voted) = confirmation.voted
+        {
+            let Query::Balances { wallets, .. } = query else {
+                return Ok((self.newest_of_all(voted)?, Answer::Newest));
+            };
+            let newest = self.newest_of(wallets, voted)?;
+            (confirmation.voted, confirmation.has_moved_up) = (None, newest > read.at);
+            read.at = read.at.max(newest);
+        }
+        let at = read.at;
+        let leased = at <= self.readable() || !self.lane.keeps(Safeguard::Lease);
         match query {
             // A scan reads every wallet, so it waits for the safe time.
             Query::Scan { .. } if at <= self.ledger.safe_time() => Err(Obstacle::Bulk),
-            Query::Balances { wallets, wait } if leased => {
-                Ok((at, self.balances(wallets, at, *wait)?))
+            Query::Balances { wallets, how } if leased => {
+                Ok((at, self.balances(wallets, at, *how != Reading::Unblocked)?))
             }
             Query::Balances { .. } => Err(Obstacle::Lease),
             Query::Lookup(_) if !leased && !self.lane.keeps(Safeguard::LookupRound) => {

@@ -176,6 +176,8 @@ pub trait Book {
 
     /// Postings come nearly, but not exactly, in the order of their positions.
     fn post(&mut self, slot: Slot, position: Position, change: i64);
+    /// None of the wallet's postings is above this. It needs no disk.
+    fn ceiling(&self, slot: Slot) -> Timestamp;
     /// The opening balance plus the postings at or below `at`.
     fn balance_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable>;
     /// Adds the balances at `at` to `totals`, from the first of `slots` on. Returns where it stopped:

@@ -220,6 +220,8 @@ pub enum Safeguard {
     Joining,
     /// Without it a leader's lease is enough to say that a transfer has no outcome.
     LookupRound,
+    /// Without it two clocks and a lease are enough for a strong read, and a stamp to deny a wallet.
+    ReadRound,
     Lease,
     Rejoin,
     /// Without it a start voids nothing, and a learner may stand once its log holds its promotion.

@@ -33,6 +33,12 @@ impl Replica {
         index <= self.shortcut.committed && !self.leads()
     }
 
+    /// As leader: how many of the entries that we have yet to apply a follower may know to be committed.
+    #[inline]
+    pub fn announced_ahead(&self) -> usize {
+        self.shortcut.announced.saturating_sub(self.applied.index) as usize
+    }
+
     pub fn leader_saved(&mut self, saved: LogEnd) {
         // It is kept only with the entry at hand, so that we report both or neither to a leader
         // that comes back with an old disk.

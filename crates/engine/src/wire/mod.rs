@@ -289,15 +289,33 @@ pub enum Query {
         wallets: Vec<WalletId>,
     },
     Lookup(Identity),
-    /// Without `wait`, a read that would wait for a Prepare is answered [`Answer::Blocked`].
     Balances {
         wallets: Few<WalletId>,
-        wait: bool,
+        how: Reading,
     },
     Scan {
         scan: Scan,
         limit: u32,
     },
+    /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
+    Newest,
+}
+
+impl Query {
+    /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
+    #[inline]
+    pub fn is_strong(&self) -> bool {
+        matches!(self, Self::Balances { how: Reading::Strong, .. } | Self::Newest)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reading {
+    /// A read that would wait for a Prepare is answered [`Answer::Blocked`].
+    Unblocked,
+    Waiting,
+    /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
+    Strong,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -318,6 +336,16 @@ pub enum Answer {
     /// A Prepare with this stamp is undecided.
     Blocked(Timestamp),
     Page(Box<Page>),
+    MovedUp(Box<MovedUp>),
+    /// All that the group had confirmed when the question came is at or below `after`.
+    Newest,
+}
+
+/// The balances of a strong read, at a higher timestamp than was asked for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MovedUp {
+    pub at: Timestamp,
+    pub balances: Few<i64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

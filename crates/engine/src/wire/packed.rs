@@ -11,7 +11,9 @@ use meridian_model::packing::{Unpacker, put_content, put_sized};
 use meridian_model::{Currency, Few, GroupId, Identity, Leg, Outcome, Verdict};
 use meridian_time::Timestamp;
 
-use super::{Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, Vote, encode};
+use super::{
+    Answer, AttemptId, CallId, LedgerMessage, Message, Prepare, Query, Reading, Vote, encode,
+};
 use crate::ports::Serial;
 
 const OTHER: u8 = 0;
@@ -57,6 +59,8 @@ macro_rules! put {
     }};
 }
 
+const READINGS: [Reading; 3] = [Reading::Unblocked, Reading::Waiting, Reading::Strong];
+
 macro_rules! take {
     ($input:expr, $number:ty) => {
         <$number>::from_le_bytes($input.array()?)
@@ -76,10 +80,10 @@ fn put_for_ledger(out: &mut Vec<u8>, group: GroupId, message: &LedgerMessage) ->
             call,
             stamp,
             deadline,
-            query: Query::Balances { ref wallets, wait },
+            query: Query::Balances { ref wallets, how },
         } => {
             put!(out, READ, group, stamp.as_nanos(), call, deadline.as_nanos());
-            put!(out, u8::from(wait), count(wallets));
+            put!(out, how as u8, count(wallets));
             wallets.iter().for_each(|wallet| put!(out, wallet));
         }
         LedgerMessage::Prepare(ref prepare) => put_prepare(out, group, prepare),
@@ -196,9 +200,10 @@ pub fn take(input: &mut Unpacker, place: &mut Message) -> Option<()> {
             *place = ask(call, Query::Transfer(Unpacker(input.sized()?).transfer(identity)?));
         }
         READ => {
-            let (call, wait) = ((take!(input, u64), take!(input, i64)), take!(input, u8) != 0);
+            let (call, how) = ((take!(input, u64), take!(input, i64)), take!(input, u8));
+            let how = *READINGS.get(usize::from(how))?;
             let wallets = take_list(input, |input| Some(take!(input, u64)))?;
-            *place = ask(call, Query::Balances { wallets, wait });
+            *place = ask(call, Query::Balances { wallets, how });
         }
         PREPARE => *place = tell(LedgerMessage::Prepare(take_prepare(input, time)?)),
         PREPARED => {
@@ -314,7 +319,10 @@ mod tests {
             vote(Vote::Prepared(other)),
             tell(LedgerMessage::Resolve { attempt, committed: Some(time) }),
             answer(Answer::Outcome(confirmed(time))),
-            ask(Query::Balances { wallets: (0..5).map(|at| n >> at).collect(), wait: n & 1 == 0 }),
+            ask(Query::Balances {
+                wallets: (0..5).map(|at| n >> at).collect(),
+                how: READINGS[n as usize % 3],
+            }),
             answer(Answer::Balances([i64::MIN, n as i64].into_iter().collect())),
             answer(Answer::Outcome(confirmed(other))),
             tell(LedgerMessage::Resolve { attempt, committed: None }),

@@ -127,7 +127,7 @@ impl pb::ledger_server::Ledger for Ledger {
         let caller = caller(&call);
         let pb::StatementRequest { wallet, period } = call.into_inner();
         let Period { after, until } = period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), until).await?;
+        let read = self.long_reads.begin(Some(caller), Some(wallet), until).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
         Ok(Response::new(read.stream(empty, move |read, out| read.statement(wallet, after, out))))
     }
@@ -135,7 +135,7 @@ impl pb::ledger_server::Ledger for Ledger {
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
         let caller = caller(&call);
         let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), until).await?;
+        let read = self.long_reads.begin(Some(caller), None, until).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
         Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, out))))
     }
@@ -147,7 +147,7 @@ impl pb::ledger_server::Ledger for Ledger {
         if at == ReadAt::Strong && !every_balance {
             return self.totals.audit().await.map(Response::new);
         }
-        let read = self.long_reads.begin(Some(caller), at).await?;
+        let read = self.long_reads.begin(Some(caller), None, at).await?;
         Ok(Response::new(
             read.stream(empty_audit_part, move |read, out| read.audit(every_balance, out)),
         ))

@@ -120,12 +120,15 @@ pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Requ
     }
 }
 
+/// For a read of that wallet, or else of all. A strong one must be confirmed by the groups that it reads.
 pub async fn pick_timestamp(
     lanes: &Lanes,
     caller: Option<&Caller>,
+    wallet: Option<WalletId>,
     at: ReadAt,
 ) -> Result<Timestamp, Status> {
-    match ask(lanes, caller, Request::Balances { wallets: Few::default(), at }).await {
+    let wallets: Few<_> = wallet.filter(|_| at == ReadAt::Strong).into_iter().collect();
+    match ask(lanes, caller, Request::Balances { wallets, at }).await {
         Reply::Balances { timestamp, .. } => Ok(timestamp),
         other => Err(failure(other)),
     }
@@ -168,7 +171,12 @@ impl LongReads {
     }
 
     /// The scan that audits of the totals share has no caller, and needs no place.
-    pub async fn begin(&self, caller: Option<Caller>, at: ReadAt) -> Result<LongRead, Status> {
+    pub async fn begin(
+        &self,
+        caller: Option<Caller>,
+        wallet: Option<WalletId>,
+        at: ReadAt,
+    ) -> Result<LongRead, Status> {
         let reader = caller.as_ref().map(|it| self.readers[it.role as usize].admit(&it.place));
         let reader = reader.transpose().map_err(|limit| status_of(Refusal::OverLimit(limit)))?;
         let began = Instant::now();
@@ -178,7 +186,7 @@ impl LongReads {
             _ => Duration::ZERO,
         };
         let due = began + TIMESTAMP_WAIT.max(ahead + SIGN_OF_LIFE);
-        let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), at)).await?;
+        let at = in_time(due, pick_timestamp(&self.lanes, caller.as_ref(), wallet, at)).await?;
         Ok(LongRead {
             reader,
             at,

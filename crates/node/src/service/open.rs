@@ -39,8 +39,9 @@ pub async fn open_wallets(
     let (split, _charge) = split.await.expect("splitting does not panic");
     let (wallets, requests) = split?;
     if requests.is_empty() {
-        let timestamp =
-            pick_timestamp(lanes, None, meridian_model::ReadAt::Strong).await?.as_nanos();
+        // It has read nothing, so no group need confirm its timestamp.
+        let now = meridian_model::ReadAt::Stale(meridian_time::Span::ZERO);
+        let timestamp = pick_timestamp(lanes, None, None, now).await?.as_nanos();
         return Ok(pb::OpenWalletsReply { timestamp, created: 0 });
     }
     let count = requests.len();

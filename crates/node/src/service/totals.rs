@@ -75,7 +75,7 @@ impl Totals {
             Err(_) => self.extra_scanners.clone().try_acquire_owned().ok(),
         };
         let scanner = scanner.ok_or_else(|| status_of(Refusal::Unavailable))?;
-        let read = self.long_reads.begin(None, ReadAt::Strong).await?;
+        let read = self.long_reads.begin(None, None, ReadAt::Strong).await?;
         let at = read.at;
         let totals = share(async move {
             let began = Instant::now();

@@ -267,6 +267,14 @@ impl Book for MemoryBook {
         *balance = balance.checked_add(change).expect("a posting overflows no balance");
     }
 
+    fn ceiling(&self, slot: Slot) -> Timestamp {
+        let contents = self.contents();
+        contents.postings[slot as usize]
+            .keys()
+            .next_back()
+            .map_or(Timestamp::ZERO, |it| it.timestamp)
+    }
+
     fn balance_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
         self.read_history()?;
         let opening = self.account(slot).terms.opening_balance;

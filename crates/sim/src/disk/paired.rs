@@ -109,6 +109,17 @@ impl Book for NodeBook {
         self.write(|it| it.post(slot, position, change));
     }
 
+    /// The store's may be higher than the model's.
+    fn ceiling(&self, slot: Slot) -> Timestamp {
+        let due = self.model.ceiling(slot);
+        let Some(RealBook { book, group, store }) = self.real() else { return due };
+        let ceiling = book.ceiling(slot);
+        if ceiling.max(Timestamp::ZERO) < due {
+            store.complain(format!("group {group} has the ceiling {ceiling}, and not {due}"));
+        }
+        ceiling
+    }
+
     fn balance_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
         self.read("the balance", |it| it.balance_at(slot, at))
     }

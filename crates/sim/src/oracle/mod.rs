@@ -1,7 +1,7 @@
 //! The promises as checks, made once the calm has come and nothing is undecided.
 //!
 //! `ledger` rebuilds the truth from the owners' decisions and holds every replica's book to it.
-//! `replies` then holds each reply to that truth and to true time. `outside` has the checker that
+//! `replies` then holds each reply to that truth and to true time, and `strong` each strong read to the earlier replies. `outside` has the checker that
 //! real runs use give a second opinion, from the replies alone. What must be seen as it happens
 //! (readings, P4, a second reply, and replication against each group's `log`) is checked by the world.
 
@@ -9,6 +9,7 @@ mod ledger;
 mod log;
 mod outside;
 mod replies;
+mod strong;
 
 use std::fmt;
 

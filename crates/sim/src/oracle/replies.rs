@@ -15,7 +15,10 @@ use crate::disk::position_of;
 use crate::{Call, World};
 
 /// Names the call that `check` objects to.
-fn each_reply(world: &World, check: impl Fn(&Call, Timestamp, &Reply) -> Judgement) -> Judgement {
+pub(super) fn each_reply(
+    world: &World,
+    check: impl Fn(&Call, Timestamp, &Reply) -> Judgement,
+) -> Judgement {
     world.calls().iter().enumerate().try_for_each(|(id, call)| {
         let Some((end, reply)) = &call.end else { return Ok(()) };
         check(call, *end, reply).map_err(|Violation { check, what }| Violation {
@@ -80,6 +83,7 @@ fn check_order(world: &World, first_sent: &FirstSent) -> Judgement {
 pub fn check_timing(world: &World) -> Judgement {
     let first_sent = FirstSent::of(world);
     check_order(world, &first_sent)?;
+    super::strong::check(world, None)?;
     let wait = match world.shape.commit_wait {
         CommitWait::TwoClocks => Span::ZERO,
         CommitWait::EveryNode => ERROR_BOUND_MAX * 2,
@@ -120,6 +124,7 @@ pub fn check_timing(world: &World) -> Judgement {
 
 pub fn check(world: &World, ledger: &Ledger) -> Judgement {
     check_timing(world)?;
+    super::strong::check(world, Some(ledger))?;
     let mut judge = Judge { world, ledger, known: BTreeMap::new(), opened: BTreeMap::new() };
     for call in world.calls() {
         let end = call.end.as_ref().map_or(Timestamp::MAX, |(end, _)| *end);

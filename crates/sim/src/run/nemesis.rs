@@ -26,7 +26,7 @@ pub type Plan = fn(&mut Nemesis, &World, NodeId, Span) -> Vec<Fault>;
 
 const TWO_STRIKES: (&str, Plan) =
     ("fault: old disk that a commit depends on", Nemesis::old_disk_in_the_quorum);
-const KINDS: [(&str, Plan); 31] = [
+const KINDS: [(&str, Plan); 32] = [
     ("fault: crash", Nemesis::crash),
     ("fault: stop with notice", Nemesis::stop),
     ("fault: whole-cluster restart", Nemesis::blackout),
@@ -46,6 +46,7 @@ const KINDS: [(&str, Plan); 31] = [
     ("fault: stuck books", Nemesis::stuck_books),
     ("fault: pause", Nemesis::pause),
     ("fault: freeze", Nemesis::freeze),
+    ("fault: two machines frozen together", Nemesis::freeze_two),
     ("fault: clock stall", |it, world, node, length| it.clocks.stall(world, node, length)),
     ("fault: clock jump", |it, world, node, _| it.clocks.jump(world, node)),
     ("fault: clock wrong and unaware", |it, world, node, length| {
@@ -347,6 +348,23 @@ impl Nemesis {
     fn freeze(&mut self, world: &World, victim: NodeId, length: Span) -> Vec<Fault> {
         let node = self.clocks.victim(world, victim);
         vec![Fault::Freeze { node, length }, self.slow_news(world, node, length)]
+    }
+
+    /// They wake with their clocks behind alike, and for a while hear only each other.
+    fn freeze_two(&mut self, world: &World, first: NodeId, length: Span) -> Vec<Fault> {
+        let is_apart = |&node: &NodeId| world.machine_of(node) != world.machine_of(first);
+        let others: Vec<_> = world.node_ids().filter(is_apart).collect();
+        let pair = [first, self.dice.pick(&others)];
+        let is_frozen =
+            |&node: &NodeId| pair.iter().any(|&it| world.machine_of(it) == world.machine_of(node));
+        let (to, from) = world.node_ids().partition(is_frozen);
+        let deaf = length + self.dice.scaled(millis(20), millis(600));
+        let mut faults = vec![Fault::Cut { cut: Cut { from, to, delays: true }, length: deaf }];
+        for node in pair {
+            faults.push(Fault::Freeze { node, length });
+            faults.push(Fault::SlowTime { node, lag: deaf * -1, length: deaf });
+        }
+        faults
     }
 
     fn slow_time(&mut self, _: &World, node: NodeId, length: Span) -> Vec<Fault> {

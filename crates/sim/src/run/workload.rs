@@ -84,6 +84,9 @@ impl Workload {
             return Request::Transfer(self.transfer(&wallets, in_dollars));
         }
         match self.dice.below(10) {
+            0 if self.dice.percent(30) => {
+                Request::Balances { wallets: Default::default(), at: ReadAt::Strong }
+            }
             0 => Request::Now,
             1 | 2 => Request::Lookup(match self.recent() {
                 Some(transfer) => transfer.identity,

@@ -62,9 +62,9 @@ impl Story {
 
 #[test]
 fn a_strong_statement_journal_and_audit_have_every_confirmed_transfer() {
-    let transfers_seen = |without| {
+    let transfers_seen = |without, at| {
         let mut story = Story::begin(without)?;
-        let pick = Request::Balances { wallets: Default::default(), at: ReadAt::Strong };
+        let pick = Request::Balances { wallets: Default::default(), at };
         let at = timestamp_of(&story.final_reply(&pick)?).unwrap();
         let after = Position::end_of(Timestamp::ZERO);
         let scans = [
@@ -82,8 +82,11 @@ fn a_strong_statement_journal_and_audit_have_every_confirmed_transfer() {
         };
         scans.into_iter().map(seen).collect::<Result<Vec<_>, Violation>>()
     };
-    assert_eq!(transfers_seen(None), Ok(vec![10; 3]));
-    assert_eq!(transfers_seen(Some(Safeguard::Joining)), Ok(vec![0; 3]));
+    // A read of the present that is not strong has only the clocks to go by.
+    for (at, unjoined) in [(ReadAt::Strong, 10), (ReadAt::Stale(ms(0)), 0)] {
+        assert_eq!(transfers_seen(None, at), Ok(vec![10; 3]));
+        assert_eq!(transfers_seen(Some(Safeguard::Joining), at), Ok(vec![unjoined; 3]));
+    }
 }
 
 #[test]
@@ -97,7 +100,8 @@ fn a_wallet_that_is_open_can_be_paid() {
         Ok::<_, Violation>(matches!(reply, Reply::Transfer(it) if is_right(it)))
     };
     assert_eq!(is_paid(None), Ok(true));
-    assert_eq!(is_paid(Some(Safeguard::Joining)), Ok(false));
+    // A stamp from below the opening is refused, and the next try gets a better one.
+    assert_eq!(is_paid(Some(Safeguard::Joining)), Ok(true));
 }
 
 /// Its owner is the payee, in the group of the earlier payments. The payer's group has seen none.

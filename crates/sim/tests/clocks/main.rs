@@ -2,6 +2,7 @@
 
 mod bank;
 mod blind;
+mod frozen;
 mod joining;
 mod known_bugs;
 mod old_lines;

@@ -213,6 +213,11 @@ impl meridian_engine::Book for Book {
     }
 
     #[inline]
+    fn ceiling(&self, slot: Slot) -> Timestamp {
+        self.wallets.get(slot).ceiling()
+    }
+
+    #[inline]
     fn balance_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable> {
         let wallet = self.wallets.get(slot);
         if wallet.ceiling() <= at {

@@ -1,0 +1,202 @@
+//! Two machines whose clocks are behind alike bear each other out. A strong read must not mind.
+//! Each story is also told without the round that confirms a read, to show that it would end badly.
+
+use meridian_engine::Safeguard::{self, ReadRound};
+use meridian_model::*;
+use meridian_sim::{Check, Cut, Fault, Shape, Violation, play_the_operator};
+use meridian_time::{Span, Timestamp};
+
+use crate::bank::{Bank, ms, read, timestamp_of};
+
+const TERMS: Terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+
+fn needs_the_round(tell: impl Fn(Option<Safeguard>) -> Result<(), Violation>) {
+    assert_eq!(tell(None), Ok(()));
+    assert_eq!(tell(Some(ReadRound)).unwrap_err().check, Check::Durable);
+}
+
+/// The cuts are mended, the node answers from above the payment, and all that was said is judged.
+fn end(mut bank: Bank, node: NodeId, request: &Request, paid: Timestamp) -> Result<(), Violation> {
+    bank.world.inject(Fault::Mend);
+    for _ in 0..30 {
+        bank.world.run_for(ms(1_000))?;
+        play_the_operator(&mut bank.world, &|_, _| false);
+    }
+    assert!(bank.insist(node, request)? >= paid);
+    bank.world.run_for(ms(1_000))?;
+    assert_eq!(bank.world.unsettled(), None);
+    bank.world.judge()
+}
+
+/// Nodes 0 and 3 are frozen with their counters, and wake cut off. Node 0 led the group, and by both
+/// their clocks its lease still holds. Meanwhile the others confirm the request that `write` makes.
+fn read_at_a_deposed_leader(
+    without: Option<Safeguard>,
+    write: impl Fn(&Bank) -> Request,
+    request: &Request,
+) -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(without)?;
+    bank.part(&[0], &[4], ms(60_000));
+    bank.part(&[3], &[1, 2, 4], ms(60_000));
+    for node in [3, 3, 0] {
+        bank.insist(node, &read(1))?;
+    }
+    bank.part(&[0], &[1, 2], ms(60_000));
+    for node in [0, 3] {
+        bank.world.inject(Fault::Freeze { node, length: ms(3_000) });
+    }
+    let written = bank.insist(1, &write(&bank))?;
+    let reply = bank.ask(3, request.clone())?;
+    bank.world.judge_timing()?;
+    assert!(matches!(reply, Reply::Failed(Failure::Refused(_))), "{reply:?}");
+    end(bank, 3, request, written)
+}
+
+#[test]
+fn two_frozen_machines_serve_no_stale_strong_read() {
+    needs_the_round(|without| read_at_a_deposed_leader(without, |it| it.payment(1, 2), &read(1)));
+}
+
+#[test]
+fn two_frozen_machines_give_no_stale_timestamp_to_a_journal_or_an_audit() {
+    let request = &Request::Balances { wallets: Few::default(), at: ReadAt::Strong };
+    needs_the_round(|without| read_at_a_deposed_leader(without, |it| it.payment(1, 2), request));
+}
+
+#[test]
+fn two_frozen_machines_do_not_deny_a_wallet_that_was_opened_meanwhile() {
+    let open = |_: &Bank| Request::Open { terms: TERMS, wallets: vec![31] };
+    needs_the_round(|without| read_at_a_deposed_leader(without, open, &read(31)));
+}
+
+/// Node 3 hears no master, so a step forward leaves it behind. Node 0 follows the step and leads the
+/// group. It is then frozen for as long as the step, which puts it back on the old line.
+#[test]
+fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
+    let tell = |without, settled| {
+        let mut bank = Bank::with_two_spare_nodes(without)?;
+        bank.part(&[3], &[0], ms(settled));
+        bank.part(&[3], &[1, 2, 4], ms(60_000));
+        bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-20_000), length: ms(20_000) });
+        bank.step(ms(2_000));
+        // The step has made the replicas recover, and beside a silent spare that takes an operator's word.
+        for _ in 0..10 {
+            bank.world.run_for(ms(settled / 10 - 1))?;
+            play_the_operator(&mut bank.world, &|_, _| false);
+        }
+        bank.insist(0, &read(1))?;
+        bank.part(&[0], &[1, 2, 4], ms(60_000));
+        bank.world.inject(Fault::SlowTime { node: 0, lag: ms(-20_000), length: ms(20_000) });
+        bank.world.inject(Fault::Freeze { node: 0, length: ms(2_000) });
+        let paid = bank.insist(1, &bank.payment(1, 2))?;
+        if let Some(at) = bank.try_for(ms(2_500), 3, &read(1))?.filter(|&at| at < paid) {
+            let what = format!("a strong read is {} below a confirmed transfer", paid - at);
+            return Err(Violation { check: Check::Durable, what });
+        }
+        end(bank, 3, &read(1), paid)
+    };
+    // The two clocks must overlap, and the lease must last, so one telling could miss.
+    needs_the_round(|without| (10_000..13_000).step_by(230).try_for_each(|it| tell(without, it)));
+}
+
+/// The pair are group 0's leader and one of its followers. Both of the
+/// other groups have their leader and a majority elsewhere.
+fn a_pair_that_is_a_majority(
+    without: Option<Safeguard>,
+) -> Result<(Bank, [NodeId; 2], [GroupId; 2]), Violation> {
+    let bank = Bank::open(Shape { nodes: 6, groups: 4, ..Shape::default() }, without)?;
+    let placement = &bank.world.topology().placement;
+    let pair = [0, 1].map(|at| placement[0].wanted[at]);
+    let mut apart = (0..4).filter(|&group| {
+        let wanted = &placement[group as usize].wanted;
+        !pair.contains(&wanted[0]) && wanted.iter().filter(|it| pair.contains(it)).count() < 2
+    });
+    let groups = [(); 2].map(|()| apart.next().unwrap());
+    assert_eq!(bank.world.leader_of(0), Some(pair[0]));
+    Ok((bank, pair, groups))
+}
+
+/// They wake to hear only each other for `deaf`, and their masters no sooner.
+fn freeze(bank: &mut Bank, pair: [NodeId; 2], length: Span, deaf: Span) {
+    let from = bank.world.node_ids().filter(|it| !pair.contains(it)).collect();
+    let cut = Cut { from, to: pair.to_vec(), delays: true };
+    bank.world.inject(Fault::Cut { cut, length: length + deaf });
+    for node in pair {
+        bank.world.inject(Fault::Freeze { node, length });
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-5_000), length: length + deaf });
+    }
+}
+
+/// The pair prepare a credit and are frozen. A third group prepares its leg later, so the transfer
+/// commits above their clocks. They still lead when they wake, and know only the Prepare.
+#[test]
+fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
+    needs_the_round(|without| {
+        let (mut bank, pair, [owner, late]) = a_pair_that_is_a_majority(without)?;
+        let wallets = [owner, 0, late].map(|group| bank.wallets_in(group)[0]);
+        let [from, to] = [owner, late].map(|group| bank.world.leader_of(group).unwrap());
+        let legs =
+            wallets.into_iter().zip([-2, 1, 1]).map(|(wallet, change)| Leg { wallet, change });
+        let transfer = Transfer::new(1_000, None, legs.collect(), None, "".into()).unwrap();
+        let cut = Cut { from: vec![from], to: vec![to], delays: true };
+        bank.world.inject(Fault::Cut { cut, length: ms(90) });
+        let payment = bank.send(from, Request::Transfer(transfer));
+        bank.world.run_for(ms(30))?;
+        freeze(&mut bank, pair, ms(200), ms(40));
+        bank.world.run_for(ms(50))?;
+        bank.send(to, read(bank.wallets_in(late)[1]));
+        bank.world.run_for(ms(150))?;
+
+        let paid =
+            bank.world.calls()[payment].reply().and_then(timestamp_of).expect("it is confirmed");
+        bank.ask(pair[0], read(wallets[1]))?;
+        bank.world.judge_timing()?;
+        assert!(bank.world.coverage()["reads_moved_up"] > 0);
+        end(bank, pair[0], &read(wallets[1]), paid)
+    });
+}
+
+/// A wallet is opened while the pair are frozen. They stamp a payment to it below that, and send it
+/// to the right leader.
+#[test]
+fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
+    needs_the_round(|without| {
+        let (mut bank, pair, [group, _]) = a_pair_that_is_a_majority(without)?;
+        let sharding = bank.world.topology().sharding;
+        let payee = (31..).find(|&it| sharding.group_of(it) == group).unwrap();
+        let leader = bank.world.leader_of(group).unwrap();
+        freeze(&mut bank, pair, ms(200), ms(40));
+        bank.world.run_for(ms(20))?;
+        bank.insist(leader, &Request::Open { terms: TERMS, wallets: vec![payee] })?;
+        let payment = bank.payment(bank.wallets_in(group)[0], payee);
+        let reply = bank.ask(pair[0], payment.clone())?;
+        bank.world.judge_timing()?;
+        assert_eq!(reply, Reply::Failed(Refusal::Unavailable.into()));
+        end(bank, pair[0], &payment, Timestamp::ZERO)
+    });
+}
+
+/// The pair are a majority of their group, and hear nobody else, not even a master. Another group
+/// confirms a transfer, and then they are sent one. Gives the timestamps of the two.
+fn two_transfers_across_a_cut(frozen_for: Span) -> (Timestamp, Option<Timestamp>) {
+    let (mut bank, pair, [other, _]) = a_pair_that_is_a_majority(None).unwrap();
+    freeze(&mut bank, pair, frozen_for, ms(1_000));
+    bank.world.run_for(frozen_for.min(ms(1_000))).unwrap();
+    let node = bank.world.leader_of(other).unwrap();
+    let first = bank.insist(node, &bank.payment_in(other)).unwrap();
+    (first, bank.try_for(ms(1), pair[0], &bank.payment_in(0)).unwrap())
+}
+
+#[test]
+fn two_machines_that_are_a_majority_commit_while_they_are_cut_off() {
+    let (first, second) = two_transfers_across_a_cut(Span::ZERO);
+    assert!(second > Some(first));
+}
+
+/// Nothing that they can see tells this run from the last, in which they must commit.
+#[test]
+#[should_panic(expected = "a later transfer has a lower timestamp")]
+fn known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer() {
+    let (first, second) = two_transfers_across_a_cut(ms(3_000));
+    assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");
+}

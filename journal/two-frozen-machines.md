@@ -1,0 +1,56 @@
+# Two frozen machines served a stale strong read
+
+**How it showed.** Two virtual machines were paused for 3 s with their counters, and woke cut off from the rest. One of them had led a group. Meanwhile the others had elected a new leader and confirmed a transfer.
+A strong read at the old leader then missed that transfer. So did a statement, a journal and an audit, and a wallet that had been opened meanwhile was said not to exist.
+A frozen machine did the same beside [one that had missed a step of the sources](gaps-in-joining.md).
+
+**The cause.** A strong read was a read at a timestamp from two clocks, under the leader's lease. The two clocks were behind alike, so the timestamp was in the past, where the old lease did hold. The snapshot was whole, but old.
+
+**The fix.** A strong read trusts no clock for its freshness. The rules are in `models/strong.pml` and `engine/src/leader/strong.rs`.
+
+1. The leader answers only once it has committed an entry that it proposed after the read arrived. So no later leader had confirmed anything when the read began.
+2. That alone is too little. A true leader may hold a Prepare that another group has committed, and confirmed, above the read's timestamp.
+   So it waits for the Prepares on those wallets that can have had a vote when the read arrived, and moves the read up to the newest of their commits. The front then asks the read's other groups again at that timestamp.
+3. A statement gets its timestamp by a strong read of its wallet. A journal, an audit and a read of no wallets get theirs from every group in the same way.
+4. A transfer looks its wallets up as of its stamp. If one was opened above that, the transfer is now refused, where it was called invalid.
+
+A first version waited for every Prepare that the leader had seen. Across regions four reads in five then moved up, mostly for the transfer that was sent with them, and
+`a_few_starved_payers_do_not_block_the_merchants_reads` served 89% in time where it needs 90%. But nobody votes for an entry before the leader has applied it or announced it as saved.
+With that bound one read in five moves up, which is the share that names the busy merchant, and the test passed, on its worst seed with 90.9%.
+
+It also proposed an entry for every turn that had a read, which made a third more entries under load. `a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more` failed,
+since no peer then had the room to take a third group from the late lane. So while a node batches and a group has an entry under way, a read waits for the group's next entry, or at most 20 ms.
+
+**The tests** are in `sim/tests/clocks/frozen.rs`. Each story is told a second time without the safeguard `read-round`, and must then end in a wrong answer.
+The seeds now freeze two machines together. The oracle holds every strong read to all that any client had been told or shown of its wallets, however many clocks were wrong.
+
+**What it costs.** A strong read takes a round of replication, so it needs a majority of its groups at that moment, with disks that work. One that names a busy wallet and another group takes a second trip.
+A strong journal or audit is refused unless every group has answered within 0.9 s, and the clients then try again. These figures are from `meridian sim --load peak`, which has one strong read for each transfer:
+
+| | reads' median, ms | reads' p99, ms | transfers' median, ms | cores |
+|---|---|---|---|---|
+| One region, 2,000/s | 1.5 to 2.4 | 2.1 to 10 | 2.0 to 2.1 | 2.25 to 2.25 |
+| One region, 60,000/s, 6 lanes | 3.1 to 4.9 | 4.8 to 6.6 | 4.8 to 4.9 | 2.41 to 2.26 |
+| Three regions 60 ms apart, 9 nodes, 2,000/s | 35 to 73 | 96 to 178 | 61 to 61 | 4.11 to 4.92 |
+| The same, 20,000/s | 58 to 116 | 93 to 186 | 65 to 64 | 5.45 to 6.00 |
+
+Each cell has the figure before the fix and after it. The p99 of the first row is the wait for the next entry: with an entry for every read it was 3.0 ms.
+
+## The order of transfers
+The same two machines can still give a transfer a timestamp below one that was confirmed before it began. Let them be a majority of a group, and take two runs:
+
+1. They are cut off from all other nodes and from their masters. A moment later a client sends them transfer B, within that group.
+2. They are cut off in the same way, and at that instant frozen for 3 s. Meanwhile another group confirms transfer A. They wake, and the client sends B.
+
+In both runs they read the same counters and get the same messages, so they give B the same answer. In the first they must commit: a group needs only its majority and two clocks, and a clock
+[outlasts its masters](../docs/clock.md) for the holdover. B's timestamp is then about the time of the cut, or its reply would have to wait. In the second run that is below A's, and A can be as far above it as the freeze is long.
+
+So no rule keeps the order while such a pair may commit by itself. These ways out were weighed, and none was built:
+
+- **Confirmation by the group,** as for reads. The pair are that majority.
+- **A third clock, or a master's, for each stamp.** Payments would stop whenever two nodes, or a region's masters, are cut off. A host that pauses all three has the same two runs again.
+- **Machines that any two transfers share,** such as a majority of the cluster or one service that gives out timestamps. That does keep the order with no clock. But every transfer would
+  ask it at the start and tell it at the end, across regions and whatever its shards, which is what clocks with bounds are there to avoid.
+
+The timestamp of a strong read, and `Now`, can be too low in the same way as B's.
+The two runs are `two_machines_that_are_a_majority_commit_while_they_are_cut_off` and `known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer`.
