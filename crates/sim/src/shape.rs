@@ -37,6 +37,7 @@ impl Safeguard {
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
         ("lease", Self::Engine(meridian_engine::Safeguard::Lease)),
+        ("read-round", Self::Engine(meridian_engine::Safeguard::ReadRound)),
         ("liar-filter", Self::LiarFilter),
         ("step-pause", Self::StepPause),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
