@@ -32,7 +32,7 @@ A leader adds a node only if most voters want it, and it now hears only voters t
 - A node takes no new call from a peer whose file has more nodes, until it has that file too. It can still call that peer.
 - There is a new call, `Admin.VoteOnChange`, a new key in the file, and one more small frame at the start of each connection and after each epoch.
 
-**What is left.** A relay refuses to join two neighbours that contradict each other. Two relays in a row, which both lack the new epoch, cannot tell. That needs parted files in a cluster of over 64 nodes or with several cut links, and lasts until either relay has a new file.
+**What is left.** Relays that lack the new epoch needed [a rule of their own](relays-behind.md).
 A node that is added by hand has no tag unless one is typed, and is then known only by its machine and size.
 
 **The tests.** `models/epoch.pml` finds the bug under each old rule. `crates/cli/tests/cluster/agreeing.rs` plays the two operators, interrupted commands, four changes at once, the silent nodes, and twins made by hand.

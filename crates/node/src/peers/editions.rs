@@ -136,6 +136,10 @@ impl Editions {
         known.theirs.insert(peer, theirs);
         known.check(peer, theirs)?;
         self.newest.fetch_max(theirs.epoch, SeqCst);
+        // We relay nothing for it until we have its file.
+        if theirs.nodes > known.ours.edition().nodes {
+            known.suspects.insert(peer);
+        }
         Ok(())
     }
 
@@ -148,12 +152,11 @@ impl Editions {
         known.theirs.get(&peer).map_or(Ok(()), |&theirs| known.check(peer, theirs))
     }
 
-    /// Two neighbours that each agree with us may yet contradict each other, if both know more nodes.
-    pub fn may_relay(&self, from: NodeId, to: NodeId) -> bool {
+    /// A frame's two ends may contradict each other about nodes that we lack. If no relay lacks a node of
+    /// the one before it, the last has compared both ends' lists with its own, however long the way was.
+    pub fn may_relay_for(&self, neighbour: NodeId) -> bool {
         let known = self.known.lock();
-        let nodes = known.ours.edition().nodes;
-        let ahead = |peer| known.theirs.get(&peer).filter(|it| it.nodes > nodes);
-        ahead(from).zip(ahead(to)).is_none_or(|(from, to)| from.digest == to.digest)
+        known.theirs.get(&neighbour).is_none_or(|it| it.nodes <= known.ours.edition().nodes)
     }
 
     pub fn take_suspects(&self) -> BTreeSet<NodeId> {

@@ -234,7 +234,7 @@ impl Transport {
         mut frame: Frame<impl Deref<Target = [u8]>>,
     ) -> bool {
         let next = self.router.lock().route(last, frame.to.node, &mut frame.way);
-        self.editions.may_relay(last, next) && self.queue(next, [frame]) == 1
+        self.editions.may_relay_for(last) && self.queue(next, [frame]) == 1
     }
 
     /// Returns how many were not dropped.

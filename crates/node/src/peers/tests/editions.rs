@@ -84,3 +84,26 @@ fn a_relay_that_is_behind_does_not_join_two_that_contradict_each_other() {
     });
     assert!(c.received.try_recv().is_err());
 }
+
+/// The relay knows of only one newer file. So it is beside a second relay, or a receiver that has been quiet.
+#[test]
+fn a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file() {
+    let cluster = Cluster::new();
+    let [a, b, c] = in_a_line(&cluster);
+    [&a, &b, &c].into_iter().for_each(|end| end.follow(cluster.file.roster()));
+    [&a, &c].into_iter().for_each(|end| _ = end.reach(&b, "connected"));
+    let newer = cluster.grown();
+    a.follow(newer.clone());
+    until("the drop", || {
+        a.send_any_way(2, "too soon");
+        assert!(c.received.try_recv().is_err(), "it was relayed");
+        b.transport.counters.frames_dropped.load(Relaxed) > 0
+    });
+    assert!(b.transport.editions.take_suspects().contains(&0));
+
+    b.follow(newer);
+    until("it is relayed", || {
+        a.send_any_way(2, "relayed");
+        c.received.try_iter().any(|frame| frame.2 == "relayed")
+    });
+}

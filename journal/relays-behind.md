@@ -1,0 +1,10 @@
+# Relays that lacked a new epoch joined nodes whose files had parted
+
+**How it showed.** Two nodes whose cluster files [give one number to different nodes](parted-twins.md) must exchange no frames. A relay that lacks both new nodes agrees with each, and passed a frame on unless it knew that its next neighbour had another file.
+It did not know that of a second relay that was behind too. Nor of a receiver that had sent it nothing since its file changed.
+
+**The fix.** A relay passes nothing on from a neighbour whose file has more nodes than its own, and asks that neighbour for the file. Each node on a frame's way has then compared the last one's whole list with its own, and the last relay has compared both ends'.
+
+**What it costs.** When a node is added, a relay drops the frames of neighbours that got the file first, until it has it too. They are sent again, or take another way.
+
+**The test** is `a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file` in `crates/node/src/peers/tests/editions.rs`.
