@@ -15,4 +15,4 @@ And a start that hears from a voter which has answered a write-off asks the grou
 **What it costs.** The operator repeats the write-off after such a restart. After a write-off that was refused, a start also waits for a learner that is down, or for `meridian release`.
 
 **The tests** are `a_learners_takeover_ends_when_the_voter_beside_it_restarts` in `sim/tests/membership/written_off.rs`, and `a_start_asks_the_learners_if_a_voter_has_answered_a_claim` in `replica/tests/starts.rs`.
-No model has a learner that takes over.
+`models/takeover.pml` fails without either rule, with `TAKEOVER_OUTLIVES_A_RESTART` and `CLAIM_IS_NOT_FOLLOWED`.

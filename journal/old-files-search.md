@@ -5,11 +5,10 @@
 **The cause.** Nothing offered the three a newer file, and they would not have waited for one: they elected a leader as soon as they had heard each other. This page is about the second half.
 
 **The fix.** When most of a group's voters have restarted, each node that a start asks must answer again, to a poll that was sent 2 s after its first answer, and must not have a file with a newer list. A node with a newer file offers it within that time.
-The spares are asked too, so one node with a newer file among five is enough. A group that has never had a leader does not wait, nor does a replica whose disk is proved, or whose process ran on.
+The spares are asked too, so one node with a newer file among five is enough. A replica whose process ran on does not wait.
 
 **What it costs.** A group serves 2 s later after most of its voters have restarted.
 
-**What is left.** If every node that the old file lists for the group was restored with it, and no other node reaches one of them in time, they still form a second group. [The promises](../docs/promises.md#what-is-assumed) have the two runs.
-In a cluster of over five nodes in a region, a start could also wait for nodes that have nothing to do with its group. That was not built, since no group could then restart while any node anywhere was down.
+**What is left.** A start now [hears from every other node too](old-files-wider.md). If every node of the old file was restored with it, and no other node reaches one of them in time, they still form a second group. [The promises](../docs/promises.md#what-is-assumed) have the two runs.
 
 **The test** is `hosts_that_are_restored_with_their_files_give_their_group_time_to_offer_a_newer_one` in `crates/sim/tests/membership/searches.rs`. `stand_in.pml` fails with `NO_TIME_FOR_A_NEWER_FILE`.

@@ -8,6 +8,6 @@
 
 **What it costs.** After a power cut a group waits for its spares as for its voters: two more nodes in each of its regions. If one is gone and not yet drained or replaced, that takes `meridian release`.
 
-**What is left.** A write-off can also hand a group to a removed replica on a node that is no longer listed, if every voter is lost. No search waits for that node, which is an [open bug](survivor-on-a-retired-node.md).
+A write-off can also hand a group to a removed replica on a node that is no longer listed, if every voter is lost. That has [its own page](survivor-on-a-retired-node.md).
 
 **The test** is `a_start_waits_for_a_spare_that_may_be_the_only_voter` in `crates/sim/tests/membership/searches.rs`. `stand_in.pml` fails with `SEARCH_SKIPS_SPARES`.

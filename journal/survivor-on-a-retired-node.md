@@ -1,11 +1,34 @@
-# Open: written-off voters do not wait for a survivor on a retired node
+# Written-off voters did not wait for a survivor on a retired node
 
-**How it shows.** A node is retired while it is down, so it keeps its copy. Later all three voters of the group go down. The retired node is started, the voters are written off, and it takes over and confirms a transfer.
-The three are then started with their data while it is cut off. They form a second group without that transfer.
+**How it showed.** A node was retired while it was down, so it kept its copy. Later all three voters of the group went down. The retired node was started, the voters were written off, and it took over and confirmed a transfer.
+The three were then started with their data while it was cut off. They formed a second group without that transfer.
 
-**The cause.** A start waits only for the nodes that the file has listed since [the epoch in its log](wanted-again.md). A write-off can hand the group to a node that was dropped before that.
+**The cause.** A start waits only for the nodes that the file has listed since [the epoch in its log](wanted-again.md). A write-off could hand the group to a node that was dropped before that.
+To wait for every node that was ever listed would bring back [the wait for retired nodes](waits-for-retired.md) after each power cut.
 
-**What is left to try.** To wait for every node that was ever listed would bring back [the wait for retired nodes](waits-for-retired.md) after each power cut. To refuse the takeover would give up the only copy.
-A write-off that hands a group to such a node could instead need a new epoch of the file, which retires the written-off nodes and is saved on the group's spares. Until then, erase a written-off node's data before it is started again.
+## The fix
 
-**The test** is `known_bug_written_off_voters_do_not_wait_for_a_survivor_on_a_retired_node` in `crates/sim/tests/membership/ghosts.rs`.
+A start's [census](old-files-wider.md) finds a copy on any active node. One on a retired node takes over only if the lost would come to ask it. Either a listed voter has answered its claim, and tells them so, or the file has retired them.
+A start that finds half of its voters retired waits for every node that has ever been listed. One that lacks that file learns of it by its census, and is not released while the census and a node that the group has left are both unheard.
+
+Such a survivor may have missed whole moves, and so may never have heard of the lost. That showed three more ways to a second group:
+
+- It answered the polls of replicas that it did not know. While it takes over, it now answers only its own members, and other claims.
+- The members with the highest index counted as the newest, and the lost had those. The term now comes first.
+- It served before its log had removed anyone. If it restarted then, it gave way to the lost and erased its copy, with the transfers that it had confirmed. It now serves only once it has removed the lost.
+
+## What it costs
+
+- Before such a write-off the operator must `replace` the lost nodes. A refused command says so.
+- If half of a group's voters are retired but not yet removed, a power cut makes it wait for every node that it was ever listed on, or for a write-off of those.
+- A group that is taken over serves a few heartbeats later.
+
+## What is left
+
+The lost may be all the active nodes that their own file knows of. They were then retired without a majority, and their census asks nobody. If no node with the newer file reaches them within 2 s of their start, they still form a second group.
+They could wait for the retired node, but so would every group after every power cut, once a dead node had been replaced. To refuse the takeover would give up the only copy. So erase a written-off node's data, or give it the newest file, before it is started.
+`known_bug_written_off_voters_that_no_newer_file_reaches_do_not_wait_for_a_retired_node` shows it, and so does the model with `ONLY_NEW_NODES_ARE_TOLD`.
+
+## Tests
+
+They are in `crates/sim/tests/membership/ghosts.rs`, from `a_retired_node_does_not_take_over_from_voters_that_are_still_wanted` on. `models/takeover.pml` has the rules, but for the two about members that the survivor never knew. Those have tests in `replica/tests/starts.rs`.

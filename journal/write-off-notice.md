@@ -1,13 +1,12 @@
-# A write-off through the API gives no notice
+# A write-off through the API gave no notice
 
-This is open.
+**How it showed.** A program called `Admin.Release` just after two nodes of three had ended, and started them again at once. They could not reach the survivor, and formed a second group.
 
-**How it shows.** Two replicas that were down together for less than 5 s [back each other](written-off-restart.md), since no write-off can have named both. But only `meridian release` waits for that long.
-A program that calls `Admin.Release` sooner, against what that call's comment demands, can write them off. If they are started at once and cannot reach the survivor, they form a second group.
+**The cause.** Two replicas that were down together for less than 5 s [back each other](written-off-restart.md), since no write-off can have named both. But only `meridian release` waited for that long.
 
-**What was tried.** The wait was moved from the command into the node. The command then read the views too early, before a survivor shows whom it waits for, and had to be repeated.
-And a caller with the usual deadline of 3 s got no answer. That was undone.
+**The fix.** The node holds each write-off back for those 5 s, whoever calls. The named nodes must stay down until the call is answered. A call whose deadline is too short is refused at once, and one that is cancelled meanwhile does nothing.
+The command still waits 5 s of its own first, since the survivors take as long to show whom they miss.
 
-**What a fix needs.** The node should hold the word back, and the command should first wait until every survivor shows the named nodes as missing.
+**What it costs.** `release --write-off` takes 10 s, where it took 5. A program must give the call a deadline of 10 s.
 
-**The test** is `known_bug_a_write_off_without_notice_lets_the_written_off_back_each_other` in `sim/tests/membership/written_off.rs`.
+**The test** is `a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_each_other` in `crates/cli/tests/cluster/write_off.rs`. It runs real processes, since the simulator has no API. `models/takeover.pml` fails with `NO_NOTICE`.

@@ -34,15 +34,15 @@ A write-off could outwait every mark. That would stop a group for over eight min
 - If most of a group's voters were down together for 5 s or more, and the rest are absent, they wait for those or for `meridian release`. Before, they went on.
 - A proved start takes a round of polls. A report has a new field, and the mark has one too.
 
-## What is left
+## What came later
 
-- A `release` of written-off replicas still forms a second group, since the operator then excuses the survivor. `known_bug_a_release_lets_the_written_off_form_a_second_group` shows it.
-- A caller of the API must [wait those 5 s itself](write-off-notice.md).
+- A `release` of written-off replicas [is refused](release-of-the-written-off.md).
+- The node [waits those 5 s itself](write-off-notice.md), for callers of the API.
 
 A learner that takes over beside a surviving voter needs [two more rules](learner-beside-a-voter.md).
 
 ## Tests
 
-`models/rejoin.pml` with `PROOFS` finds the old rule with `PROOF_IS_ENOUGH`, and has a planted fault for the first and the third rule. It has no learner that takes over, so it does not check the second.
+`models/rejoin.pml` with `PROOFS` finds the old rule with `PROOF_IS_ENOUGH`, and has a planted fault for the first and the third rule. `takeover.pml` has a learner that takes over, and checks the second.
 The stories are in `sim/tests/membership/written_off.rs`, and form a second group with `--without backers`. The seeds kill most of a group's voters, write them off, and start them at any moment after.
 `cluster/written_off.rs` runs the command. `replica/tests/vetting.rs` sends a replica 900,000 random messages.

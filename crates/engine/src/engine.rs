@@ -378,6 +378,11 @@ impl<D: Disk> Engine<D> {
             }
             Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
             Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
+            Message::Census => {
+                let groups = self.groups.iter().map(|it| it.replica.group).collect();
+                lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });
+            }
+            Message::Counted { epoch, ref groups } => lane.count_in(from, epoch, groups),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

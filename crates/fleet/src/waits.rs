@@ -28,7 +28,8 @@ impl Survey<'_> {
                  transfers. Start those with their data and the newest cluster file: that is always \
                  safe. If you cannot, and no held disk was restored from an older copy, `meridian \
                  release` ends the wait. If one was, or if that is refused, it takes `meridian release \
-                 --write-off` of the nodes whose data is gone for good."
+                 --write-off` of the nodes that are switched off or have lost their data. A retired \
+                 node may be named here only because that command must name it too."
             )
         })
     }

@@ -12,7 +12,7 @@ use futures_util::future::join_all;
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
-use meridian_client::Error;
+use meridian_client::{Client, Error, Options};
 use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
@@ -22,8 +22,13 @@ use crate::common::{ClusterArg, Output};
 
 /// For the groups that were released to elect their leaders.
 const ELECTION_WAIT: Duration = Duration::from_secs(10);
-/// For the drift of this host's clock.
-const NOTICE_MARGIN: Duration = Duration::from_millis(100);
+/// A node holds a write-off back for its notice, and then polls.
+const RULING_WAIT: Duration = Duration::from_secs(12);
+/// A replica that has just started refuses a release until it has searched for its group.
+const SEARCH_WAIT: Duration = Duration::from_secs(6);
+const SEARCH_POLL: Duration = Duration::from_millis(500);
+/// A start draws its first view at random from 2^63, and counts up from there.
+const VIEWS_IN_A_START: u64 = 1 << 20;
 const GROUPS_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -33,8 +38,8 @@ pub struct Args {
     /// Only these groups. [default: every group that has a recovering replica and no leader]
     #[arg(long = "group", value_name = "GROUP", value_delimiter = ',')]
     groups: Vec<GroupId>,
-    /// Instead, let groups go on without these nodes, even if they were a majority. Their data must
-    /// be gone for good: if they are merely cut off, a group may get two leaders.
+    /// Instead, let groups go on without these nodes, even if they were a majority. They must be
+    /// switched off, or have lost their data: if they are merely cut off, a group may get two leaders.
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
     write_off: Vec<String>,
     /// Do it. Without this, the command only says what may be lost.
@@ -46,11 +51,11 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     if !args.write_off.is_empty() && args.accept_data_loss {
-        // Nodes that were down for less than this when they restart do not ask whether they were written off.
+        // The survivors take as long to show whom they miss. Each then holds the word back for its notice.
         eprintln!(
-            "Waiting {WRITE_OFF_NOTICE}. The named nodes must stay as they are until the end."
+            "Waiting {WRITE_OFF_NOTICE}, twice. The named nodes must stay as they are until the end."
         );
-        std::thread::sleep(WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN);
+        std::thread::sleep(WRITE_OFF_NOTICE.to_duration());
     }
     // Only the newest file names every node that may hold a copy.
     let mut canvass = Canvass::of(&args.cluster.load()?)?;
@@ -106,23 +111,38 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
-    // All at once, since the first to act ends the others' views as soon as it leads.
-    let tell = |(node, replicas)| {
-        let request =
-            ReleaseRequest { replicas, write_off: write_off.clone(), epoch: cluster.epoch };
-        let reply = surveyor.client().release(node, request);
-        async move { (node, reply.await) }
-    };
+    let client = Client::new(cluster, Options { deadline: RULING_WAIT, ..Options::default() })?;
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
-    for (node, reply) in block_on(join_all(waiting.into_iter().map(tell))) {
-        match reply {
-            Ok(groups) => released.extend(groups),
-            Err(Error::Denied(why)) => eprintln!("{} refuses: {why}", survey.name(node)),
-            Err(error) => {
-                eprintln!("{} has not said what it did: {error}", survey.name(node));
-                unsure.insert(node);
+    let patience = if write_off.is_empty() { SEARCH_WAIT } else { Duration::ZERO };
+    let last_try = Instant::now() + patience;
+    while !waiting.is_empty() {
+        // All at once, since the first to act ends the others' views as soon as it leads.
+        let tell = |(node, replicas): (NodeId, Vec<Replica>)| {
+            let (write_off, epoch) = (write_off.clone(), cluster.epoch);
+            let request = ReleaseRequest { replicas: replicas.clone(), write_off, epoch };
+            let reply = client.release(node, request);
+            async move { (node, replicas, reply.await) }
+        };
+        let mut refused = Vec::new();
+        for (node, replicas, reply) in block_on(join_all(waiting.into_iter().map(tell))) {
+            match reply {
+                Ok(groups) => {
+                    let rest = replicas.iter().filter(|it| !groups.contains(&it.group));
+                    refused.extend(rest.map(|it| (node, it.group)));
+                    released.extend(groups);
+                }
+                Err(Error::Denied(why)) => eprintln!("{} refuses: {why}", survey.name(node)),
+                Err(error) => {
+                    eprintln!("{} has not said what it did: {error}", survey.name(node));
+                    unsure.insert(node);
+                }
             }
         }
+        if refused.is_empty() || Instant::now() >= last_try {
+            break;
+        }
+        std::thread::sleep(SEARCH_POLL);
+        waiting = still_waiting(&survey, &surveyor.survey(), refused);
     }
     let survey = await_leaders(&surveyor, &released);
     // A write-off answers for every group that was stuck, also one that had no survivor to tell.
@@ -161,11 +181,53 @@ pub fn run(args: Args) -> Result<()> {
             names(&survey, unsure)
         ),
         refused => bail!(
-            "{refused} groups were not released, since a better copy may exist. Start the nodes that \
-             they wait for, or name those too in --write-off if their data is gone for good. If \
-             a group had a leader or a restart a few seconds ago, just try again first"
+            "{refused} groups were not released, since a better copy may exist. If a group had a \
+             leader or a restart a few seconds ago, just try again. Otherwise {}",
+            way_out(&survey, &leaderless, &write_off)
         ),
     }
+}
+
+/// With their new views. The operator has not vouched for the disk of a node that has restarted since `first`.
+fn still_waiting(
+    first: &Survey,
+    now: &Survey,
+    replicas: Vec<(NodeId, GroupId)>,
+) -> BTreeMap<NodeId, Vec<Replica>> {
+    let mut waiting: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (node, group) in replicas.into_iter().filter(|it| now.leader(it.1).is_none()) {
+        let view_in = |survey: &Survey| survey.replica(node, group)?.view;
+        if let Some((before, view)) = view_in(first).zip(view_in(now))
+            && view.wrapping_sub(before) < VIEWS_IN_A_START
+        {
+            waiting.entry(node).or_default().push(Replica { group, view });
+        }
+    }
+    waiting
+}
+
+fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> String {
+    let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
+    let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();
+    let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();
+    let active = names(survey, lost.iter().copied().filter(is_active));
+    let is_on_retired = |&group: &GroupId| survey.replicas(group).any(|it| !is_active(&it.0));
+    let first = match !active.is_empty() && groups.iter().any(is_on_retired) {
+        true => format!(
+            ". A copy on a retired node takes over only from retired nodes, so first \
+             run `meridian replace NODE --no-wait` for {active}"
+        ),
+        false => String::new(),
+    };
+    let awaited =
+        groups.iter().flat_map(|&it| survey.replicas(it)).flat_map(|it| &it.1.waiting_for);
+    lost.extend(awaited.chain(write_off).map(|&it| it as NodeId));
+    format!(
+        "start the nodes that they wait for, which may have gone on without the rest. If those are \
+         surely switched off, and not just cut off, or have lost their data, run `meridian release \
+         --write-off {} --accept-data-loss`{first}",
+        names(survey, lost).replace(", ", ",")
+    )
 }
 
 /// The nodes that a replica would do without.
@@ -269,12 +331,12 @@ fn warning(holders: &str, awaited: &str, writing_off: bool) -> String {
     let risk = match writing_off {
         false => format!(
             "because {holders} restarted and {awaited} cannot say what was forgotten.\n\
-             If the disk of {holders} is as it was left, and was not written off, releasing loses nothing.\n\
+             If the disk of {holders} is as it was left, releasing loses nothing.\n\
              If it is an older copy, confirmed transfers that it shared only with {awaited} are lost for"
         ),
         true => format!(
-            "because without {awaited} they have no majority.\n\
-             The old data of {awaited} must never be started again.\n\
+            "because they cannot go on without {awaited}.\n\
+             No process of {awaited} may have its old data while this command runs.\n\
              Confirmed transfers that had not reached {holders} are lost for"
         ),
     };

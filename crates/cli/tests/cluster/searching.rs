@@ -1,7 +1,7 @@
 //! A group that restarts cannot rule out that it has moved to a node which is gone.
 
 use meridian_cluster::LocalLayout;
-use meridian_fleet::Goal;
+use meridian_fleet::{Goal, disk};
 
 use crate::harness::{Cluster, eventually, small};
 
@@ -45,5 +45,34 @@ fn a_spare_may_be_stopped_for_good_as_soon_as_it_is_drained() {
     cluster.run(&format!("drain {spare}")).succeeds();
     cut_the_power(&mut cluster, &voters, &spare);
     cluster.run("status --wait whole").succeeds();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// The voter that stays away may have written the others off, and only its own write-off rules that out.
+#[test]
+fn after_a_power_cut_a_voter_that_does_not_return_is_written_off_and_nothing_is_lost() {
+    let (mut cluster, voters, _) = begin();
+    let gone = &voters[0];
+    cut_the_power(&mut cluster, &voters[1..], gone);
+    let surveyor = cluster.surveyor();
+    eventually("both wait for it", || {
+        surveyor.survey().describe(0).matches(&format!("waiting for {gone}")).count() == 2
+    });
+    let write_off = format!("release --write-off {gone} --accept-data-loss");
+    cluster.run("release --accept-data-loss").fails(1, &write_off);
+    cluster.run(&write_off).succeeds();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// The replicas refuse it until they have searched, which the command waits for.
+#[test]
+fn a_release_right_after_a_power_cut_frees_the_voters_beside_an_empty_one() {
+    let (mut cluster, voters, _) = begin();
+    voters.iter().for_each(|it| cluster.fleet.kill(it).unwrap());
+    disk::erase(&cluster.fleet.data_dir(&voters[0]).unwrap()).unwrap();
+    voters.iter().for_each(|it| cluster.fleet.start(it).unwrap());
+    let (surveyor, waiting) = (cluster.surveyor(), format!("waiting for {}", voters[0]));
+    eventually("both wait for it", || surveyor.survey().describe(0).matches(&waiting).count() == 2);
+    cluster.run("release --accept-data-loss").succeeds();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }

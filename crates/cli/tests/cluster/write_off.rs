@@ -1,7 +1,9 @@
 //! The operator's last resort passes over no better copy, and says what it did.
 
 use meridian_api::pb::ReleaseRequest;
+use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
+use meridian_client::{Client, Options};
 use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, block_on, disk};
 use meridian_model::GroupId;
@@ -94,9 +96,51 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
     // Sooner than 2 s after its start it would refuse any word.
     request();
     std::thread::sleep(std::time::Duration::from_millis(2_500));
-    let released = |request| block_on(surveyor.client().release(0, request)).unwrap().len();
+    let client = client_within(&cluster, 12);
+    let released = |request| block_on(client.release(0, request)).unwrap().len();
     assert_eq!((released(late), surveyor.survey().total("write_offs")), (0, 0));
     assert_eq!(released(request()), groups as usize);
+}
+
+/// The two are only cut off until just before the call, and are started as soon as it is answered.
+#[test]
+fn a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_each_other() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    cluster.fleet.cut(&[0], &[1, 2], true).unwrap();
+    eventually("every group misses both", || {
+        let survey = surveyor.survey();
+        (0..groups).all(|it| survey.replica(0, it).is_some_and(|it| it.waiting_for == [1, 2]))
+    });
+    let survey = surveyor.survey();
+    let named = |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
+    let replicas = (0..groups).map(named).collect();
+    let request = ReleaseRequest { replicas, write_off: vec![1, 2], epoch: 0 };
+    let (hasty, patient) = (client_within(&cluster, 3), client_within(&cluster, 12));
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
+    let hasty = block_on(hasty.release(0, request.clone()));
+    block_on(patient.release(0, request)).unwrap();
+    ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
+
+    eventually("both have waited for the survivor", || {
+        let survey = surveyor.survey();
+        let replicas = (0..groups).flat_map(|group| survey.replicas(group));
+        let replicas: Vec<_> = replicas.filter(|it| it.0 != 0).collect();
+        assert!(replicas.iter().all(|it| it.1.role() == Role::Held), "a second group is forming");
+        replicas.len() == 2 * groups as usize && replicas.iter().all(|it| it.1.stalled)
+    });
+    assert!(format!("{hasty:?}").contains("longer deadline"), "{hasty:?}");
+    assert_eq!(surveyor.survey().total("write_offs"), u64::from(groups));
+    cluster.run("fault node0 heal").succeeds();
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+fn client_within(cluster: &Cluster, seconds: u64) -> Client {
+    let deadline = std::time::Duration::from_secs(seconds);
+    Client::new(cluster.fleet.cluster(), Options { deadline, ..Options::default() }).unwrap()
 }
 
 /// A clock that has restarted needs two other machines, or a majority of every group, and has neither.

@@ -152,6 +152,9 @@ impl Client {
         node: NodeId,
         request: pb::ReleaseRequest,
     ) -> Result<Vec<u32>, Error> {
+        // So that the node can say at once if that is too short for a write-off.
+        let mut request = tonic::Request::new(request);
+        request.set_timeout(self.0.options.deadline);
         let reply = self.call_once(node, Effect::Writes, |mut to| async move {
             to.admin.release(request).await
         });

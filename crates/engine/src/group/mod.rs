@@ -269,6 +269,7 @@ impl<B: Book> Group<B> {
         };
         if self.tenure.is_none()
             && self.replica.is_established()
+            && !self.replica.is_removing_the_lost()
             && self.is_trusted()
             && lane.clock.map_or(true, |own| waited(own.latest))
         {
@@ -385,6 +386,9 @@ impl<B: Book> Group<B> {
         }
         self.end_lost_tenure(lane);
         if self.tenure.is_none() {
+            if self.is_trusted() {
+                self.replica.remove_the_lost(lane);
+            }
             return true;
         }
         let book = &self.ledger.book;

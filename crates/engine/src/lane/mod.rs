@@ -1,5 +1,6 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
+mod census;
 mod counters;
 mod gate;
 mod haste;
@@ -28,6 +29,7 @@ use crate::timing::{self, Profile};
 use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
+use census::Census;
 pub use counters::Counters;
 use gate::Gate;
 use health::Health;
@@ -95,6 +97,7 @@ pub struct Lane {
     copies_lost: BTreeMap<GroupId, u64>,
     /// When each region was last pinged.
     roll_called_at: BTreeMap<u16, Monotonic>,
+    census: Census,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -152,6 +155,7 @@ impl Lane {
             quarantined: BTreeMap::new(),
             copies_lost: BTreeMap::new(),
             roll_called_at: BTreeMap::new(),
+            census: Census::default(),
             links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),

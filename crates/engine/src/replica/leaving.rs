@@ -5,7 +5,7 @@
 use super::Replica;
 use crate::lane::Lane;
 use crate::ports::{Incarnation, Safeguard};
-use crate::wire::{ReplicaId, Report};
+use crate::wire::{Members, ReplicaId, Report};
 
 impl Replica {
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
@@ -46,19 +46,19 @@ impl Replica {
             || self.holds_what_was_given_up(lane)
     }
 
-    /// Another replica that our node was given after a write-off, while all our log is from before it.
+    /// Another replica that our node has after a write-off, while all our log is from before it.
     /// Tells too whether we hold what was given up.
     ///
-    /// The survivor may have lacked the entry that added us. Then the new id may be below ours, and nothing
+    /// The survivor may have lacked the entry that added us. Then that id may be below ours, and nothing
     /// will ever say that we were removed. If instead the report is old, our id is from after the
     /// write-off too, and with such a log it has never counted.
     fn successor_since_write_off(&self, lane: &Lane) -> Option<(ReplicaId, bool)> {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
-        let members = reported.max_by_key(|it| (it.changed_in, it.changed_at))?;
+        let members = reported.reduce(Members::or_newer)?;
         let new = members.all().find(|it| it.node() == self.id.node() && *it != self.id)?;
         let (mut takeovers, ours) = (members.written_off.iter().map(|it| it.1), self.log_end());
         let has_given_up = takeovers.clone().any(|it| it.gave_up(ours));
-        let is_since = takeovers.any(|it| ours.term < it.term && it.kept.index < new.added_at());
+        let is_since = takeovers.any(|it| ours.term < it.term);
         (is_since && self.is_orphaned(lane)).then_some((new, has_given_up))
     }
 
@@ -70,7 +70,9 @@ impl Replica {
     /// same log, so it is kept, and under the new id it counts for no more than an old disk does.
     pub(super) fn take_new_id(&mut self, lane: &mut Lane) {
         let is_ours = |it: &ReplicaId| it.node() == self.id.node() && *it > self.id;
-        let reports = self.answers.reports(lane.now).filter(|it| self.is_outlived_by(it));
+        // One from an earlier term may know of a higher id that a write-off has given up.
+        let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
+        let reports = self.answers.reports(lane.now).filter(is_later);
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
         let lower = self.successor_since_write_off(lane).map(|it| it.0).filter(|&it| it < self.id);
         // The survivor may never have heard of us, and then no list of the written off names us.

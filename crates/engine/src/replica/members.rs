@@ -60,8 +60,16 @@ impl Replica {
     pub(super) fn apply_change(&mut self, entry: &Entry) {
         let change = change_in(entry);
         let (kind, replica) = (change.change_type, ReplicaId(change.node_id));
-        let Members { changed_at, changed_in, voters, learners, written_off, stand_ins, epoch } =
-            &mut self.members;
+        let Members {
+            changed_at,
+            changed_in,
+            voters,
+            learners,
+            written_off,
+            stand_ins,
+            left,
+            epoch,
+        } = &mut self.members;
         (*changed_at, *changed_in) = (entry.index, entry.term);
         voters.retain(|&voter| voter != replica);
         learners.retain(|&learner| learner != replica);
@@ -77,6 +85,8 @@ impl Replica {
             }
             ConfChangeType::RemoveNode => {
                 stand_ins.retain(|it| it.replica != replica);
+                left.retain(|&node| node != replica.node());
+                left.push(replica.node());
                 let takeover = borsh::from_slice::<Takeover>(&change.context);
                 written_off.extend(takeover.map(|takeover| (replica, takeover)));
                 self.salvage.written_off.retain(|&lost| lost != replica);

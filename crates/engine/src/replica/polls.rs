@@ -58,7 +58,7 @@ impl Replica {
     /// Our own idea of the members may be old, so the last that anyone has applied counts.
     pub(super) fn newest_members(&self, lane: &Lane) -> &Members {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
-        reported.fold(&self.members, |a, b| if b.changed_at > a.changed_at { b } else { a })
+        reported.fold(&self.members, Members::or_newer)
     }
 
     /// The same by these answers, and by all that a start has heard.
@@ -67,7 +67,7 @@ impl Replica {
         answers: impl Iterator<Item = &'a Answer>,
     ) -> &'a Members {
         let reported = answers.filter_map(|it| Some(&it.report.as_ref()?.members));
-        reported.fold(self.known_members(), |a, b| if b.changed_at > a.changed_at { b } else { a })
+        reported.fold(self.known_members(), Members::or_newer)
     }
 
     /// Those of `replicas`, other than this one, that have no sound report among the answers.
@@ -101,6 +101,10 @@ impl Replica {
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane).all().map(ReplicaId::node));
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
+        if self.needs_census(lane) {
+            lane.take_census(self.group);
+            nodes.extend(lane.strays(self.group));
+        }
         nodes.sort_unstable();
         nodes.dedup();
         // Without the floor on voters, to say so is to ask to be removed, so a voter waits first.
@@ -137,8 +141,10 @@ impl Replica {
     }
 
     pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
-        // An answer could let it rejoin beside us. Once the log has removed it, our report says so.
-        if self.salvage.written_off.contains(&from) {
+        // An answer could let it rejoin beside us. Once the log has removed the lost, our report says so.
+        // We may have missed whole moves, and then the lost include replicas that we have never heard of.
+        let is_stranger = claim.is_none() && self.members.all().all(|it| it != from);
+        if self.salvage.written_off.iter().any(|&it| it == from || is_stranger) {
             return;
         }
         if is_recovering {
@@ -220,6 +226,11 @@ impl Replica {
     pub fn reported(&mut self, lane: &mut Lane, report: Report, theirs: &Incarnations) {
         // Nobody keeps the incarnation of a replica that has been removed.
         if !self.is_known_to(lane, theirs) && !report.members.has_removed(self.id) {
+            return;
+        }
+        // We were written off in turn, so there are two groups unless we wait.
+        let mut written_off = self.members.written_off.iter();
+        if written_off.any(|it| it.0 == report.from && it.1.is_defied_by(&report)) {
             return;
         }
         // Its log and its members are of a history that the group has given up.

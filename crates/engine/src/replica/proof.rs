@@ -12,6 +12,7 @@
 //! - one that has answered another's claim backs nobody until it has an entry from a later leader;
 //! - and if it was backed before either, that has ended the views on which a write-off could rest.
 //!
+//! An operator's release takes the place of the proof, and not of the backers.
 //! The ordinary ways of `rejoin` stay open too. `models/rejoin.pml` has this under `PROOFS`.
 
 use meridian_model::NodeId;
@@ -22,7 +23,7 @@ use super::rejoin::Rejoin;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::timing;
-use crate::wire::Backing;
+use crate::wire::{Backing, Report};
 
 #[derive(Default)]
 pub struct Proof {
@@ -65,10 +66,25 @@ impl Replica {
         self.proof.is_held && !self.has_rejoined()
     }
 
+    fn proved_absence(&self, lane: &Lane) -> Option<Interval> {
+        lane.absence.filter(|_| self.proof.is_held && lane.has_told_time())
+    }
+
+    fn backers(&self, lane: &Lane) -> impl Iterator<Item = &Report> {
+        let (voters, absence) = (&self.known_members().voters, self.proved_absence(lane));
+        let reports = self.answers.reports(lane.now);
+        reports.filter(move |it| backs(it.backing, absence) && voters.contains(&it.from))
+    }
+
+    pub(super) fn is_backed(&self, lane: &Lane) -> bool {
+        let voters = &self.known_members().voters;
+        let count = self.backers(lane).count() + usize::from(voters.contains(&self.id));
+        2 * count > voters.len() || !lane.keeps(Safeguard::Backers)
+    }
+
     pub(super) fn backing(&self, lane: &Lane) -> Backing {
-        let absence = lane.absence.filter(|_| self.proof.is_held && lane.has_told_time());
-        match absence {
-            _ if self.proof.claimed_in >= Some(self.log_end().term) => Backing::Withheld,
+        match self.proved_absence(lane) {
+            _ if self.proof.claimed_in >= Some(self.log_end().term) => Backing::Claimed,
             _ if self.has_rejoined() => Backing::Given,
             Some(absence) => Backing::UnlessAbsentDuring(absence),
             None => Backing::Withheld,
@@ -91,19 +107,12 @@ impl Replica {
         if !self.awaits_backers() || !lane.has_told_time() {
             return;
         }
-        let members = self.known_members();
-        let backers = || {
-            let reports = self.answers.reports(lane.now);
-            reports
-                .filter(|it| backs(it.backing, lane.absence) && members.voters.contains(&it.from))
-        };
-        let count = backers().count() + usize::from(members.voters.contains(&self.id));
-        if (2 * count > members.voters.len() || !lane.keeps(Safeguard::Backers))
-            && !members.has_removed(self.id)
+        if self.is_backed(lane)
+            && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
             // A backer may have the first entries of a takeover, and we must not outvote those.
-            let bar = backers().map(|it| it.log).max().unwrap_or_default();
+            let bar = self.backers(lane).map(|it| it.log).max().unwrap_or_default();
             self.lower_bar(lane, bar);
         }
     }

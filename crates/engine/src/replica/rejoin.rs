@@ -19,7 +19,7 @@ use raft::INVALID_ID;
 use super::Replica;
 use super::search::Search;
 use crate::lane::Lane;
-use crate::ports::Incarnations;
+use crate::ports::{Incarnations, Safeguard};
 use crate::wire::{Backing, LogEnd, Members, ReplicaId, ReplicaMessage, Report};
 
 /// Present from a start until the replica's log has reached the bar.
@@ -38,7 +38,7 @@ pub struct Rejoin {
 
 impl Rejoin {
     fn members<'a>(&'a self, own: &'a Members) -> &'a Members {
-        if self.newest.changed_at > own.changed_at { &self.newest } else { own }
+        own.or_newer(&self.newest)
     }
 
     /// The reports that set the bar. Every commit is on a majority of the voters. A learner or a
@@ -70,6 +70,9 @@ impl Replica {
         nodes.extend(self.unconfirmed(lane, rejoin));
         if self.is_searching(lane) {
             nodes.extend(self.unsearched(lane));
+        }
+        if nodes.is_empty() && self.needs_census(lane) {
+            nodes.extend(lane.uncounted(self.group).map(|it| it.node));
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -105,10 +108,10 @@ impl Replica {
         2 * reports.filter(|it| it.has_rejoined).count() > self.known_members().voters.len()
     }
 
-    /// Whether a voter has reported that it has answered a write-off, and has had no leader since.
+    /// Whether a node has reported that it has answered a write-off, and has had no leader since.
     pub(super) fn has_heard_of_a_claim(&self) -> bool {
-        let mut reports = self.rejoin.iter().flat_map(|rejoin| rejoin.binding(&self.members));
-        reports.any(|it| it.has_rejoined && matches!(it.backing, Backing::Withheld))
+        let mut reports = self.rejoin.iter().flat_map(|rejoin| &rejoin.reports);
+        reports.any(|it| matches!(it.backing, Backing::Claimed))
     }
 
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
@@ -118,6 +121,15 @@ impl Replica {
             && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
+    /// Not until the voters have had time to report, so that an ordinary start leaves the cluster in peace.
+    pub(super) fn needs_census(&self, lane: &Lane) -> bool {
+        let is_due = |it| self.unreported(lane, it).is_empty() || self.is_orphaned(lane);
+        self.rejoin.as_ref().is_some_and(is_due)
+            && !self.is_blank()
+            && self.may_all_be_old()
+            && lane.keeps(Safeguard::AskWanted)
+    }
+
     /// A release says that our disk is good, not that no copy of it will ever be started. Such a twin
     /// must hear of our incarnation to go above it, so a majority must have saved that.
     pub(super) fn may_be_released(&self, lane: &Lane) -> bool {
@@ -125,8 +137,29 @@ impl Replica {
         let voters = &rejoin.members(&self.members).voters;
         2 * self.unreported(lane, rejoin).len() < voters.len()
             && !self.has_likely_moved(lane)
+            && !self.may_be_written_off(lane, rejoin)
             && self.knows_its_members()
             && !self.waiting_for(lane).is_empty()
+    }
+
+    /// A good disk says nothing of what the group did while we had no process: see `proof`. A silent node
+    /// that has had a copy may have taken over, and only a write-off of that node says that it is gone.
+    fn may_be_written_off(&self, lane: &Lane, rejoin: &Rejoin) -> bool {
+        let members = self.known_members();
+        // A voter that has no copy now may have taken over, and have given the group to any node.
+        let knows_all = self.unreported(lane, rejoin).is_empty()
+            && self.changes_up_to(self.log_end().index).is_empty();
+        let may_have_a_copy = |node: &NodeId| {
+            !knows_all || members.left.contains(node) || members.all().any(|it| it.node() == *node)
+        };
+        let mut silent = [self.unsearched(lane), self.quiet_ahead(lane)].concat();
+        // The census could yet lead us to a node that was dropped long ago: see `will_be_asked`.
+        if self.needs_census(lane) && lane.uncounted(self.group).next().is_some() {
+            let has_answered = |node| self.answers.recent(lane.now).any(|it| it.node == node);
+            let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());
+            silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
+        }
+        silent.iter().any(may_have_a_copy) && !self.has_run_on() && !self.is_backed(lane)
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
@@ -166,7 +199,7 @@ impl Replica {
             self.raft.raft.become_follower(report.term, INVALID_ID);
         }
         if let Some(rejoin) = &mut self.rejoin
-            && report.members.changed_at > rejoin.newest.changed_at
+            && report.members.is_newer_than(&rejoin.newest)
         {
             rejoin.newest = report.members.clone();
         }

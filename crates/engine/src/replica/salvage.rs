@@ -54,6 +54,21 @@ impl Replica {
         voters.iter().copied().filter(|it| !written_off.contains(it)).chain(survivor)
     }
 
+    /// Nothing is served meanwhile. After a restart only the members in our log would show the lost that we
+    /// had gone on, and they may know of later ones than we began with.
+    pub fn is_removing_the_lost(&self) -> bool {
+        self.salvage.is_under_way()
+    }
+
+    pub fn remove_the_lost(&mut self, lane: &mut Lane) {
+        if self.is_removing_the_lost()
+            && self.is_established()
+            && let Some((change, replica)) = self.next_change(lane)
+        {
+            self.propose_change(lane, change, replica);
+        }
+    }
+
     pub fn has_written_off(&self, replica: ReplicaId) -> bool {
         self.salvage.written_off.contains(&replica) || self.members.has_written_off(replica)
     }

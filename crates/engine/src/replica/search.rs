@@ -5,11 +5,15 @@
 //! and its file is never older than the epoch in the log. So the start asks every node that was listed in
 //! that epoch or since, and waits for each however long it takes. `models/stand_in.pml` shows that the
 //! group is on those nodes, and `search.pml` that it cannot evade them.
+//!
+//! The start's own file may be old too. For that it listens for a while, and takes a `Census` of all nodes.
+
+use std::collections::BTreeSet;
 
 use meridian_model::{GroupPlacement, NodeId};
 use meridian_time::{Monotonic, Span};
 
-use super::{FOUNDING, Replica};
+use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::timing;
@@ -54,14 +58,33 @@ impl Replica {
             let was_wanted = self.placement(lane).homes().any(|it| it == *node);
             asks_spares || was_wanted || !self.spares(lane).contains(node)
         };
-        let nodes = listed.filter(is_asked).chain(members.voters.iter().map(|it| it.node()));
-        // A learner may have taken over by that voter's answer, even on a node that is no longer listed.
-        let learners = members.learners.iter().filter(|_| self.has_heard_of_a_claim());
-        let nodes = nodes.chain(learners.map(|it| it.node()));
+        let mut nodes = BTreeSet::from_iter(listed.filter(is_asked));
+        nodes.extend(members.voters.iter().map(|it| it.node()));
+        // Any copy may have taken over, even on a node that is no longer listed: see `will_be_asked`.
+        let retired = members.voters.iter().filter(|it| lane.is_retired(it.node())).count();
+        if self.has_heard_of_a_claim() || retired > 0 && 2 * retired >= members.voters.len() {
+            nodes.extend(self.placement(lane).holders());
+            nodes.extend(members.learners.iter().map(|it| it.node()));
+        }
+        nodes.extend(lane.strays(self.group).filter(|_| self.may_all_be_old()));
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.config.topology.epoch;
         let has_answered = |node: &NodeId| has_the_file && rejoin.search.searched.contains(node);
-        nodes.filter(|it| *it != self.id.node() && !has_answered(it)).collect()
+        nodes.into_iter().filter(|it| *it != self.id.node() && !has_answered(it)).collect()
+    }
+
+    /// Whether these silent nodes would wait for us if they were started with their data. Their census finds
+    /// any active node, but they cannot wait for every retired one. They do if a listed node tells them of our
+    /// claim, or if the file shows that they have been retired themselves.
+    pub(super) fn will_be_asked(&self, lane: &Lane, silent: &[NodeId]) -> bool {
+        let is_listed = |node| self.placement(lane).listed().any(|it| it == node);
+        let voters = &self.known_members().voters;
+        let mut reports = self.answers.reports(lane.now);
+        !lane.is_retired(self.id.node())
+            || reports.any(|it| is_listed(it.from.node()) && voters.contains(&it.from))
+            || 2 * silent.len() < self.line(lane).len()
+            || silent.iter().all(|&it| lane.is_retired(it))
+            || !lane.keeps(Safeguard::Backers)
     }
 
     /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,
@@ -78,13 +101,15 @@ impl Replica {
             && lane.keeps(Safeguard::AskWanted)
     }
 
-    /// Hosts that were restored together have old files too, and none of them can tell. So each must have
-    /// been up for this long. Not if our file is as good as our disk, or no leader has ever moved the group.
+    /// Hosts that were restored together have old files too, and none of them can tell, even if their images
+    /// are from before the first start. Nor can those that were written off and replaced, proved or not.
+    pub(super) fn may_all_be_old(&self) -> bool {
+        !self.has_run_on() && !self.most_have_rejoined()
+    }
+
+    /// So each must have been up for this long, in which a node with a newer file offers it.
     pub(super) fn time_for_a_newer_file(&self) -> Span {
-        let is_restarted = !self.proof.is_held && !self.has_run_on();
-        let may_all_be_old =
-            is_restarted && !self.most_have_rejoined() && self.term() > FOUNDING.term;
-        if may_all_be_old { timing::NEWER_FILE } else { Span::ZERO }
+        if self.may_all_be_old() { timing::NEWER_FILE } else { Span::ZERO }
     }
 
     pub(super) fn has_run_on(&self) -> bool {

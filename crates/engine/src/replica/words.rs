@@ -102,9 +102,12 @@ impl Replica {
         let rounds = pending.first_round..=self.round;
         let answers = self.answers.to(rounds.clone());
         let is_lost = |it: &NodeId| pending.word.lost.contains(it) && !self.shows_a_copy(lane, *it);
-        if self.knows_its_members() && self.missing(lane, answers).iter().all(is_lost) {
+        let mut silent = self.missing(lane, answers);
+        if self.knows_its_members() && silent.iter().all(is_lost) {
+            silent.retain(|&node| self.answers.to(rounds.clone()).all(|it| it.node != node));
             let pending = self.words.pending.take().expect("it is pending");
-            let has_acted = self.write_off(lane, &pending, rounds);
+            let has_acted =
+                self.will_be_asked(lane, &silent) && self.write_off(lane, &pending, rounds);
             self.words.ruling = Some(Ruling { word: pending.word.id, has_acted });
         } else if lane.now >= pending.refused_at {
             self.words.refuse_pending();

@@ -26,7 +26,9 @@ impl Message {
             | Self::NotLeading { group, .. }
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
+            Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
             Self::Alive
+            | Self::Census
             | Self::Ping
             | Self::Reckoning(_)
             | Self::Hello { .. }

@@ -214,6 +214,13 @@ pub enum Message {
     Reckoning(Timestamp),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
+    /// From a lane that may have been restored with an old cluster file: see `Census`.
+    Census,
+    /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
+    Counted {
+        epoch: u32,
+        groups: Vec<GroupId>,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -421,6 +428,8 @@ impl Message {
                 | Self::Reckoning(_)
                 | Self::Ping
                 | Self::Alive
+                | Self::Census
+                | Self::Counted { .. }
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
         ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }

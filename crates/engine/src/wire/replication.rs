@@ -39,6 +39,8 @@ pub struct Members {
     /// The replicas that were ever written off, and how the group went on without each.
     pub written_off: Vec<(ReplicaId, Takeover)>,
     pub stand_ins: Vec<StandIn>,
+    /// The nodes that the group has ever left. They may still have a copy.
+    pub left: Vec<NodeId>,
     /// No later change goes by a cluster file that is older than this.
     pub epoch: u32,
 }
@@ -63,11 +65,25 @@ impl Takeover {
     pub fn gave_up(&self, log: LogEnd) -> bool {
         log > self.kept && log.term < self.term
     }
+
+    /// Whether a replica that it left out has gone on since, as only another write-off can make it.
+    pub fn is_defied_by(&self, report: &Report) -> bool {
+        report.log.term > self.term || report.has_rejoined && report.term > self.term
+    }
 }
 
 impl Members {
     pub fn all(&self) -> impl Iterator<Item = ReplicaId> {
         self.voters.iter().chain(&self.learners).copied()
+    }
+
+    /// A takeover may give up entries, so a later change can have a lower index. Its term is higher.
+    pub fn or_newer<'a>(&'a self, other: &'a Self) -> &'a Self {
+        if other.is_newer_than(self) { other } else { self }
+    }
+
+    pub fn is_newer_than(&self, other: &Self) -> bool {
+        (self.changed_in, self.changed_at) > (other.changed_in, other.changed_at)
     }
 
     pub fn has_written_off(&self, replica: ReplicaId) -> bool {
@@ -141,6 +157,8 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub enum Backing {
     Withheld,
+    /// It has answered a write-off, and has had no entry from a later leader.
+    Claimed,
     /// It has rejoined.
     Given,
     /// It waits for backers itself, and its node has had a process at all times outside this span.

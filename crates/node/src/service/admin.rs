@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, WRITE_OFF, Word};
+use meridian_engine::{Input, WRITE_OFF, WRITE_OFF_NOTICE, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
 use super::access::require;
+use super::deadline::Deadline;
 use crate::Node;
 
 /// The lock is for [`Admin::in_turn`].
@@ -21,8 +22,20 @@ pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
+/// For the drift of this machine's counter.
+const NOTICE_MARGIN: Duration = Duration::from_millis(100);
 
 impl Admin {
+    fn check_has_the_newest_file(&self) -> Result<(), Status> {
+        if let Some(epoch) = self.0.transport.editions.lacking() {
+            return Err(Status::permission_denied(format!(
+                "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
+                 give this node that file first"
+            )));
+        }
+        Ok(())
+    }
+
     fn allow_fault<T>(&self, call: &Request<T>) -> Result<(), Status> {
         require(call, Role::Operator)?;
         let refusal =
@@ -56,6 +69,18 @@ fn no_such_node(number: u32) -> Status {
     Status::invalid_argument(format!("the cluster has no node {number}"))
 }
 
+/// Nodes that were down together for less than this back each other when they start. So a write-off has
+/// to be true for as long, whoever calls. A call that ends meanwhile does nothing.
+async fn give_notice(deadline: Deadline) -> Result<(), Status> {
+    let notice = WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN;
+    if deadline.left().is_none_or(|left| left > 0 && u128::from(left) <= notice.as_millis()) {
+        let why = format!("a write-off takes over {WRITE_OFF_NOTICE}; give it a longer deadline");
+        return Err(Status::invalid_argument(why));
+    }
+    tokio::time::sleep(notice).await;
+    Ok(())
+}
+
 #[tonic::async_trait]
 impl pb::admin_server::Admin for Admin {
     async fn status(
@@ -70,12 +95,8 @@ impl pb::admin_server::Admin for Admin {
         call: Request<pb::ReleaseRequest>,
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
-        if let Some(epoch) = self.0.transport.editions.lacking() {
-            return Err(Status::permission_denied(format!(
-                "a peer has epoch {epoch} of the cluster file, which may name a better copy; \
-                 give this node that file first"
-            )));
-        }
+        self.check_has_the_newest_file()?;
+        let deadline = Deadline::of(&call);
         let pb::ReleaseRequest { replicas, write_off, epoch } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
@@ -91,6 +112,10 @@ impl pb::admin_server::Admin for Admin {
                 "its data has moved, and the machine that it came from could still start its own copy \
                  unchecked; repeat the command in {seconds} s, or see the runbook"
             )));
+        }
+        if !lost.is_empty() {
+            give_notice(deadline).await?;
+            self.check_has_the_newest_file()?;
         }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());

@@ -196,7 +196,8 @@ impl GroupLog {
     pub fn write_off(&mut self, lost: &[NodeId], known: &[NodeId]) {
         let voters: Vec<_> = self.members.voters.iter().map(|it| it.node()).collect();
         let missed_a_removal = voters.iter().all(|it| known.contains(it));
-        let voters = if missed_a_removal { known } else { &voters };
+        let are_all_lost = voters.iter().all(|it| lost.contains(it));
+        let voters = if missed_a_removal && !are_all_lost { known } else { &voters };
         if 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
             self.written_off.extend(lost);
             self.written_off_at = self.commit_index();

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use meridian_cluster::Pin;
+use meridian_cluster::{ClusterFile, Pin};
 use meridian_engine::{Damage, Input};
 use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
@@ -264,6 +264,12 @@ pub enum Fault {
         nodes: Vec<NodeId>,
         retire: NodeId,
     },
+    /// The same, with one that pins a group.
+    PartFilesByPin {
+        nodes: Vec<NodeId>,
+        group: GroupId,
+        node: NodeId,
+    },
     /// The operator copies the newest cluster file over the node's own.
     CopyFile {
         node: NodeId,
@@ -416,7 +422,13 @@ impl World {
                 state.own_file = Some(state.backups[number].1.clone());
                 self.schedule(now + length, node, Event::NewestFile);
             }
-            Fault::PartFiles { nodes, retire } => self.part_files(&nodes, retire),
+            Fault::PartFiles { nodes, retire } => self.part_files(&nodes, |file| {
+                file.nodes[usize::from(retire)].retired = Some(file.epoch);
+            }),
+            Fault::PartFilesByPin { nodes, group, node } => self.part_files(&nodes, |file| {
+                let node = file.nodes[usize::from(node)].name.clone();
+                file.pins.push(Pin { epoch: file.epoch, group, node, extra_load: 0 });
+            }),
             Fault::CopyFile { node } => self.give_newest_file(node),
             Fault::Erase { node } => {
                 self.watch_erasure(node);
@@ -540,10 +552,10 @@ impl World {
         }
     }
 
-    fn part_files(&mut self, nodes: &[NodeId], retire: NodeId) {
+    fn part_files(&mut self, nodes: &[NodeId], change: impl FnOnce(&mut ClusterFile)) {
         let mut file = self.file.clone();
         file.epoch += 1;
-        file.nodes[usize::from(retire)].retired = Some(file.epoch);
+        change(&mut file);
         let topology = Arc::new(file.topology());
         self.parted_files.push(topology.clone());
         for &node in nodes {

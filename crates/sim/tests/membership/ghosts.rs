@@ -7,16 +7,18 @@ use meridian_time::Span;
 
 use crate::story::*;
 
+#[track_caller]
 fn await_voters(story: &mut Story, voters: &[NodeId]) -> Ending {
     let has_them = |story: &Story| {
         let known = story.replica(voters[0]).map_or(vec![], |it| it.voters);
         known.len() == voters.len() && voters.iter().all(|it| known.contains(it))
     };
-    assert!(story.wait_until(secs(30), has_them)?, "{:?}", story.replica(voters[0]));
+    let is_so = story.wait_until(secs(30), has_them)?;
+    assert!(is_so, "{:?}", Vec::from_iter(story.world.node_ids().map(|it| story.replica(it))));
     Ok(())
 }
 
-fn take_snapshots(story: &mut Story, nodes: [NodeId; 2]) -> Ending {
+fn take_snapshots<const N: usize>(story: &mut Story, nodes: [NodeId; N]) -> Ending {
     for node in nodes {
         story.then(Fault::BackUp { node });
         story.then(Fault::Snapshot { node });
@@ -113,74 +115,286 @@ fn a_delayed_answer_does_not_show_that_a_host_has_listened_for_a_newer_file() ->
     story.end(&[])
 }
 
-/// Whether none of `nodes` serves, and the world has no objection.
-fn are_held(story: &mut Story, nodes: &[NodeId]) -> bool {
-    story.wait(secs(10)).is_ok()
-        && nodes.iter().all(|&it| story.replica(it).unwrap().role == Role::Recovering)
+/// For long, none of `nodes` serves, and each says that it waits for `awaited`.
+fn hold(story: &mut Story, nodes: &[NodeId], awaited: NodeId) -> Ending {
+    story.wait(secs(10))?;
+    for replica in nodes.iter().map(|&it| story.replica(it).unwrap()) {
+        assert_eq!(replica.role, Role::Recovering, "they have formed a second group");
+        assert!(replica.waiting_for.contains(&awaited), "{replica:?}");
+    }
+    Ok(())
 }
 
-/// To the three this is the cluster's first start, which does not listen for a newer file.
+/// To the three this is the cluster's first start.
 #[test]
-#[should_panic(expected = "the restored hosts formed a second group")]
-fn known_bug_hosts_restored_from_before_their_first_start_do_not_listen_for_a_newer_file() {
+fn hosts_restored_from_before_their_first_start_listen_for_a_newer_file() -> Ending {
     let shape = Shape { nodes: 3, groups: 1, ..Shape::default() };
     let mut world = World::new(shape, 1, Options::default());
     (0..3).for_each(|node| world.inject(Fault::BackUp { node }));
-    let (mut story, [_, second, third]) =
-        restored_with_files(Story::open(world).unwrap(), Span::from_millis(1_500)).unwrap();
-    assert!(are_held(&mut story, &[second, third]), "the restored hosts formed a second group");
+    let (mut story, [stays, second, third]) =
+        restored_with_files(Story::open(world)?, Span::from_millis(1_500))?;
+    hold(&mut story, &[second, third], stays)?;
+    assert!(!story.pay(second, 3, secs(2))?, "the money was spent twice");
+    story.end(&[])
 }
 
-/// Every voter is written off, and a retired node has the only copy. No search waits for that node.
+/// A node is retired while it is down, and so keeps its copy. Then every voter goes down.
+fn only_a_retired_node_is_left(story: &mut Story) -> Result<(NodeId, [NodeId; 3]), Violation> {
+    let [_, _, retired] = story.nodes();
+    story.stop(retired);
+    story.then(Fault::Retire { node: retired });
+    let voters = story.nodes::<3>();
+    await_voters(story, &voters)?;
+    story.wait(secs(5))?;
+    for node in voters {
+        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+    }
+    story.start(retired);
+    story.wait(secs(7))?;
+    Ok((retired, voters))
+}
+
+/// The voters would not wait for it, since most retired nodes are gone for good.
 #[test]
-#[should_panic(expected = "the written-off voters formed a second group")]
-fn known_bug_written_off_voters_do_not_wait_for_a_survivor_on_a_retired_node() {
-    let play = || -> Result<bool, Violation> {
+fn a_retired_node_does_not_take_over_from_voters_that_are_still_wanted() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    assert!(!story.write_off(&[retired], &voters)?);
+
+    story.part(&[retired], &voters);
+    voters.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(5))?;
+    assert!(story.pay(voters[0], 2, secs(2))?);
+    story.end(&[])
+}
+
+/// They start with the file that they had, or with the newest.
+#[test]
+fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node() -> Ending {
+    for has_old_file in [true, false] {
         let mut story = Story::begin(6, 3, Options::default())?;
-        let [_, _, retired] = story.nodes();
-        story.stop(retired);
-        story.then(Fault::Retire { node: retired });
-        let voters = story.nodes::<3>();
-        await_voters(&mut story, &voters)?;
-        story.wait(secs(5))?;
-        voters.into_iter().for_each(|node| story.stop(node));
-        story.start(retired);
+        let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+        for node in voters.into_iter().filter(|_| has_old_file) {
+            story.then(Fault::StaleFile { node, length: secs(16) });
+        }
+        // The survivor reaches none of its successors, so it has the only copy.
+        let successors = voters.map(|node| story.replace(node));
+        let wanted = story.nodes::<3>();
         story.wait(secs(7))?;
         assert!(story.write_off(&[retired], &voters)?);
+        story.part(&[retired], &[voters, successors, wanted].concat());
         await_voters(&mut story, &[retired])?;
-        assert!(story.pay(retired, 2, secs(2))?);
 
-        story.part(&[retired], &voters);
         voters.into_iter().for_each(|node| story.start(node));
-        Ok(are_held(&mut story, &voters))
+        story.wait(secs(10))?;
+        hold(&mut story, &voters, retired)?;
+        voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        hold(&mut story, &voters, retired)?;
+        story.then(Fault::Mend);
+        await_voters(&mut story, &wanted)?;
+        assert!(story.pay(wanted[0], 2, secs(2))?);
+        voters.into_iter().for_each(|node| story.stop(node));
+        story.end(&voters)?;
+    }
+    Ok(())
+}
+
+/// The survivor restarts as soon as it has confirmed a transfer, and forgets that it was taking over.
+#[test]
+fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    let successors = voters.map(|node| story.replace(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.pay(retired, 2, secs(3))?);
+    story.restart(retired, Loss::Unsynced);
+    voters.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(15))?;
+    assert!(!story.pay(successors[0], 3, secs(2))?, "the money was spent twice");
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.end(&voters)
+}
+
+/// The voters are all the active nodes that their file knows of, and were retired without it.
+#[test]
+#[should_panic(expected = "they have formed a second group")]
+fn known_bug_written_off_voters_that_no_newer_file_reaches_do_not_wait_for_a_retired_node() {
+    let play = || -> Ending {
+        let mut story = Story::begin(4, 3, Options::default())?;
+        let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+        voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: LONG }));
+        let successors = voters.map(|node| story.replace(node));
+        story.part(&voters, &[&successors[..], &[retired]].concat());
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[retired], &voters)?);
+        assert!(story.pay(retired, 2, secs(3))?);
+        voters.into_iter().for_each(|node| story.start(node));
+        assert!(hold(&mut story, &voters, retired).is_ok(), "they have formed a second group");
+        Ok(())
     };
-    assert!(play().unwrap(), "the written-off voters formed a second group");
+    play().unwrap();
+}
+
+/// They are cut off from every node that could tell them that they were retired.
+#[test]
+fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
+    voters.into_iter().for_each(|node| _ = story.replace(node));
+    let rest: Vec<_> = story.world.node_ids().filter(|it| !voters.contains(it)).collect();
+    story.part(&voters, &rest);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[retired], &voters)?);
+    assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
+
+    voters.into_iter().for_each(|node| story.start(node));
+    hold(&mut story, &voters, retired)?;
+    voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    hold(&mut story, &voters, retired)?;
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.end(&voters)
+}
+
+/// The survivor has missed so many moves that it knows none of the voters, and its last change has a lower
+/// index than theirs. They hear it at once, or only when it has removed the voters that it knows of.
+#[test]
+fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> Ending {
+    for is_at_once in [true, false] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let founders @ [_, _, survivor] = story.nodes();
+        story.stop(survivor);
+        for node in founders.into_iter().rev() {
+            story.replace(node);
+            let wanted = story.nodes::<3>();
+            await_voters(&mut story, &wanted)?;
+        }
+        story.wait(secs(5))?;
+        let voters = story.nodes::<3>();
+        let lost = [&founders[..2], &voters].concat();
+        lost.iter().for_each(|&node| story.stop(node));
+        let successors = voters.map(|node| story.replace(node));
+        story.start(survivor);
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[survivor], &lost)?);
+        story.part(&[survivor], &successors);
+        match is_at_once {
+            true => story.then(Fault::SlowDisk { node: survivor, length: secs(4) }),
+            false => await_voters(&mut story, &[survivor])?,
+        }
+        voters.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(15))?;
+        let leads = |node| story.replica(node).is_some_and(|it| it.leader.is_some());
+        assert!(!voters.into_iter().any(leads), "they have formed a second group");
+        story.then(Fault::Mend);
+        await_voters(&mut story, &successors)?;
+        assert!(story.pay(successors[0], 2, secs(2))?);
+    }
+    Ok(())
+}
+
+/// The others are replaced, spares first, so that only one of them is a voter when a transfer is confirmed.
+/// All are then cut off from the rest, which is returned.
+fn leave_all_but_the_first(story: &mut Story, listed: &[NodeId]) -> Result<Vec<NodeId>, Violation> {
+    for &node in listed[1..].iter().rev() {
+        story.replace(node);
+        assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    }
+    let rest: Vec<_> = story.world.node_ids().filter(|it| !listed.contains(it)).collect();
+    assert!(story.pay(listed[0], 2, secs(1))?);
+    story.part(listed, &rest);
+    Ok(rest)
 }
 
 /// One node of their file was not restored, and could tell them. It is cut off, and is no spare of the group.
 #[test]
-#[should_panic(expected = "the restored hosts formed a second group")]
-fn known_bug_restored_hosts_do_not_wait_for_a_node_that_is_not_listed_for_their_group() {
-    let play = || -> Result<bool, Violation> {
-        let mut story = Story::begin(6, 3, Options::default())?;
-        let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
-        assert_eq!(listed.len(), 5);
-        listed.iter().for_each(|&node| story.then(Fault::BackUp { node }));
-        let founders @ [stays, second, third] = story.nodes();
-        for node in [second, third] {
-            story.replace(node);
-            assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
-        }
-        let rest: Vec<_> = story.world.node_ids().filter(|it| !listed.contains(it)).collect();
-        assert!(story.pay(stays, 2, secs(1))?);
-        story.part(&listed, &rest);
-        for &node in &listed {
-            story.then(Fault::FileFromBackup { node, number: 0, length: secs(20) });
-            story.restart(node, Loss::SinceBackup);
-        }
-        Ok(are_held(&mut story, &founders))
-    };
-    assert!(play().unwrap(), "the restored hosts formed a second group");
+fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+    assert_eq!(listed.len(), 5);
+    listed.iter().for_each(|&node| story.then(Fault::BackUp { node }));
+    let founders @ [_, second, _] = story.nodes();
+    let rest = leave_all_but_the_first(&mut story, &listed)?;
+    for &node in &listed {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(20) });
+        story.restart(node, Loss::SinceBackup);
+    }
+    hold(&mut story, &founders, rest[0])?;
+    // Its answer is that it has a newer file.
+    story.then(Fault::Mend);
+    story.part(&listed, &rest[1..]);
+    story.wait(secs(2))?;
+    assert!(!story.pay(second, 3, secs(2))?, "the money was spent twice");
+    story.end(&[])
+}
+
+/// Snapshots have the cluster file in them too. Each machine takes the time that it has lost for a step.
+#[test]
+#[should_panic(expected = "OneLeader")]
+fn known_bug_machines_that_are_reverted_in_turn_do_not_wait_for_a_node_that_is_not_listed() {
+    revert_all_that_are_listed().unwrap();
+}
+
+fn revert_all_that_are_listed() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+    let founders = story.nodes::<3>();
+    listed.iter().try_for_each(|&node| take_snapshots(&mut story, [node]))?;
+    let rest = leave_all_but_the_first(&mut story, &listed)?;
+    listed.iter().for_each(|&node| story.mute(&[node], &listed));
+    for &node in &listed {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(55) });
+        story.then(Fault::Revert { node });
+        story.wait(secs(5))?;
+    }
+    story.then(Fault::Mend);
+    story.part(&listed, &rest);
+    hold(&mut story, &founders, rest[0])?;
+    story.end(&[])
+}
+
+/// Here the node that is not listed is merely down. No node that has had the group is silent, so a plain release will do.
+#[test]
+fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+    let (voters, absent) = (story.nodes::<3>(), (0..6).find(|it| !listed.contains(it)).unwrap());
+    assert!(story.pay(voters[0], 2, secs(1))?);
+    (0..6).for_each(|node| story.stop(node));
+    listed.iter().for_each(|&node| story.start(node));
+    hold(&mut story, &voters, absent)?;
+    voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(absent);
+    story.end(&[])
+}
+
+/// One voter missed the move, one has forgotten it, and the file that was chosen knows nothing of it.
+#[test]
+fn a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let [replaced, stays, absent] = story.nodes();
+    let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+    let stray = (0..6).find(|it| !listed.contains(it)).unwrap();
+    [stays, replaced].into_iter().for_each(|node| story.then(Fault::BackUp { node }));
+    story.stop(absent);
+    story.then(Fault::PartFilesByPin { nodes: (0..6).collect(), group: 0, node: stray });
+    await_voters(&mut story, &[stays, absent, stray])?;
+    assert!(story.pay(stays, 2, secs(1))?);
+
+    (0..6).filter(|&it| it != absent).for_each(|node| story.stop(node));
+    // An epoch that changes nothing.
+    story.then(Fault::Pin { group: 0, node: replaced });
+    for node in 0..6 {
+        story.then(Fault::CopyFile { node });
+        let is_restored = [stays, replaced].contains(&node);
+        let loss = if is_restored { Loss::SinceBackup } else { Loss::Unsynced };
+        story.then(Fault::Start { node, loss });
+    }
+    story.wait(secs(10))?;
+    assert!(!story.pay(stays, 3, secs(2))?, "the money was spent twice");
+    story.end(&[])
 }
 
 /// The group has logged an epoch of the file that is given up. The runbook raises the chosen one's for that.

@@ -59,7 +59,7 @@ fn a_healed_group_outlives_another_lost_disk_and_a_restart_of_all() -> Ending {
     for node in [b, c, stand_in] {
         assert_eq!(story.replica(node).unwrap().waiting_for, [a]);
     }
-    [b, c, stand_in].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    assert!(story.write_off(&[b, c, stand_in], &[a])?);
     story.wait(secs(2))?;
     story.stop(b);
     story.wait(secs(2))?;

@@ -354,10 +354,14 @@ fn a_refused_write_off_does_not_take_back_a_release() -> Ending {
     let [first, second, behind, silent, lost] = story.nodes();
     story.stop(behind);
     assert!(story.pay(first, 2, secs(1))?);
-    [first, second, silent].into_iter().for_each(|node| story.stop(node));
+    // The two that run on back it.
+    story.stop(silent);
     story.then(Fault::Crash { node: lost, loss: Loss::Everything, length: Span::MAX });
     story.replace(lost);
-    [first, second, behind].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(2))?;
+    // So that they elect nobody, and it stays below its bar.
+    story.part(&[first], &[second]);
+    story.start(behind);
     story.wait(secs(7))?;
     story.then(Fault::Release { node: behind, group: 0 });
     story.then(Fault::WriteOff { node: behind, group: 0, lost: vec![lost] });

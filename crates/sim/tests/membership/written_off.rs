@@ -2,7 +2,7 @@
 
 use meridian_engine::{Role, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step};
+use meridian_sim::{Fault, Loss, Options, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -113,7 +113,7 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
 
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
-fn two_that_were_down_together_wait_for_the_third_or_for_a_release() -> Ending {
+fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [absent, second, third] = story.nodes();
     assert!(story.pay(absent, 2, secs(1))?);
@@ -126,8 +126,7 @@ fn two_that_were_down_together_wait_for_the_third_or_for_a_release() -> Ending {
         story.wait(secs(10))?;
     }
     assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
-    story.then(Fault::Release { node: second, group: 0 });
-    story.then(Fault::Release { node: third, group: 0 });
+    assert!(story.write_off(&[second, third], &[absent])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
@@ -217,41 +216,44 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     story.end(&[])
 }
 
-/// The two see just what they would if the third were merely down, and the operator excuses it.
-#[test]
-#[should_panic(expected = "the written-off have formed a second group")]
-fn known_bug_a_release_lets_the_written_off_form_a_second_group() {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+/// The survivor takes over, and is cut off. The two then see just what they would if it were merely down.
+fn written_off_and_cut_off() -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, second, third] = story.nodes();
     let gone = [second, third];
+    assert!(story.pay(survivor, 2, secs(1))?);
+    story.wait(secs(1))?;
     kill(&mut story, &gone);
-    story.wait(secs(7)).unwrap();
-    assert!(story.write_off(&[survivor], &gone).unwrap());
-    story.wait(secs(3)).unwrap();
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(secs(3))?;
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(10)).unwrap();
-    gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    // The world objects to the second leader too.
-    let _ = story.wait(secs(5));
-    assert_no_leader_among(&story, &gone);
+    story.wait(secs(10))?;
+    Ok((story, survivor, gone))
 }
 
-/// The command would have waited, but the survivor takes the word of any caller.
 #[test]
-#[should_panic(expected = "the written-off have formed a second group")]
-fn known_bug_a_write_off_without_notice_lets_the_written_off_back_each_other() {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
-    let [survivor, second, third] = story.nodes();
-    let gone = [second, third];
-    story.part(&[survivor], &gone);
-    story.wait(secs(7)).unwrap();
-    kill(&mut story, &gone);
-    story.write_off(&[survivor], &gone).unwrap();
-    gone.into_iter().for_each(|node| story.start(node));
-    // The world objects to the second leader too.
-    let _ = story.wait(secs(5));
-    if story.replica(survivor).unwrap().leader == Some(survivor) {
-        assert_no_leader_among(&story, &gone);
-    }
+fn a_release_does_not_let_the_written_off_form_a_second_group() -> Ending {
+    let (mut story, _, gone) = written_off_and_cut_off()?;
+    gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(5))?;
+    assert!(gone.iter().all(|&it| !story.replica(it).unwrap().ruling.unwrap().has_acted));
+    story.end(&[])
+}
+
+/// Its own log says that the two count for nothing, so it would lead alone.
+#[test]
+fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() -> Ending {
+    let (mut story, survivor, gone) = written_off_and_cut_off()?;
+    story.stop(survivor);
+    story.wait(secs(6))?;
+    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.then(Fault::Mend);
+    story.start(survivor);
+    story.wait(secs(10))?;
+    assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
+    story.restart(survivor, Loss::Everything);
+    story.end(&[])
 }

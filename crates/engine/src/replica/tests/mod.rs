@@ -69,6 +69,7 @@ impl Scene {
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[]);
         let mut scene = Self { lane, replica };
         (1..5).for_each(|node| scene.meet(node));
+        (1..6).for_each(|node| scene.lane.count_in(Endpoint { node, lane: 0 }, 1, &[]));
         scene
     }
 

@@ -196,7 +196,7 @@ fn a_stand_in_is_promoted_only_once_the_other_voters_have_saved_its_arrival() {
 /// We and C were written off. The learner has taken over, though the file has ceased to list its node.
 #[test]
 fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
-    for (backing, awaited) in [(wire::Backing::Withheld, &[3][..]), (wire::Backing::Given, &[])] {
+    for (backing, awaited) in [(wire::Backing::Claimed, &[3][..]), (wire::Backing::Given, &[])] {
         let mut scene = Scene::new(&[ME, B, C], &[LEARNER]);
         for _ in 0..3 {
             scene.hear(Report { backing, ..scene.report(B, BASE.term, BASE) });
@@ -206,5 +206,55 @@ fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
         }
         assert_eq!(scene.replica.unheard(&scene.lane), awaited);
         assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
+    }
+}
+
+/// C was written off with entries that removed us and added our node again. Our log has gone on since.
+#[test]
+fn a_replica_does_not_take_an_id_that_a_write_off_has_given_up() {
+    let again = ReplicaId(8 << NodeId::BITS);
+    for (term, expected) in [(BASE.term - 1, ME), (BASE.term, again)] {
+        let mut scene = Scene::new(&[ME, B], &[]);
+        let end = LogEnd { term, index: 8 };
+        let members = members_at(end, &[B, C], &[again]);
+        scene.hear(Report { members, ..scene.report(C, term, end) });
+        assert_eq!(scene.replica.id, expected);
+    }
+}
+
+/// The survivor lacks the entries that removed our node's first replica and added us.
+#[test]
+fn a_replica_goes_back_to_the_id_that_a_write_off_has_restored() {
+    let mut scene = Scene::new(&[B, C], &[ME]);
+    let again = ReplicaId(8 << NodeId::BITS);
+    (scene.replica.id, scene.replica.raft.raft.id) = (again, again.0);
+    scene.replica.start_anew(&mut scene.lane, Incarnation::default());
+    scene.wait(timing::LEADERLESS);
+    let end = LogEnd { term: 1 << 20, index: BASE.index + 2 };
+    let written_off = vec![(C, wire::Takeover { kept: BASE, term: end.term })];
+    let members = Members { written_off, ..members_at(end, &[B], &[ME]) };
+    scene.hear(Report { members, ..scene.report(B, end.term, end) });
+    assert_eq!(scene.replica.id, ME);
+}
+
+/// The survivor had missed our last change, so the one that removed us has a lower index.
+#[test]
+fn the_members_of_a_takeover_are_newer_than_those_that_it_gave_up() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    let end = LogEnd { term: 1 << 20, index: BASE.index - 1 };
+    scene.hear(Report { members: members_at(end, &[B], &[]), ..scene.report(B, end.term, end) });
+    assert_eq!(scene.replica.known_members().voters, [B]);
+}
+
+/// It may be one of the lost, added in a move that we have missed.
+#[test]
+fn a_survivor_that_is_taking_over_does_not_answer_a_replica_that_it_has_never_heard_of() {
+    for (written_off, is_answered) in [(vec![], true), (vec![B, C], false)] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.sent();
+        scene.replica.salvage.written_off = written_off;
+        let poll = Poll { from: LEARNER, is_recovering: true, round: 1, claim: None };
+        scene.replica.polled(&mut scene.lane, poll);
+        assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Report(_))), is_answered);
     }
 }
