@@ -229,6 +229,13 @@ pub enum Message {
     CounterAnswer(CounterAnswer),
     /// The frame left after this, on the line that the sources have lately stepped back from.
     OldLine(Timestamp),
+    /// From a lane that may have been restored with an old cluster file: see `Census`.
+    Census,
+    /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
+    Counted {
+        epoch: u32,
+        groups: Vec<GroupId>,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -507,6 +514,8 @@ impl Message {
                 | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
+                | Self::Census
+                | Self::Counted { .. }
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
         ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }
