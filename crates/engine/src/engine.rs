@@ -318,6 +318,11 @@ impl<D: Disk> Engine<D> {
             Message::CounterQuestion(question) => lane.tell_counter(from, question),
             Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
             Message::OldLine(time) => lane.hear_old_line(from.node, time),
+            Message::Census => {
+                let groups = self.groups.iter().map(|it| it.replica.group).collect();
+                lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });
+            }
+            Message::Counted { epoch, ref groups } => lane.count_in(from, epoch, groups),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {

@@ -1,8 +1,8 @@
-//! Waits that are longer than docs/promises.md states. Each test asks for the promise in several
+//! One fault follows another, and the wait is still what docs/promises.md states. Each test has several
 //! runs, so that it does not hang on the luck of one.
 
 use meridian_bench::{Config, Load, Mix, Workload};
-use meridian_sim::{Fault, Hardware, LoadRun, Loss, Shape};
+use meridian_sim::{Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
 
 fn ms(millis: i64) -> Span {
@@ -33,13 +33,12 @@ fn six(
     };
     let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 20_000, rate, seconds)));
     let report = LoadRun { faults, ..LoadRun::new(shape, config, seed) }.run().unwrap();
-    assert_eq!(report.violations, 0, "{report}");
+    assert_eq!((report.violations, report.missed), (0, 0), "{report}");
     report
 }
 
 #[test]
-#[should_panic(expected = "a kill after a pause costs over 250 ms")]
-fn known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
+fn a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second() {
     for (seed, after) in (1..).zip((2_250..5_000).step_by(250)) {
         let faults = vec![
             (ms(1_000), Fault::Pause { node: 0, length: ms(1_000) }),
@@ -55,20 +54,103 @@ fn known_bug_a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_secon
 }
 
 #[test]
-#[should_panic(expected = "the client's backlog outlasts the restart")]
-fn known_bug_a_restart_beside_a_dead_node_costs_two_seconds() {
+fn so_does_one_that_was_paused_twice() {
+    for (seed, after) in [(5, 5_400), (6, 6_000)] {
+        let pause = |at| (ms(at), Fault::Pause { node: 0, length: ms(600) });
+        let faults = vec![pause(200), pause(1_400), (ms(after), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, after as f64 / 1e3 + 1.0), seed, faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "a kill after two pauses costs over 250 ms: {longest} ms");
+    }
+}
+
+/// It is the followers that wait longer for a leader whose link has stalled, and a pause of their own looks like that.
+#[test]
+fn so_does_a_leader_that_is_killed_soon_after_a_pause_of_its_follower() {
+    for node in 1..6 {
+        let pause = Fault::Pause { node, length: ms(200) * node.into() };
+        let faults = vec![(ms(500), pause), (ms(3_100), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, 4.0), node.into(), faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "{longest} ms after a pause of node {node}");
+    }
+}
+
+/// Before it has the word, as a candidate, and as a leader of which nobody has heard.
+#[test]
+fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation> {
+    let step = Span::from_micros(100);
+    for steps in 0..30 {
+        let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, steps as u64, Options::default());
+        world.run_for(ms(8_000))?;
+        let heir = world.leader_of(0).unwrap();
+        world.inject(Fault::Pause { node: heir, length: ms(1_000) });
+        world.run_for(ms(2_900))?;
+        assert!(world.leader_of(0).is_some_and(|it| it != heir));
+        let began = world.now();
+        while world.leader_of(0).is_some() {
+            assert!(world.now() - began < ms(5_000), "the group is not handed back");
+            world.run_for(step)?;
+        }
+        world.run_for(step * steps)?;
+        world.inject(killed(Span::MAX, heir));
+        world.run_for(ms(250))?;
+        assert!(world.leader_of(0).is_some(), "nobody leads, after a kill at step {steps}");
+    }
+    Ok(())
+}
+
+/// For five seconds its followers cannot tell that its silence is not another lost packet.
+#[test]
+#[should_panic(expected = "a kill after lost packets costs over 250 ms")]
+fn known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second() {
+    for seed in 1..=8 {
+        let lossy = Fault::Sick { node: 0, sickness: Sickness::Lossy(5), length: ms(500) };
+        let faults = vec![(ms(1_000), lossy), (ms(3_100), killed(Span::MAX, 0))];
+        let report = six(1, (500.0, 4.0), seed, faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "a kill after lost packets costs over 250 ms: {longest} ms");
+    }
+}
+
+#[test]
+fn a_restart_beside_a_dead_node_costs_two_seconds() {
     let down = ms(500);
     // And three round trips between regions.
     let promised = 500.0 + 2_000.0 + 180.0;
-    for (seed, rate, restart_s) in
-        [(1, 35_000.0, 2), (1, 30_000.0, 4), (2, 35_000.0, 4), (3, 40_000.0, 4)]
-    {
+    let play = |(seed, rate, restart_s): (u64, f64, i64)| {
         let at = Span::from_secs(restart_s);
         let faults = vec![(ms(250 * restart_s), killed(Span::MAX, 0)), (at, killed(down, 1))];
         let wait = six(3, (rate, 3.0 * restart_s as f64), seed, faults).longest_gap_ms;
         assert!(
             wait <= promised,
             "the client's backlog outlasts the restart: {wait} ms at {rate}/s"
+        );
+    };
+    std::thread::scope(|scope| {
+        for run in [(1, 35_000.0, 2), (1, 30_000.0, 4), (2, 35_000.0, 4), (3, 40_000.0, 4)] {
+            scope.spawn(move || play(run));
+        }
+    });
+}
+
+/// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
+/// heartbeats keep its followers loyal.
+#[test]
+#[should_panic(expected = "a leader whose frames are ever later keeps its group")]
+fn known_bug_a_leader_whose_frames_are_ever_later_loses_its_group() {
+    for (seed, micros) in (1..).zip([150, 250, 400, 600]) {
+        let shape = Shape { groups: 2, lanes: 2, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(ms(8_000)).unwrap();
+        let (node, per_byte) = (world.leader_of(0).unwrap(), Span::from_micros(micros));
+        world.inject(Fault::Starve { node, per_byte, length: ms(60_000) });
+        world.run_for(ms(15_000)).unwrap();
+        let has_moved = world.leader_of(0).is_some_and(|it| it != node);
+        assert!(
+            has_moved,
+            "a leader whose frames are ever later keeps its group: {micros} us a byte"
         );
     }
 }

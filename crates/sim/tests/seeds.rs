@@ -15,6 +15,11 @@ const RARE_PATHS: &[&str] = &[
     "fault: retired node brought back",
     "fault: any earlier disk put back",
     "fault: most voters lost",
+    "fault: starved node",
+    "lasting: starved node",
+    "lasting: one slow disk",
+    "lasting: all disks slow",
+    "lasting: failing writes",
     "frames relayed",
     "detours found",
     "client: refused",
@@ -83,7 +88,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining", "own-tail"]].concat();
+    let rare = [&rare[..], &["joining", "own-tail", "read-round"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {
         assert_is_missed(name, safeguard, 500);
     }
@@ -93,6 +98,12 @@ fn each_safeguard_is_missed_within_500_seeds() {
 #[test]
 fn a_fresh_reading_is_missed_within_5000_seeds() {
     assert_is_missed("fresh-reading", "fresh-reading".parse().unwrap(), 5_000);
+}
+
+/// About one seed in 150 shows it.
+#[test]
+fn the_round_that_confirms_a_read_is_missed_within_3000_seeds() {
+    assert_is_missed("read-round", "read-round".parse().unwrap(), 3_000);
 }
 
 fn assert_is_missed(name: &str, safeguard: Safeguard, seeds: u64) {

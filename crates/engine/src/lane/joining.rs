@@ -149,11 +149,6 @@ impl Lane {
     }
 
     #[inline]
-    fn is_retired(&self, node: NodeId) -> bool {
-        self.config.topology.nodes[usize::from(node)].retired
-    }
-
-    #[inline]
     fn needs_joining(&self) -> bool {
         self.needs_second_clock() && self.keeps(Safeguard::Joining)
     }

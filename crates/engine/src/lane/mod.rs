@@ -1,5 +1,6 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
+mod census;
 mod counters;
 mod eras;
 mod gate;
@@ -30,6 +31,7 @@ use crate::timing::{self, Profile};
 use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
+use census::Census;
 pub use counters::Counters;
 pub use eras::EraChange;
 use eras::Referees;
@@ -46,7 +48,7 @@ pub use routes::Sent;
 use unsynced::Unsynced;
 
 /// Where an answer goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
     pub front: Endpoint,
     pub call: CallId,
@@ -101,6 +103,7 @@ pub struct Lane {
     copies_lost: BTreeMap<GroupId, u64>,
     /// When each region was last pinged.
     roll_called_at: BTreeMap<u16, Monotonic>,
+    census: Census,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -159,6 +162,7 @@ impl Lane {
             quarantined: BTreeMap::new(),
             copies_lost: BTreeMap::new(),
             roll_called_at: BTreeMap::new(),
+            census: Census::default(),
             links: Links::new(config.me.node, rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),

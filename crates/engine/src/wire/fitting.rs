@@ -26,7 +26,9 @@ impl Message {
             | Self::NotLeading { group, .. }
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
+            Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
             Self::Alive
+            | Self::Census
             | Self::Ping
             | Self::Reckoning(_)
             | Self::Break(_)
@@ -99,7 +101,7 @@ impl Recipient {
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Scan { scan: Scan::Statement { wallet, .. }, .. } => self.holds(*wallet),
-            Query::Scan { .. } => true,
+            Query::Scan { .. } | Query::Newest => true,
         }
     }
 

@@ -50,7 +50,8 @@ impl BorshSerialize for Header {
         let small =
             previous << 5 | (self.fitness as u16) << 3 | flags[2] << 2 | flags[1] << 1 | flags[0];
         (self.from_boot, self.sequence, self.heard, self.time).serialize(writer)?;
-        (self.vitals, self.echo, self.backlog_ms, small, unchecked).serialize(writer)
+        (self.vitals, self.echo, self.backlog_ms, small, unchecked).serialize(writer)?;
+        (self.count, self.gaps).serialize(writer)
     }
 }
 
@@ -60,6 +61,7 @@ impl BorshDeserialize for Header {
         let (from_boot, sequence, heard, time) = BorshDeserialize::deserialize_reader(reader)?;
         let (vitals, echo, backlog_ms, small, unchecked): (_, _, _, u16, _) =
             BorshDeserialize::deserialize_reader(reader)?;
+        let (count, gaps) = BorshDeserialize::deserialize_reader(reader)?;
         let [knows_boot, has_sequel, doubts] = [0, 1, 2].map(|bit| small >> bit & 1 == 1);
         let fitness = [Fitness::Unfit, Fitness::Strained, Fitness::Fit];
         Ok(Self {
@@ -74,6 +76,8 @@ impl BorshDeserialize for Header {
             backlog_ms,
             has_sequel,
             presence: Presence { previous: small >> 5, unchecked, doubts },
+            count,
+            gaps,
         })
     }
 }

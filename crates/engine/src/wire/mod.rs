@@ -46,6 +46,10 @@ pub struct Header {
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
     pub presence: Presence,
+    /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
+    /// that came the other way. Both wrap, and only decide when to send a question again.
+    pub count: u16,
+    pub gaps: u8,
 }
 
 /// What a frame says of the time.
@@ -123,7 +127,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 62;
+    pub const BYTES: usize = 65;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -225,6 +229,13 @@ pub enum Message {
     CounterAnswer(CounterAnswer),
     /// The frame left after this, on the line that the sources have lately stepped back from.
     OldLine(Timestamp),
+    /// From a lane that may have been restored with an old cluster file: see `Census`.
+    Census,
+    /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
+    Counted {
+        epoch: u32,
+        groups: Vec<GroupId>,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -313,15 +324,33 @@ pub enum Query {
         wallets: Vec<WalletId>,
     },
     Lookup(Identity),
-    /// Without `wait`, a read that would wait for a Prepare is answered [`Answer::Blocked`].
     Balances {
         wallets: Few<WalletId>,
-        wait: bool,
+        how: Reading,
     },
     Scan {
         scan: Scan,
         limit: u32,
     },
+    /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
+    Newest,
+}
+
+impl Query {
+    /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
+    #[inline]
+    pub fn is_strong(&self) -> bool {
+        matches!(self, Self::Balances { how: Reading::Strong, .. } | Self::Newest)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reading {
+    /// A read that would wait for a Prepare is answered [`Answer::Blocked`].
+    Unblocked,
+    Waiting,
+    /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
+    Strong,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -342,6 +371,16 @@ pub enum Answer {
     /// A Prepare with this stamp is undecided.
     Blocked(Timestamp),
     Page(Box<Page>),
+    MovedUp(Box<MovedUp>),
+    /// All that the group had confirmed when the question came is at or below `after`.
+    Newest,
+}
+
+/// The balances of a strong read, at a higher timestamp than was asked for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MovedUp {
+    pub at: Timestamp,
+    pub balances: Few<i64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -475,6 +514,8 @@ impl Message {
                 | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
+                | Self::Census
+                | Self::Counted { .. }
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
         ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }

@@ -3,6 +3,7 @@
 mod bank;
 mod blind;
 mod far_ahead;
+mod frozen;
 mod joining;
 mod known_bugs;
 mod old_lines;

@@ -73,6 +73,7 @@ impl Scene {
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[]);
         let mut scene = Self { lane, replica };
         (1..5).for_each(|node| scene.meet(node));
+        (1..6).for_each(|node| scene.lane.count_in(Endpoint { node, lane: 0 }, 1, &[]));
         scene
     }
 
@@ -88,6 +89,8 @@ impl Scene {
             backlog_ms: 0,
             has_sequel: false,
             presence: Default::default(),
+            count: 0,
+            gaps: 0,
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
