@@ -5,7 +5,7 @@
 **The cause.** Nothing offered the three a newer file, and they would not have waited for one: they elected a leader as soon as they had heard each other. This page is about the second half.
 
 **The fix.** When most of a group's voters have restarted, each node that a start asks must answer again, to a poll that was sent 2 s after its first answer, and must not have a file with a newer list. A node with a newer file offers it within that time.
-The spares are asked too, so one node with a newer file among five is enough. A replica whose process ran on does not wait.
+The spares are asked too, so one node with a newer file among five is enough.
 
 **What it costs.** A group serves 2 s later after most of its voters have restarted.
 

@@ -2,29 +2,25 @@
 
 Hosts that were replaced, and are restored with their old cluster files, [listen for a newer file](old-files-search.md) before they serve. If none comes, they form a second group, and confirmed transfers are lost.
 
-**How it showed,** in three ways:
+**How it showed,** in four ways:
 
 - The one node of the old file that had the newer one was cut off for those 2 s. It was no voter or spare of the group, so nobody waited for it.
 - The images were from before the cluster's first start. A group that had never had a leader did not listen at all.
+- Running machines were put back to snapshots, one after another. A replica whose process had run on did not listen, so that a step of the sources would not wait. Such a step is now told apart by the node's referees.
 - Cluster files had parted, and the one that was discarded had moved the group to a node that the chosen one had never listed for it. With one old disk and a voter that had missed the move, the search passed that node over, although it was up.
 
 **The cause.** A start asked only the nodes that its own file named for its group.
 
 **The fix.** Unless most of its voters have rejoined, a start also takes a *census* (`engine/src/lane/census.rs`). Every active node must say which epoch it has, and which groups it has replicas of. The start waits while one has not, or has a later epoch.
-A node that has a replica without being listed is searched too. A lane asks once in a boot, for all its groups. A first start and a proved one now listen for those 2 s as well.
+A node that has a replica without being listed is searched too. A lane asks once in a boot and era, for all its groups. Every such recovery now listens for those 2 s.
 
 A majority of the nodes would not do. The one node that was not restored may be any.
 
 **What it costs.** After a power cut, or whenever most of a group's voters have rebooted, the group waits for every active node of the cluster. `status` names the node. Starting it ends the wait, and so does `meridian release`.
-Before, only the groups that had it as a voter or spare waited. A cluster's first start takes 2 s longer, and needs every node. So does a restart of processes that were all down for 5 s.
+Before, only the groups that had it as a voter or spare waited. A cluster's first start takes 2 s longer, and needs every node. So does a restart of processes that were all down for 5 s, and a recovery after a step that no referees bear out.
 
 **Where no waiting can help.** Every active node of the old file is restored with it, and no other node reaches any of them in 2 s. They have then heard from every node that they know of, and have read the same bytes as after a power cut on the day of the backup.
 [The promises](../docs/promises.md#what-is-assumed) have the two runs, and `known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger` plays the bad one.
 
-**What is open.** A replica that recovers because its counter and the time have parted neither listens nor takes a census, since a step of all sources does that to every replica, and must not wait for a node that is down.
-So machines that are put back to snapshots of their memory, one after another, form a second group if they are all the voters and spares, and no newer file reaches them first.
-The fix is to drop `has_run_on` from `may_all_be_old` and to take the census anew in each era. It can be made once a step no longer sends replicas through this recovery.
-`known_bug_machines_that_are_reverted_in_turn_do_not_wait_for_a_node_that_is_not_listed` shows it.
-
 **The tests** are in `crates/sim/tests/membership/ghosts.rs`: `restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group`, `hosts_restored_from_before_their_first_start_listen_for_a_newer_file`,
-`a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed` and `a_release_ends_the_wait_for_a_node_that_is_not_listed`. `models/takeover.pml` fails with `NO_CENSUS`.
+`machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed`, `a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed` and `a_release_ends_the_wait_for_a_node_that_is_not_listed`. `models/takeover.pml` fails with `NO_CENSUS`.

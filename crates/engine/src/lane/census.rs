@@ -1,8 +1,8 @@
 //! Whether any node knows more than our cluster file does.
 //!
 //! Hosts that are restored together have old files too, and the one node that was not restored may be
-//! any. So a start that may be one of them hears from every active node. Once in a boot is enough, for all
-//! of a lane's groups: what it has forgotten happened before that boot.
+//! any. So a start that may be one of them hears from every active node. Once in a boot and era is enough,
+//! for all of a lane's groups: what it has forgotten happened before those began.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +55,7 @@ impl Lane {
         nodes.filter(|&it| !self.is_retired(it))
     }
 
+    #[inline]
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.config.topology.nodes.get(usize::from(node)).is_some_and(|it| it.retired)
     }

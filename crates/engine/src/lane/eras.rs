@@ -56,6 +56,7 @@ impl Lane {
             // The counter may have gone back.
             self.referees.lines_ahead.clear();
             self.referees.recovered_at = None;
+            self.census = Default::default();
             // A second future must not draw the incarnations of the first.
             self.rng =
                 SmallRng::seed_from_u64(self.rng.random::<u64>() ^ u64::from(self.config.era));

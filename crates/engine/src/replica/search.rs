@@ -26,8 +26,7 @@ pub struct Search {
     searched: Vec<NodeId>,
     /// No poll of the present round is older.
     round_began: Monotonic,
-    /// The process ran on, and only its clock casts doubt on it. A step of all sources does that to every
-    /// replica at once, and must not add the time for a newer file to its pause.
+    /// The process ran on, and only its clock casts doubt on it. So no write-off has named it.
     pub has_run_on: bool,
 }
 
@@ -102,9 +101,10 @@ impl Replica {
     }
 
     /// Hosts that were restored together have old files too, and none of them can tell, even if their images
-    /// are from before the first start. Nor can those that were written off and replaced, proved or not.
+    /// are from before the first start, or have a running process in them. Nor can those that were written
+    /// off and replaced, proved or not.
     pub(super) fn may_all_be_old(&self) -> bool {
-        !self.has_run_on() && !self.most_have_rejoined()
+        !self.most_have_rejoined()
     }
 
     /// So each must have been up for this long, in which a node with a newer file offers it.

@@ -329,14 +329,9 @@ fn restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group() -> Ending
     story.end(&[])
 }
 
-/// Snapshots have the cluster file in them too. Each machine takes the time that it has lost for a step.
+/// Snapshots have the cluster file in them too.
 #[test]
-#[should_panic(expected = "OneLeader")]
-fn known_bug_machines_that_are_reverted_in_turn_do_not_wait_for_a_node_that_is_not_listed() {
-    revert_all_that_are_listed().unwrap();
-}
-
-fn revert_all_that_are_listed() -> Ending {
+fn machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed() -> Ending {
     let mut story = Story::begin(6, 3, Options::default())?;
     let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
     let founders = story.nodes::<3>();
