@@ -1,5 +1,7 @@
 //! When a running node gives up the proof that its disk is not old, and when it keeps it.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use meridian_api::pb::group_status::Role;
 use meridian_fleet::Goal;
 
@@ -98,7 +100,16 @@ fn under_stock_servers_groups_elect_leaders_after_a_step_with_a_region_lost() {
     servers.kill_region(0);
     ["node0", "node3"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
     servers.step_all(2_000);
-    await_counter(&left, "proofs_doubted", 1);
+    // A node whose peers have shown it the step first never doubts its proofs.
+    eventually("every clock has followed the step", || {
+        let survey = surveyor.survey();
+        let ahead =
+            (UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(1_500)).as_nanos() as i64;
+        let clock = |node: u16| survey.nodes[usize::from(node)].as_ref().ok()?.clock;
+        left.iter().all(|&node| clock(node).is_some_and(|it| it.earliest > ahead))
+    });
+    // The marks are judged when the clocks' pause ends, and leaders from before that would prove nothing.
+    std::thread::sleep(Duration::from_secs(2));
     eventually("every group has a leader", || {
         let survey = surveyor.survey();
         let leads = |node, group| {
