@@ -70,7 +70,14 @@ impl World {
         (self.stops_at_moments, self.spite) = (false, 0);
         self.moments.clear();
         while self.run_for(end - self.now).is_err() {}
-        self.nodes[usize::from(id)].twin.take()
+        let mut twin = self.nodes[usize::from(id)].twin.take()?;
+        // A pause or a slow disk may outlast that, and a process that lost its timers would never wake.
+        while let Some((_, (node, life, event))) = self.queue.pop(Timestamp::MAX) {
+            if (node, life) == (id, Some(twin.life)) {
+                twin.events.push(event);
+            }
+        }
+        Some(twin)
     }
 
     pub(super) fn keep_as_snapshot(&mut self, id: NodeId, twin: Twin) {
