@@ -110,3 +110,24 @@ fn a_group_serves_soon_after_the_node_beside_a_hung_disk_is_back() -> Result<(),
     }
     Ok(())
 }
+
+/// Under a light load, a follower whose answers wait for its disk has nothing else to say.
+#[test]
+fn a_quiet_group_keeps_its_leader_on_slow_disks() -> Result<(), Violation> {
+    for (seed, millis) in (1..).zip([600, 800, 1_000, 1_500]) {
+        let shape = Shape { nodes: 7, groups: 1, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(SECOND * 10)?;
+        let leader = world.leader_of(0).expect("it has a leader");
+        (0..7).for_each(|node| world.inject(slow(node, millis)));
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+        for wallet in 0..10 {
+            let front = Endpoint { node: leader, lane: 0 };
+            world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+            world.run_for(SECOND * 4)?;
+        }
+        assert_eq!(world.coverage()["quorum_lost"], 0, "{millis} ms");
+        assert_eq!(world.replicas_on(leader)[0].wallets, 10, "{millis} ms");
+    }
+    Ok(())
+}

@@ -37,7 +37,8 @@ use rand::Rng;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
-use crate::wire::{LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
+use crate::timing;
+use crate::wire::{self, LogEnd, Members, Poll, RaftMessage, ReplicaId, ReplicaMessage};
 use fence::Fence;
 use handover::Handover;
 use healing::Healing;
@@ -398,6 +399,13 @@ impl Replica {
             newest.ready = number;
             // Answers to heartbeats would pile up behind a disk that hangs. Any message may be lost.
             newest.messages.truncate(IN_FLIGHT);
+            // The leader is patient with a slow disk only while frames tell it of one.
+            if lane.disk_wait() > timing::DISK_SLOW
+                && let Some(to) = messages.first().map(|it| ReplicaId(it.to).node())
+                && let Some(to) = lane.endpoint(to, self.group)
+            {
+                lane.send(to, wire::Message::Alive);
+            }
             newest.messages.append(&mut messages);
         } else {
             self.raft.on_persist_ready(number);
