@@ -11,7 +11,7 @@ use crate::wire::{self, Header, Message};
 
 impl<D: Disk> Engine<D> {
     pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
-        let Some((header, messages)) = Header::split(frame) else {
+        let Some((mut header, messages)) = Header::split(frame) else {
             self.lane.counters.frames_malformed += 1;
             return;
         };
@@ -22,7 +22,7 @@ impl<D: Disk> Engine<D> {
         let earliest = header.time.earliest;
         lane.reckoning.frame_left =
             (earliest != Timestamp::ZERO).then_some(Interval { earliest, latest: earliest });
-        lane.reckoning.is_old_line_ahead = false;
+        (lane.reckoning.is_old_line_ahead, lane.reckoning.frame_left_on_old_line) = (false, None);
         let fresh = lane.links.receive(from, &header, lane.now);
         let mut rest = Unpacker(messages);
         // The first messages may say more of the frame itself.
@@ -35,8 +35,17 @@ impl<D: Disk> Engine<D> {
                 None => return,
             }
         };
-        let is_late = from.node != self.lane.config.me.node && self.lane.is_frame_late();
-        if !is_late {
+        let lane = &mut self.lane;
+        let is_peer = from.node != lane.config.me.node;
+        let is_behind_old_line = is_peer && lane.is_frame_behind_old_line(from, &header);
+        if is_behind_old_line {
+            header.presence.bear_out_nothing();
+        }
+        let is_late = is_behind_old_line || is_peer && lane.is_frame_late();
+        // To name the frame would tell its sender that we have lost no time on its old line.
+        let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
+        lane.links.note_lead(from, lane.is_frame_ahead());
+        if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
             self.take_held(from, held);
         }
@@ -51,8 +60,10 @@ impl<D: Disk> Engine<D> {
         let is_harmful = if is_undone { Message::needs_true_past } else { Message::needs_presence };
         let (mut messages, has_news) = self.take_harmless(from, &header, fresh, rest, is_harmful);
         messages.retain(|_| !is_undone);
-        if is_late {
-            let (bytes, arrived) = (frame.len(), self.lane.now);
+        if is_late && may_name {
+            // A few bytes on the wire can be a whole message here.
+            let unpacked = size_of::<LateFrame>() + messages.capacity() * size_of::<Message>();
+            let (bytes, arrived) = (frame.len() + unpacked, self.lane.now);
             let frame = LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived };
             self.lane.counters.frames_held += 1;
             let held = self.lane.links.hold(from, frame);

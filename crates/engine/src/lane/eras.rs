@@ -4,7 +4,8 @@
 //! A step back of the sources can hide a restore from the restored machine's clock, and frames no longer
 //! seem to come from its future. So for a while they also say when they left on the *old line*. A lane that
 //! is behind that too takes them as from the future, until its referees have borne it out. If they do not,
-//! its replicas recover as from an old disk.
+//! its replicas recover as from an old disk. Until then it names none of those frames, and so their sender
+//! goes on holding what it says.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +16,9 @@ use rand::{Rng, SeedableRng};
 
 use super::Lane;
 use super::reckoning::reckon;
-use crate::ports::FormerEra;
+use crate::ports::{FormerEra, Safeguard};
 use crate::timing::{self, VERDICT_WAIT};
-use crate::wire::Message;
+use crate::wire::{Header, Message};
 
 /// More than any turn has, unless a peer floods it.
 const ANSWERS_MAX: usize = 256;
@@ -76,12 +77,30 @@ impl Lane {
 
     #[inline]
     pub(super) fn tell_old_line(&mut self) {
-        if let Some(line) = self.referees.old_line {
-            self.links.begin_frames_with(&Message::OldLine(reckon(line, self.counter()).earliest));
-        }
+        let Some(line) = self.referees.old_line else {
+            self.reckoning.old_line_told_from = None;
+            return;
+        };
+        self.reckoning.old_line_told_from.get_or_insert(self.links.next_sequence());
+        self.links.begin_frames_with(&Message::OldLine(reckon(line, self.counter()).earliest));
+    }
+
+    /// Whether the frame is late on our old line, and its sender has yet to show that it knows of that line.
+    /// It may have been put back by as much as the sources, and then its masters bear it out.
+    #[inline]
+    pub fn is_frame_behind_old_line(&self, from: Endpoint, header: &Header) -> bool {
+        let (Some(line), it) = (self.referees.old_line, &self.reckoning) else { return false };
+        let left = it.frame_left.map(|left| left.latest).max(it.frame_left_on_old_line);
+        let now = reckon(line, self.counter()).earliest;
+        let knows = it.old_line_told_from.is_some_and(|first| first <= header.heard)
+            && self.links.has_sent(from, header.heard);
+        left.is_none_or(|left| now > left + timing::LOST_TIME_MAX)
+            && !knows
+            && self.keeps(Safeguard::FutureFrames)
     }
 
     pub fn hear_old_line(&mut self, from: NodeId, time: Timestamp) {
+        self.reckoning.frame_left_on_old_line = Some(time);
         let (now, it) = (self.counter(), &mut self.referees);
         let reaches = |line| time <= reckon(line, now).latest + timing::LOST_TIME_MAX;
         let cleared_at = it.borne_out_at.max(it.recovered_at);

@@ -102,6 +102,8 @@ pub struct Links {
     own: Own,
     /// The peers whose frames we hold.
     holding: Vec<Endpoint>,
+    /// At most what those frames take. It is counted anew at each tick.
+    held_bytes: usize,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
@@ -123,6 +125,7 @@ impl Links {
             sequence: boot >> 1,
             own: Own::NEW,
             holding: vec![],
+            held_bytes: 0,
             links: FxHashMap::default(),
             filling: vec![],
             streams: vec![],
@@ -251,7 +254,12 @@ impl Links {
         if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at }
     }
 
-    fn end_dry_streams(&mut self, now: Monotonic) {
+    /// Before the turn's frames are dated, since one with no date passes for being on time.
+    #[inline]
+    pub fn end_dry_streams(&mut self, now: Monotonic) {
+        if now < self.streams_at {
+            return;
+        }
         self.streams_at = now + timing::SWEEP;
         for to in std::mem::take(&mut self.streams) {
             let link = self.links.get_mut(&to).expect("it was sent frames");
@@ -406,9 +414,6 @@ impl Links {
         vitals: Vitals,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
-        if now >= self.streams_at {
-            self.end_dry_streams(now);
-        }
         self.filling.retain(|&to| {
             let link = self.links.get_mut(&to).expect("it has a frame");
             if link.frame.is_empty() {

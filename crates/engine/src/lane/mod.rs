@@ -234,6 +234,7 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        self.links.end_dry_streams(self.now);
         self.tell_old_line();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
@@ -397,7 +398,8 @@ impl Lane {
     pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
             self.inbox.push((to, message));
-        } else {
+        } else if !self.referees.are_awaited || !message.needs_presence() {
+            // A counter that was set forward dates our frames as on time, so no peer would hold them.
             self.links.send(to, &message);
         }
     }

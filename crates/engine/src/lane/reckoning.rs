@@ -7,12 +7,12 @@
 //!
 //! Both ends go by their last reading and their counter, so this holds while their clocks refuse too.
 
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 
 use super::Lane;
 use crate::ports::{Reading, Safeguard};
 use crate::timing;
-use crate::wire::Message;
+use crate::wire::{Message, Sequence};
 
 /// More than any healthy counter drifts from the time.
 const DRIFT_ONE_IN: i64 = 1_000;
@@ -26,6 +26,10 @@ pub struct Reckoning {
     pub frame_left: Option<Interval>,
     /// Whether it left after now on the line that the sources have stepped back from.
     pub is_old_line_ahead: bool,
+    /// When it left on that line, if it says.
+    pub frame_left_on_old_line: Option<Timestamp>,
+    /// Our first frame since the last step back that told of our old line.
+    pub old_line_told_from: Option<Sequence>,
 }
 
 impl Reckoning {
@@ -39,7 +43,11 @@ impl Reckoning {
         let time = reading.interval.ok()?;
         self.has_told_time = true;
         let (counter, then) = self.last.replace((reading.counter, time))?;
-        let lost = time.latest - then.earliest - (reading.counter - counter);
+        let counted = reading.counter - counter;
+        if then.latest + counted - time.earliest > timing::LOST_TIME_MAX {
+            self.old_line_told_from = None;
+        }
+        let lost = time.latest - then.earliest - counted;
         (lost > timing::LOST_TIME_MAX).then_some(lost)
     }
 
@@ -70,11 +78,16 @@ impl Lane {
     /// After a pause any frame may be, until the referees have answered.
     #[inline]
     pub fn is_frame_from_the_future(&self) -> bool {
+        self.is_frame_ahead() || self.referees.are_awaited && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// Whether it left after now, on the present line or an old one.
+    #[inline]
+    pub fn is_frame_ahead(&self) -> bool {
         let times = self.reckoning.frame_left.zip(self.reckoning.at(self.counter()));
         let is_ahead =
             times.is_some_and(|(left, now)| left.earliest > now.latest + timing::LOST_TIME_MAX);
-        (is_ahead || self.reckoning.is_old_line_ahead || self.referees.are_awaited)
-            && self.keeps(Safeguard::FutureFrames)
+        (is_ahead || self.reckoning.is_old_line_ahead) && self.keeps(Safeguard::FutureFrames)
     }
 
     /// Whether its sender may be living in the past. A lane that has had no time cannot tell.

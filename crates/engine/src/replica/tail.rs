@@ -7,7 +7,7 @@
 //! - It lets no later leader build on its tail until a peer has taken a frame that left after it.
 //! - When it recovers, it forgets those for which it knows that nobody has counted its copy.
 //! - It counts a node's reports only once that node has compared the rest with its own entries.
-//!   If they differ, ours are the second ones, and it forgets them.
+//!   If they differ, ours are the second ones, and it forgets them. So too if that node has them only in a checkpoint.
 //! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
 //!
 //! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
@@ -101,7 +101,15 @@ impl Replica {
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
         let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
         let differs = self.overlap(theirs.found).checksum != theirs.checksum;
-        if self.log().is_damaged.get() || differs && !self.forget_tail(lane, 0) {
+        // Its log begins within our tail and has none of it, so what it sends would seem to follow ours.
+        // It has committed that much, and what ours has beyond is in conflict with a later term.
+        let Stretch { first, end, .. } = theirs.found;
+        let is_past = (tail.first + 1..=tail.end).contains(&first)
+            && first == end
+            && report.log >= self.log_end()
+            && !report.is_damaged
+            && self.known_members().voters.contains(&report.from);
+        if self.log().is_damaged.get() || (differs || is_past) && !self.forget_tail(lane, 0) {
             return false;
         } else if differs {
             lane.counters.tails_forgotten += 1;

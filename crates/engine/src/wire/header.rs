@@ -33,6 +33,10 @@ impl Presence {
         (sequence.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> (u64::BITS - TAG_BITS)) as u16
     }
 
+    pub fn bear_out_nothing(&mut self) {
+        self.unchecked = 0;
+    }
+
     /// The sender of frame `sequence` had lost no time when those with lower numbers than this left.
     pub fn checked_before(self, sequence: Sequence) -> Sequence {
         match self.unchecked {

@@ -12,6 +12,7 @@ mod marks;
 mod old_copies;
 mod operator;
 mod searches;
+mod second_entries;
 mod second_futures;
 mod snapshots;
 mod steps_or_restores;

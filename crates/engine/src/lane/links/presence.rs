@@ -31,8 +31,9 @@ const UNDONE_MAX: u64 = 1 << 42;
 /// Of one skip, and of all together. Another boot's numbers must stay unlikely to be among ours.
 const SKIPPED_MAX: u64 = 1 << 56;
 const SKIPPED_TO_MAX: Sequence = 3 << 62;
-/// For each peer. What comes beyond it is lost.
+/// For each peer, and for all of them together. What comes beyond it is lost.
 const HELD_BYTES_MAX: usize = 32 << 20;
+const ALL_HELD_BYTES_MAX: usize = 4 * HELD_BYTES_MAX;
 
 /// The frames that were sent to one peer, since the last that it named.
 #[derive(Default)]
@@ -43,6 +44,9 @@ pub struct Trail {
     trusted: Sequence,
     /// Whether the peer has lately found our frames late.
     pub is_doubted: bool,
+    /// Whether its last frame came from our future. Our masters may then agree with us only because they have
+    /// stepped back by what we have lost, so they bear out nothing for it.
+    is_ahead: bool,
     /// The counter when the last frame left that it may be holding, and that no later one has borne out.
     owed: Option<Monotonic>,
 }
@@ -104,7 +108,7 @@ impl Own {
         let since =
             self.checked_at.and_then(|at| self.counter.as_nanos().checked_sub(at.as_nanos()));
         let since = since.and_then(|it| u64::try_from(it).ok()).map(|it| it + it / 1_000);
-        let unchecked = since.filter(|&it| it <= sequence - self.line);
+        let unchecked = since.filter(|&it| it <= sequence - self.line && !trail.is_ahead);
         Presence::new(previous, unchecked, doubts)
     }
 }
@@ -152,7 +156,7 @@ impl Held {
     }
 
     /// Returns those that it bears out. Any before them are dropped, since frames count only in order.
-    fn add(&mut self, frame: LateFrame) -> Vec<LateFrame> {
+    fn add(&mut self, frame: LateFrame, has_room: bool) -> Vec<LateFrame> {
         let Header { sequence, presence, .. } = frame.header;
         let at = self.count_before(sequence);
         if sequence < self.line
@@ -166,7 +170,7 @@ impl Held {
             first -= 1;
             previous = self.frames[first].header.presence.previous;
         }
-        if self.bytes + frame.bytes <= HELD_BYTES_MAX {
+        if has_room && self.bytes + frame.bytes <= HELD_BYTES_MAX {
             self.bytes += frame.bytes;
             self.frames.insert(at, frame);
         }
@@ -219,6 +223,11 @@ impl Links {
         self.own.checked_at = Some(checked_at);
     }
 
+    #[inline]
+    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool) {
+        self.links.entry(from).or_default().trail.is_ahead = is_ahead;
+    }
+
     pub fn hear_of_break(&mut self, from: Endpoint, header: &Header, line: Sequence) {
         let held = &mut self.links.entry(from).or_default().held;
         held.turn_to(header.from_boot);
@@ -245,7 +254,10 @@ impl Links {
         if frame.has_news {
             link.held.doubts_until = now + timing::DOUBTING;
         }
-        let frames = link.held.add(frame);
+        let (before, has_room) =
+            (link.held.bytes, self.held_bytes + frame.bytes <= ALL_HELD_BYTES_MAX);
+        let frames = link.held.add(frame, has_room);
+        self.held_bytes = (self.held_bytes + link.held.bytes).saturating_sub(before);
         frames.last().inspect(|last| link.take(&last.header));
         if is_first {
             link.held.pinged_at = now;
@@ -270,11 +282,13 @@ impl Links {
                 self.send(peer, &Message::Alive);
             }
         }
+        self.held_bytes = 0;
         for peer in std::mem::take(&mut self.holding) {
             let patience = timing::SILENCE + self.lag(peer, now) * 2;
             let held = &mut self.links.get_mut(&peer).expect("it sent frames").held;
             let expired = held.frames.iter().take_while(|it| now - it.arrived > timing::HELD_MAX);
             held.take_first(expired.count());
+            self.held_bytes += held.bytes;
             self.holding.extend((!held.frames.is_empty()).then_some(peer));
             let Some(oldest) = held.frames.iter().find(|it| it.has_news) else { continue };
             if now - oldest.arrived.max(held.pinged_at) > patience {
@@ -283,4 +297,19 @@ impl Links {
             }
         }
     }
+}
+
+#[test]
+fn late_frames_from_many_peers_share_one_limit() {
+    let (mut links, arrived) = (Links::new(0, 1, timing::QUORUM), Monotonic::ZERO);
+    let header = Header::split(&[0; Header::BYTES]).unwrap().0;
+    for node in 1..600 {
+        let (messages, bytes) = (vec![], HELD_BYTES_MAX);
+        let frame = LateFrame { header, is_fresh: true, messages, has_news: true, bytes, arrived };
+        links.hold(Endpoint { node, lane: 0 }, frame);
+        links.follow_up_held(arrived);
+    }
+    assert_eq!(links.links.values().map(|it| it.held.bytes).sum::<usize>(), ALL_HELD_BYTES_MAX);
+    links.follow_up_held(arrived + timing::HELD_MAX * 2);
+    assert_eq!(links.held_bytes, 0);
 }

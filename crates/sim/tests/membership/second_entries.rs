@@ -1,0 +1,222 @@
+//! The ways round the rules that keep a restored leader's second entry from passing for the first:
+//! restores that no clock shows, frames with no date, and peers that cannot compare.
+
+use meridian_engine::Limits;
+use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_time::Span;
+
+use crate::story::{Ending, Story, secs};
+
+const UNDONE: Span = secs(3);
+
+const fn ms(count: i64) -> Span {
+    Span::from_millis(count)
+}
+
+fn one_group() -> Shape {
+    Shape { groups: 1, ..Shape::default() }
+}
+
+/// The leader has confirmed a transfer that the third node missed, and is about to be put back. Another was
+/// on its way all the while, and will come 10 ms later. So will a request from any node that has no replica.
+fn on_the_brink(shape: Shape) -> Result<Story, Violation> {
+    let tell = || {
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let nodes @ [leader, _, third] = story.nodes();
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.delay(third, leader, UNDONE + ms(40));
+        for node in story.world.node_ids().filter(|it| !nodes.contains(it)) {
+            let terms =
+                Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+            story.delay(node, leader, UNDONE + ms(60));
+            story.world.ask(Endpoint { node, lane: 0 }, Request::Open { terms, wallets: vec![4] });
+        }
+        story.pay(third, 3, ms(30)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let (nodes, revert_at) = (story.nodes::<3>(), story.world.now() + UNDONE);
+    story.world.take_snapshot_from(nodes[0], copy.world);
+    let senders = Vec::from_iter(story.world.node_ids().filter(|it| !nodes[..2].contains(it)));
+    story.mute(&senders, &nodes[..2]);
+    story.mute(&nodes[..2], &nodes[2..]);
+    assert!(story.pay(nodes[0], 2, secs(1))?);
+    story.wait(revert_at - story.world.now())?;
+    Ok(story)
+}
+
+fn deafen(story: &mut Story, node: NodeId) {
+    story.then(Fault::SlowTime { node, lag: secs(100), length: secs(2) });
+}
+
+fn revert(story: &mut Story, node: NodeId) -> Ending {
+    story.then(Fault::Revert { node });
+    await_second_entry(story, node)
+}
+
+fn await_second_entry(story: &mut Story, node: NodeId) -> Ending {
+    let last_index = |story: &Story| story.replica(node).unwrap().last_index;
+    let before = last_index(story);
+    assert!(
+        story.wait_until(ms(50), |it| last_index(it) > before)?,
+        "it has logged a second entry"
+    );
+    Ok(())
+}
+
+fn revert_and_step_back(story: &mut Story, node: NodeId) -> Ending {
+    story.then(Fault::Revert { node });
+    let step = |offset| Fault::StepSources { offset, within: Span::ZERO };
+    story.then(step(UNDONE * -1));
+    story.then(Fault::Later { after: secs(20), fault: Box::new(step(Span::ZERO)) });
+    await_second_entry(story, node)
+}
+
+/// The leader has heard of a time that is ahead of its clock, so only a message dates its frames.
+#[test]
+fn the_frame_that_ends_a_stream_lets_no_second_entry_pass() -> Ending {
+    let mut story = on_the_brink(Shape { nodes: 4, ..one_group() })?;
+    let [leader, second, third] = story.nodes();
+    let ask_the_time = |story: &mut Story, times| {
+        (0..times).try_for_each(|_| {
+            story.world.ask(Endpoint { node: third, lane: 0 }, Request::Now);
+            story.wait(ms(1))
+        })
+    };
+    story.stop(second);
+    ask_the_time(&mut story, 8)?;
+    let outsider = story.world.node_ids().find(|it| !story.nodes::<3>().contains(it));
+    story.stop(outsider.unwrap());
+    story.wait(ms(1))?;
+    story.then(Fault::Mend);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    ask_the_time(&mut story, 200)?;
+    story.mute(&[third], &[leader]);
+    story.wait(secs(5))?;
+    [second, outsider.unwrap()].into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
+
+/// Under stock servers its peers remember the undone time, and it runs while it asks them.
+fn with_the_counter_set_forward(nodes: u16, is_remembered: bool) -> Ending {
+    let shape = Shape { nodes, stock_masters: true, ..one_group() };
+    let tell = || Story::begin_in(shape, Options::default());
+    let (mut story, copy) = (tell()?, tell()?);
+    let [leader, second, third] = story.nodes();
+    story.world.take_snapshot_from(leader, copy.world);
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(UNDONE)?;
+    story.then(Fault::Mend);
+    for node in story.world.node_ids().filter(|it| ![leader, third].contains(it)) {
+        story.delay(node, leader, ms(100));
+    }
+    if !is_remembered {
+        story.stop(second);
+        story.wait(ms(1))?;
+    }
+    let counter = story.world.counter(leader);
+    story.then(Fault::Revert { node: leader });
+    story.then(Fault::Jump { node: leader, by: counter - story.world.counter(leader) });
+    story.pay(leader, 3, Span::ZERO)?;
+    await_second_entry(&mut story, leader)?;
+    story.wait(secs(5))?;
+    if !is_remembered {
+        story.start(second);
+    }
+    story.end(&[])
+}
+
+#[test]
+fn a_leader_whose_counter_was_set_forward_sends_no_entry_until_its_peers_have_answered() -> Ending {
+    [3, 6].into_iter().try_for_each(|nodes| with_the_counter_set_forward(nodes, true))
+}
+
+/// The one peer that is up has heard nothing in the undone time.
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_follower_takes_the_second_entry_of_a_restore_that_no_machine_remembers() {
+    with_the_counter_set_forward(3, false).unwrap();
+}
+
+/// The sources step back by as much as the leader. Either it or the follower then misses its masters.
+fn with_an_equal_step(stock_masters: bool, is_follower_deaf: bool, is_heard: bool) -> Ending {
+    let mut story = on_the_brink(Shape { stock_masters, ..one_group() })?;
+    let [leader, second, third] = story.nodes();
+    story.stop(second);
+    story.wait(ms(1))?;
+    story.then(Fault::Mend);
+    if !is_heard {
+        story.mute(&[third], &[leader]);
+    }
+    story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
+    deafen(&mut story, if is_follower_deaf { third } else { leader });
+    revert_and_step_back(&mut story, leader)?;
+    story.wait(secs(5))?;
+    story.start(second);
+    story.end(&[])
+}
+
+/// Its frames are on time for a follower that has taken the step.
+#[test]
+fn a_step_back_by_as_much_lets_no_second_entry_pass() -> Ending {
+    [true, false].into_iter().try_for_each(|is_heard| with_an_equal_step(false, false, is_heard))
+}
+
+/// Its frames are late, but the masters bear out its clock.
+#[test]
+fn nor_if_the_follower_has_missed_the_step() -> Ending {
+    [true, false].into_iter().try_for_each(|is_stock| with_an_equal_step(is_stock, true, true))
+}
+
+/// The leader hears only stock servers, and to the follower it is behind a slow link.
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_follower_that_is_unheard_and_has_missed_an_equal_step_takes_the_second_entry() {
+    with_an_equal_step(true, true, false).unwrap();
+}
+
+/// The one peer that had the first entries keeps them only in its checkpoint, and its next would follow either.
+#[test]
+fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Ending {
+    let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = on_the_brink(shape)?;
+    let [leader, second, third] = story.nodes();
+    story.stop(second);
+    story.wait(ms(1))?;
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.stop(third);
+    story.wait(ms(50))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::Mend);
+    [second, third].into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
+
+/// To the two that are up, the leader has merely rebooted, and may have the last copy of a confirmed transfer.
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_release_of_a_restored_leader_keeps_its_second_entry() {
+    let ending = || {
+        let mut story = on_the_brink(one_group())?;
+        let [leader, second, _] = story.nodes();
+        story.stop(second);
+        story.wait(ms(1))?;
+        deafen(&mut story, leader);
+        revert(&mut story, leader)?;
+        story.wait(ms(20))?;
+        story.restart(leader, Loss::Unsynced);
+        story.then(Fault::Mend);
+        story.wait(secs(10))?;
+        assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
+        story.then(Fault::Release { node: leader, group: 0 });
+        story.wait(secs(5))?;
+        story.start(second);
+        story.end(&[])
+    };
+    ending().unwrap();
+}
