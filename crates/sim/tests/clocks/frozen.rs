@@ -129,6 +129,7 @@ fn freeze(bank: &mut Bank, pair: [NodeId; 2], length: Span, deaf: Span) {
 
 /// The pair prepare a credit and are frozen. A third group prepares its leg later, so the transfer
 /// commits above their clocks. They still lead when they wake, and know only the Prepare.
+/// After a freeze of over 100 ms they would take it for a restore, and a new leader would answer.
 #[test]
 fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
     needs_the_round(|without| {
@@ -142,16 +143,20 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
         bank.world.inject(Fault::Cut { cut, length: ms(90) });
         let payment = bank.send(from, Request::Transfer(transfer));
         bank.world.run_for(ms(30))?;
-        freeze(&mut bank, pair, ms(200), ms(40));
+        freeze(&mut bank, pair, ms(90), ms(40));
+        // Their first questions are lost. Two answers would correct their clocks before the result comes.
+        let others = bank.world.node_ids().filter(|it| !pair.contains(it)).collect();
+        let cut = Cut { from: pair.to_vec(), to: others, delays: false };
+        bank.world.inject(Fault::Cut { cut, length: ms(125) });
         bank.world.run_for(ms(50))?;
         bank.send(to, read(bank.wallets_in(late)[1]));
-        bank.world.run_for(ms(150))?;
+        bank.world.run_for(ms(40))?;
 
         let paid =
             bank.world.calls()[payment].reply().and_then(timestamp_of).expect("it is confirmed");
-        bank.ask(pair[0], read(wallets[1]))?;
+        let reply = bank.ask(pair[0], read(wallets[1]))?;
         bank.world.judge_timing()?;
-        assert!(bank.world.coverage()["reads_moved_up"] > 0);
+        assert_eq!(timestamp_of(&reply), Some(paid));
         end(bank, pair[0], &read(wallets[1]), paid)
     });
 }
