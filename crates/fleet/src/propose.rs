@@ -137,7 +137,7 @@ impl Proposer<'_> {
     fn written_off(&self) -> Result<BTreeSet<NodeId>> {
         let surveyor = Surveyor::new(self.base)?;
         let survey = surveyor.survey();
-        let leaders = (0..self.base.groups).filter_map(|group| Some(survey.leader(group)?.1));
+        let leaders = (0..self.base.groups).filter_map(|group| Some(survey.elected(group)?.1));
         let short = leaders.filter(|it| it.voters.len() < self.base.replicas as usize);
         let gone =
             short.flat_map(|it| it.written_off.iter().filter(|node| !it.voters.contains(node)));

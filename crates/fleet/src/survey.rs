@@ -157,7 +157,16 @@ impl Survey<'_> {
     /// But a candidate whose disk hangs has not saved its term, and so has told nobody of it.
     /// And a removed replica that was told of a write-off skips to a term that nobody need ever lead.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
-        let leaders = self.replicas(group).filter(|(_, it)| it.role() == Role::Leader);
+        self.newest_in(group, &[Role::Leader])
+    }
+
+    /// The leader, also while it cannot serve, as when its node is alone and so cannot tell the time.
+    pub fn elected(&self, group: GroupId) -> Option<(NodeId, &GroupStatus)> {
+        self.newest_in(group, &[Role::Leader, Role::Elected])
+    }
+
+    fn newest_in(&self, group: GroupId, roles: &[Role]) -> Option<(NodeId, &GroupStatus)> {
+        let leaders = self.replicas(group).filter(|(_, it)| roles.contains(&it.role()));
         let (node, leader) = leaders.max_by_key(|(_, it)| it.term)?;
         let deposes = |(node, it): (NodeId, &GroupStatus)| {
             let is_member =

@@ -148,7 +148,7 @@ pub fn run(args: Args) -> Result<()> {
     // A write-off answers for every group that was stuck, also one that had no survivor to tell.
     let asked_for = if write_off.is_empty() { groups } else { stuck.into_iter().collect() };
     let leaderless: BTreeSet<_> =
-        asked_for.into_iter().filter(|&it| survey.leader(it).is_none()).collect();
+        asked_for.into_iter().filter(|&it| !is_led(&survey, it)).collect();
     if !write_off.is_empty() {
         released.retain(|group| !leaderless.contains(group));
     }
@@ -312,11 +312,20 @@ fn check_all_have_answered(survey: &Survey, write_off: &[u32]) -> Result<()> {
     Ok(())
 }
 
+/// One machine alone cannot tell the time, so there a leader that is elected is all that can be had.
+fn is_led(survey: &Survey, group: GroupId) -> bool {
+    let up = survey.topology.nodes.iter().zip(&survey.nodes).filter(|it| it.1.is_ok());
+    let is_alone = || BTreeSet::from_iter(up.map(|it| it.0.machine)).len() == 1;
+    let is_up = |&node: &u32| survey.nodes.get(node as usize).is_some_and(Result::is_ok);
+    survey.leader(group).is_some()
+        || survey.elected(group).is_some_and(|it| it.1.voters.iter().all(is_up)) && is_alone()
+}
+
 fn await_leaders<'a>(surveyor: &'a Surveyor, groups: &BTreeSet<GroupId>) -> Survey<'a> {
     let deadline = Instant::now() + ELECTION_WAIT;
     loop {
         let survey = surveyor.survey();
-        if groups.iter().all(|&it| survey.leader(it).is_some()) || Instant::now() > deadline {
+        if groups.iter().all(|&it| is_led(&survey, it)) || Instant::now() > deadline {
             return survey;
         }
         std::thread::sleep(Duration::from_millis(100));
