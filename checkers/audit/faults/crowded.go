@@ -45,7 +45,11 @@ var crowded = []episode{
 		s.backUp(s.b)
 		s.whileStarved(func() { s.kill(s.b); s.forget(s.b); s.start(s.b); s.pause(2, 3) }, s.a, s.c)
 	})},
-	{"starved-frozen", atFavourite(func(s *scene) { s.whileStarved(func() { s.clock(4, "freeze", "3s") }, s.a, s.b) })},
+	{"starved-frozen", atFavourite(func(s *scene) {
+		s.whileStarved(func() { s.fault(s.a, "freeze", "3s"); s.pause(4, 4) }, s.a, s.b)
+		// The freeze has ended by itself. A node with a fiftieth of a core may not answer this in time.
+		s.fault(s.a, "heal")
+	})},
 	{"rebalance-killed", atFavourite(func(s *scene) { s.whileRebalancing(func() { s.kill(s.a); s.pause(0, 2); s.start(s.a) }) })},
 	{"rebalance-cut-off", atFavourite(func(s *scene) { s.whileRebalancing(func() { s.isolate(s.a); s.pause(1, 3); s.reconnect(s.a) }) })},
 	{"rebalance-kill-all", atFavourite(func(s *scene) { s.whileRebalancing(func() { s.kill(s.nodes...); s.start(s.nodes...) }) })},
