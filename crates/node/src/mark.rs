@@ -191,6 +191,7 @@ impl MarkFile {
             file.write_all_at(&record(mark), 0)
                 .expect("P1: a mark that fell behind would be a false proof");
         }
+        self.store.keep_log_from(mark.log);
         // The version first: a lane that finds the rest in order must not go on in the old era.
         let last = std::mem::replace(&mut state.standing, mark.standing(&state.referees));
         let gist = |it: Option<Standing>| it.map(|it| Standing { moment: None, ..it });
@@ -274,6 +275,7 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<Mark, &'static str>
         return Err("its log ends before the mark");
     }
     let mark = mark.taken_over(clock.read().counter).ok_or("the mark has expired")?;
+    store.keep_log_from(mark.log);
     let _ = clock.wait_until_serving(CLOCK_WAIT);
     Ok(mark)
 }

@@ -229,6 +229,11 @@ impl Store {
         self.0.log.had_reached(position)
     }
 
+    /// Keeps the file of that position until another is named, or no start could prove that it had reached it.
+    pub fn keep_log_from(&self, position: LogPosition) {
+        self.0.log.keep_from(position);
+    }
+
     pub fn disk(&self) -> Disk {
         Disk(self.0.clone())
     }

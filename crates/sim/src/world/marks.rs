@@ -65,6 +65,7 @@ impl World {
         };
         let mut mark = found.filter(is_kept).and_then(|it| it.taken_over(counter)).unwrap_or(fresh);
         mark.log = store.map(|it| it.log_position()).unwrap_or_default();
+        store.inspect(|it| it.keep_log_from(mark.log));
         mark
     }
 
@@ -78,6 +79,7 @@ impl World {
 
     /// Shows the mark a reading, and asks the masters if that is due. None while no lane may take a turn.
     pub(super) fn look_at_mark(&mut self, node: NodeId) -> Option<Standing> {
+        self.advance_mark(node);
         let counter = self.counter(node);
         // A delusion stands for a counter that is wrong along with the clock, which breaks no era.
         let Process { clock, mark, .. } = self.process(node);
@@ -154,7 +156,9 @@ impl World {
 
     pub(super) fn advance_mark(&mut self, node: NodeId) {
         if let Some(running) = self.real_store(node).and_then(|it| it.running()) {
-            self.process(node).mark.log = running.store.log_position();
+            let position = running.store.log_position();
+            running.store.keep_log_from(position);
+            self.process(node).mark.log = position;
         }
     }
 

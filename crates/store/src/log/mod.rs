@@ -65,6 +65,8 @@ pub struct LogFiles {
     /// Where each file ended that this start found, and where the last synced frame does.
     found: Mutex<Vec<LogPosition>>,
     synced: Mutex<LogPosition>,
+    /// What the node's mark names. The next start must find that file.
+    marked: Mutex<Option<LogPosition>>,
     fetching: Mutex<FxHashSet<GroupId>>,
     /// The files below this one are to go at once, because damage was met in the last of them.
     condemned_below: AtomicU32,
@@ -85,6 +87,7 @@ impl LogFiles {
             index: Mutex::default(),
             found: Mutex::default(),
             synced: Mutex::default(),
+            marked: Mutex::default(),
             fetching: Mutex::default(),
             condemned_below: AtomicU32::new(0),
             forgotten: Mutex::default(),
@@ -106,6 +109,15 @@ impl LogFiles {
             .lock()
             .iter()
             .any(|it| it.secret == position.secret && it.bytes >= position.bytes)
+    }
+
+    pub fn keep_from(&self, position: LogPosition) {
+        *self.marked.lock() = Some(position);
+    }
+
+    fn is_marked(&self, file: FileNumber) -> bool {
+        let secret = self.index.lock().files[&file].name().secret;
+        self.marked.lock().is_some_and(|it| it.secret == secret)
     }
 
     /// Damage that stayed would cost every replica at the next start, long after its repair.

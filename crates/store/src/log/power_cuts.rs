@@ -211,3 +211,29 @@ fn an_entry_that_is_replaced_while_it_waits_to_be_carried_stays_replaced() {
     writer.close();
     assert_eq!(log.entry(0, 1, Wait).unwrap().term, 2);
 }
+
+#[test]
+fn a_start_that_is_cut_short_leaves_the_file_that_the_mark_names() {
+    let folder = formatted();
+    let start = || LogFiles::recover(&linux(), folder.path(), size(1), &Arc::default()).unwrap();
+    let (log, writer, _) = start();
+    let keep_up = |log: &LogFiles, writer: &Writer| {
+        while log.keep_up(writer, &Closing::default(), &no_damage).unwrap().is_zero() {}
+    };
+    let marked = log.synced();
+    log.keep_from(marked);
+    // No lane hears of these writes, so the mark stays behind.
+    for _ in 0..3 {
+        writer.queue_manifest(0, vec![1; FILE_BYTES_MIN as usize])().unwrap();
+    }
+    writer.queue_manifest(0, vec![1])().unwrap();
+    keep_up(&log, &writer);
+    drop(writer);
+    drop(start());
+    let (log, writer, _) = start();
+    assert!(log.had_reached(marked));
+
+    log.keep_from(log.synced());
+    keep_up(&log, &writer);
+    assert!(log.excess_files() <= 1, "the files go once the mark has left them");
+}

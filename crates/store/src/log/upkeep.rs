@@ -83,6 +83,8 @@ impl LogFiles {
         let (first, newest) = self.numbers_in_use();
         if self.is_condemned(newest) {
             writer.nudge()?;
+        } else if first < newest && self.is_marked(first) {
+            return Ok(PERIOD);
         } else if first < newest && self.is_condemned(first) {
             self.files.discard(self.empty_oldest(writer, closing, blame)?, closing)?;
         } else if excess > u64::from(!wants_spare) {
