@@ -280,11 +280,31 @@ fn a_damaged_replica_answers_no_peer_until_its_quarantine_is_durable() -> Result
     scene.0.inject(Fault::SlowDisk { node: damaged, length: Span::from_secs(7) });
     scene.rot(damaged, 0, Damage::Book, 0);
     scene.0.run_for(Span::from_secs(1))?;
-    assert_eq!(scene.role(damaged, 0), Some(Role::Damaged));
+    assert_eq!(scene.quarantined(damaged), [(0, Damage::Book)]);
     scene.restart(asking);
     scene.0.run_for(Span::from_secs(5))?;
     assert!(is_silent(&scene), "it has answered");
     scene.0.run_for(Span::from_secs(4))?;
     assert!(!is_silent(&scene), "it stays silent");
     scene.heals(1)
+}
+
+/// An operator may write off a replica that is shown as damaged, although its node is up. If a crash
+/// then undid the quarantine, it would be back as a sound voter.
+#[test]
+fn a_replica_is_not_shown_as_damaged_until_its_quarantine_is_durable() -> Result<(), Violation> {
+    let mut scene = Scene::new()?;
+    let [_, second, third] = scene.nodes(0);
+    for node in [second, third] {
+        scene.0.inject(Fault::SlowDisk { node, length: Span::from_secs(3) });
+        scene.rot(node, 0, Damage::Book, 0);
+    }
+    for role in [Role::Recovering, Role::Damaged] {
+        scene.0.run_for(Span::from_secs(2))?;
+        for node in [second, third] {
+            assert_eq!(scene.quarantined(node), [(0, Damage::Book)]);
+            assert_eq!(scene.role(node, 0), Some(role));
+        }
+    }
+    Ok(())
 }

@@ -406,7 +406,8 @@ impl<B: Book> Group<B> {
     pub fn status(&self, lane: &Lane) -> GroupStatus {
         let replica = &self.replica;
         let role = match () {
-            () if self.damage.is_some() => Role::Damaged,
+            // An operator may write off a damaged replica, so it must stay damaged across a crash.
+            () if self.damage.is_some() && !lane.awaits_book(self.id()) => Role::Damaged,
             () if self.tenure.is_some() && lane.clock.is_ok() => Role::Leader,
             () if replica.leads() => Role::Elected,
             () if replica.is_recovering() => Role::Recovering,

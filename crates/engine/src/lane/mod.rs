@@ -407,7 +407,7 @@ impl Lane {
         incarnations: Incarnations,
     ) {
         match self.endpoint(node, group) {
-            Some(to) if to == self.config.me => {}
+            Some(to) if to == self.config.me || self.awaits_book(group) => {}
             Some(to) if self.links.knows_boot(to) => {
                 self.send(to, Message::Replica { group, message, incarnations })
             }

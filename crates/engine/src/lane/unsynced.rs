@@ -63,7 +63,7 @@ impl super::Lane {
     }
 
     /// The group's book has been erased, installed or put in quarantine. A crash could still undo that,
-    /// so its peers get no answer until this turn's batch is durable.
+    /// so its peers are neither heard nor told anything until this turn's batch is durable.
     pub fn await_book(&mut self, group: GroupId) {
         let batch = self.sync_for(group);
         self.unsynced.books.push_back((batch, group));

@@ -96,6 +96,9 @@ impl Replica {
     }
 
     pub(super) fn poll(&mut self, lane: &mut Lane) {
+        if lane.awaits_book(self.group) {
+            return;
+        }
         let mut nodes: Vec<NodeId> =
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));

@@ -208,3 +208,47 @@ fn a_start_asks_the_learners_if_a_voter_has_answered_a_claim() {
         assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
     }
 }
+
+/// The poll was waiting for an earlier batch. A crash would undo the copy, and a removed replica
+/// is erased on the word of such reports.
+#[test]
+fn no_report_tells_of_a_copy_before_its_install_is_durable() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.rejoin();
+    scene.sent();
+    scene.accepts(B, B, 1);
+    scene.polled(B, None);
+    scene.replica.advance(&mut scene.lane);
+    let earlier = scene.lane.batch.number;
+    let is_report = |it: &ReplicaMessage| matches!(it, ReplicaMessage::Report(_));
+    assert!(!scene.said(is_report));
+
+    let applied = LogEnd { term: BASE.term, index: BASE.index + 100 };
+    let base = Base { applied, members: members_at(applied, &[ME, B, LEARNER], &[]) };
+    let reader: EntryReader = Arc::new(|_, _, _, _, _| unreachable!("nothing is evicted"));
+    scene.lane.await_book(0);
+    scene.replica.jump_to(&mut scene.lane, reader, base);
+    let mut persist = |batch| {
+        scene.lane.unsynced.confirm(batch, scene.lane.now);
+        scene.replica.persisted(&mut scene.lane, batch);
+        scene.said(is_report)
+    };
+    assert!(!persist(earlier), "it has reported a log that is not on its disk");
+    persist(earlier + 1);
+    scene.polled(B, None);
+    assert!(scene.said(is_report));
+}
+
+#[test]
+fn a_damaged_replica_polls_nobody_before_its_quarantine_is_durable() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.rejoin();
+    scene.sent();
+    scene.lane.await_book(0);
+    scene.replica.withdraw(&mut scene.lane);
+    for is_durable in [false, true] {
+        scene.replica.poll(&mut scene.lane);
+        assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Poll(_))), is_durable);
+        scene.lane.unsynced.confirm(u64::MAX, scene.lane.now);
+    }
+}
