@@ -9,7 +9,7 @@ Audits gather for half a second at most (`totals.rs`). We did not send parts wit
 An answer that has no timestamp 0.9 s after its call began is refused as `UNAVAILABLE`, and the clients try again (`in_time`). If the caller named a time ahead, the node waits until half a second after that.
 
 **What it costs.** Beside a scan that takes over half a second, further scans begin sooner than they did. So at most four of those may be under way, and other strong audits of the totals are refused as `UNAVAILABLE`.
-A node that always takes over 0.9 s to get a timestamp gives no long answers.
+A node that always takes over 0.9 s to get a timestamp gives no long answers. The wait for a turn under a limit on reads counts too, so such a refusal may come just before the one that would have named the limit.
 
 **What is left, and why.** An answer at a timestamp that its caller has set 1 to 2 s ahead is silent until then. When a second is over and the timestamp is still ahead, the node has four choices, and each breaks a rule.
 
