@@ -3,10 +3,12 @@
 **How it showed.** `of_two_writers_one_is_refused_and_only_an_operator_may_write` and `wide_reads_and_wide_journals_come_in_small_steps_and_are_right` each failed once on a very busy machine. We have no record of what they said.
 We made both fail again by stopping their nodes at random, for up to a few seconds at a time.
 
-**The causes** were in the tests, which took it for granted that a node answers soon. No answer was wrong.
+**The causes** that we found were in the tests, which took it for granted that a node answers soon. No answer was wrong.
 - A canvass passes over a node that is silent for 2 s. That node is then not offered the new epoch, but is named, and fetches it from a peer. If all are silent, the command builds on an old epoch, and is told to try again.
 - A survey leaves out the nodes that are slow, so its count of bulk reads was 0. And a starved node refuses reads when it has no time, no witness, or no answer from a shard.
 
-**The fix.** The first test goes on only with a canvass that every node has answered. The second surveys until it sees the count. It checks every balance of every flood, and needs one whole flood with no refusal but that of the limit.
+**The fix.** The first test goes on only with a canvass that every node has answered. The second surveys until it sees the count.
+
+**What is left.** The second still fails if its nodes are stopped during its one flood. To repeat the flood would hide what the test is for: that wide reads themselves do not starve a node of its time or its witness.
 
 **What it costs.** Nothing on a quiet machine.

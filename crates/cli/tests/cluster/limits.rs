@@ -19,7 +19,7 @@ use meridian_client::Error;
 use meridian_cluster::{Address, Role};
 use meridian_fleet::{Goal, PATIENCE, block_on};
 use meridian_model::limits::{self, Limit};
-use meridian_model::{Failure, Invalid, ReadAt, Refusal, Reply, Terms, Verdict};
+use meridian_model::{Invalid, ReadAt, Refusal, Reply, Terms, Verdict};
 use meridian_time::Span;
 use rustix::process::{
     Resource, Rlimit, Signal, getrlimit, set_parent_process_death_signal, setrlimit,
@@ -197,30 +197,15 @@ fn wide_reads_and_wide_journals_come_in_small_steps_and_are_right() {
         (first..first + 50).for_each(|tag| batch.push_read(tag, &wallets, ReadAt::Timestamp(half)));
         batch
     };
+    let replies =
+        block_on(exchange(&cluster, Role::Auditor, (0..12).map(|n| batch(50 * n)).collect()));
     let due = |wallet: &u64| match wallet {
         1 => 30 * 999,
         2..=1_000 => 60 * 999 + 30,
         _ => 60 * 999,
     };
     let due: Vec<i64> = wallets.iter().map(due).collect();
-    // A starved node rightly refuses for want of time. What it did answer must still be right.
-    let is_starved = |reply: &Reply| match reply {
-        Reply::Balances { balances, .. } => {
-            assert!(balances[..] == due[..]);
-            false
-        }
-        Reply::Failed(Failure::Refused(why)) => {
-            matches!(why, Refusal::Clock(_) | Refusal::NoWitness | Refusal::Unavailable)
-        }
-        other => panic!("{other:?}"),
-    };
-    let mut replies = Vec::new();
-    eventually("a whole flood meets a node that has the time", || {
-        let flood = (0..12).map(|n| batch(50 * n)).collect();
-        replies = block_on(exchange(&cluster, Role::Auditor, flood));
-        replies.iter().filter(|it| is_starved(it)).count() == 0
-    });
-    served(replies, Limit::WideReads);
+    assert!(served(replies, Limit::WideReads).iter().all(|balances| *balances == due));
     // A survey leaves out the nodes that are slow to answer it.
     eventually("bulk reads are counted", || cluster.surveyor().survey().total("bulk_reads") > 0);
 

@@ -99,7 +99,7 @@ fn a_leader_with_no_witness_fails_its_health_check() {
     eventually("node0 leads every group in vain, and fails both checks", || {
         leads_in_vain() && checks() == [ServingStatus::NotServing; 2]
     });
-    for _ in 0..4 {
+    for _ in 0..20 {
         std::thread::sleep(Duration::from_millis(500));
         let misleads =
             leads_in_vain() && checks().contains(&ServingStatus::Serving) && leads_in_vain();
