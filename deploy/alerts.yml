@@ -174,6 +174,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} fell below a time that had already passed."
           action: "On all nodes at once, the time sources have stepped back, and the nodes wait until they catch up. On one, suspect that machine."
 
+      - alert: MeridianTimeFarBehind
+        expr: count(meridian_clock_wait_seconds > 60) > 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} nodes refuse until their clocks reach a time that the ledger has already used."
+          action: "`meridian status` says how long that takes. See \"The ledger has used a time far ahead\" in the runbook."
+
       - alert: MeridianClockKeepsBreaking
         expr: increase(meridian_clock_resyncs_total[15m]) > 2
         labels: { severity: ticket }

@@ -66,6 +66,9 @@ pub struct Settings {
     pub liars: u32,
     /// How often a node asks each master of its region for the time.
     pub clock_poll_ms: u32,
+    /// Nodes add this to their masters' time. It is the way on for a ledger that has used a time far ahead.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub time_offset_s: u32,
     /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
     pub heal_after_s: u32,
     /// Whether processes open their control ports and obey `meridian fault`.
@@ -77,12 +80,17 @@ pub struct Settings {
     pub simulated_wan_round_trip_ms: u32,
 }
 
+fn is_zero(number: &u32) -> bool {
+    *number == 0
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             commit_wait: CommitWait::default(),
             liars: 2,
             clock_poll_ms: 100,
+            time_offset_s: 0,
             heal_after_s: 300,
             allow_faults: false,
             insecure: false,

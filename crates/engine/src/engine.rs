@@ -1,9 +1,10 @@
 //! One turn of a lane: inputs are handed to their parts, and then the parts run until they are quiet.
 
+mod frames;
+
 use meridian_model::limits::PAGE_WEIGHT;
-use meridian_model::packing::Unpacker;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Timestamp};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -14,7 +15,7 @@ use crate::paging::{Letter, Paging};
 use crate::ports::*;
 use crate::replica::FOUNDING;
 use crate::timing;
-use crate::wire::{self, Answer, Header, LedgerMessage, Message, ReplicaId};
+use crate::wire::{Answer, LedgerMessage, Message, ReplicaId};
 
 const PREFETCH_BATCH: usize = 32;
 
@@ -32,7 +33,8 @@ pub struct Engine<D: Disk> {
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
-    is_new_era: bool,
+    /// The eras as of the last turn, if they have changed since.
+    last_eras: Option<(u32, Option<FormerEra>)>,
 }
 
 impl<D: Disk> Engine<D> {
@@ -67,7 +69,7 @@ impl<D: Disk> Engine<D> {
             next_batch: vec![],
             sweep_at: Monotonic::ZERO,
             busy: false,
-            is_new_era: false,
+            last_eras: None,
         }
     }
 
@@ -96,10 +98,11 @@ impl<D: Disk> Engine<D> {
         effects: &mut Vec<Effect>,
     ) -> Span {
         self.lane.begin_turn(reading);
-        if std::mem::take(&mut self.is_new_era) {
-            self.lane.counters.eras_begun += 1;
+        self.front.stir_ids(reading.counter);
+        let change = self.last_eras.take().map(|last| self.lane.change_eras(last));
+        if let Some(change) = self.lane.gives_up_on_referees().or(change) {
             self.groups.each(|group| {
-                group.begin_era(&mut self.lane);
+                group.change_eras(&mut self.lane, change);
                 true
             });
         }
@@ -165,16 +168,28 @@ impl<D: Disk> Engine<D> {
     }
 
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
-    /// snapshot, so every replica recovers as after a start from an old disk.
+    /// snapshot, so every replica recovers. It does so as after a start from an old disk, unless the former
+    /// era is borne out.
     #[inline]
-    pub fn enter_era(&mut self, era: u32) {
-        self.is_new_era |= std::mem::replace(&mut self.lane.config.era, era) != era;
+    pub fn stand(&mut self, standing: Standing) {
+        let Lane { config, absence, referees, reckoning, .. } = &mut self.lane;
+        if (config.era, config.former) != (standing.era, standing.former) {
+            self.last_eras.get_or_insert((config.era, config.former));
+            (config.era, config.former) = (standing.era, standing.former);
+        }
+        (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at);
+        (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
+        reckoning.recall(standing.moment);
     }
 
-    /// Before the first turn, if the era goes on: a span that holds each time that the node had no process,
-    /// since [`Self::awaits_backers`] was last false in all its lanes.
-    pub fn recall_absence(&mut self, absence: Option<Interval>) {
-        self.lane.absence = absence;
+    /// Before a turn, which sends the question to that node.
+    pub fn ask_referee(&mut self, node: NodeId, question: CounterQuestion) {
+        self.lane.send(Endpoint { node, lane: 0 }, Message::CounterQuestion(question));
+    }
+
+    /// After a turn: the answers that came in it.
+    pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
+        std::mem::take(&mut self.lane.referees.answers)
     }
 
     /// Whether some replica has proved its disk, and is yet to learn that it was not written off.
@@ -279,85 +294,6 @@ impl<D: Disk> Engine<D> {
         }
     }
 
-    fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
-        let lane = &mut self.lane;
-        let Some((header, messages)) = Header::split(frame) else {
-            lane.counters.frames_malformed += 1;
-            return;
-        };
-        lane.health.hear(from.node, header.vitals, lane.now);
-        lane.hear_time(from, &header);
-        lane.reckoning.frame_left_after = header.time.earliest;
-        let fresh = lane.links.receive(from, &header, lane.now);
-        let (mut rest, sharding) = (Unpacker(messages), lane.config.topology.sharding);
-        while !rest.0.is_empty() {
-            // Most messages are for the inbox, so each is unpacked there.
-            let (_, message) = self.lane.inbox.push_mut((from, Message::Alive));
-            if wire::take(&mut rest, message).is_none() || !message.fits(sharding) {
-                self.lane.inbox.pop();
-                self.lane.counters.frames_malformed += 1;
-                return;
-            }
-            let is_for_the_inbox =
-                matches!(message, Message::Ledger { .. } | Message::Answer { .. });
-            if message.decides_an_attempt() && self.lane.is_frame_from_the_future() {
-                self.lane.inbox.pop();
-                self.lane.counters.frames_from_the_future += 1;
-            } else if !is_for_the_inbox {
-                let (_, message) = self.lane.inbox.pop().expect("it was just pushed");
-                self.take_at_once(from, &header, fresh, message);
-            } else if self.lane.inbox.len() >= PREFETCH_BATCH {
-                self.empty_inbox();
-            }
-        }
-    }
-
-    fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
-        let lane = &mut self.lane;
-        match message {
-            Message::Replica { .. } if !fresh => {
-                lane.counters.frames_fenced += 1;
-                lane.links.greet(from, lane.now);
-            }
-            Message::Reckoning(time) => lane.reckoning.frame_left_after = time,
-            Message::Replica { .. } | Message::Welcome { .. }
-                if lane.is_frame_from_the_future() =>
-            {
-                lane.counters.frames_from_the_future += 1;
-            }
-            Message::Hello { challenge, is_urgent } => {
-                lane.send(
-                    from,
-                    Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
-                );
-                if !fresh {
-                    lane.links.greet_with(from, lane.now, is_urgent);
-                }
-            }
-            Message::Welcome { challenge, wallets, .. } => {
-                lane.wallets_of.insert(from.node, wallets);
-                self.welcomed(from, header, challenge);
-            }
-            Message::Replica { group, message, incarnations } => {
-                self.groups.receive(lane, from, group, message, &incarnations)
-            }
-            _ => self.deliver(from, &mut message),
-        }
-    }
-
-    fn welcomed(&mut self, from: Endpoint, header: &Header, challenge: u64) {
-        let lane = &mut self.lane;
-        if lane.links.welcomed(from, header, challenge) {
-            lane.counters.peer_restarts += 1;
-            self.groups.each(|group| {
-                if lane.endpoint(from.node, group.replica.group) == Some(from) {
-                    group.peer_restarted(lane, from.node);
-                }
-                false
-            });
-        }
-    }
-
     /// Messages are large, so they are passed by reference. This one may be left empty.
     #[inline(always)]
     fn deliver(&mut self, from: Endpoint, message: &mut Message) {
@@ -366,7 +302,8 @@ impl<D: Disk> Engine<D> {
             Message::Hello { .. }
             | Message::Welcome { .. }
             | Message::Replica { .. }
-            | Message::Reckoning(_) => {
+            | Message::Reckoning(_)
+            | Message::Break(_) => {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.
@@ -378,6 +315,14 @@ impl<D: Disk> Engine<D> {
             }
             Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
             Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
+            Message::CounterQuestion(question) => lane.tell_counter(from, question),
+            Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
+            Message::OldLine(time) => lane.hear_old_line(from.node, time),
+            Message::Census => {
+                let groups = self.groups.iter().map(|it| it.replica.group).collect();
+                lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });
+            }
+            Message::Counted { epoch, ref groups } => lane.count_in(from, epoch, groups),
             Message::Ping => lane.send(from, Message::Alive),
             Message::Alive | Message::Witnessed { reading: None, .. } => {}
             Message::Witnessed { round, asker, reading: Some(reading) } => {
@@ -443,6 +388,7 @@ impl<D: Disk> Engine<D> {
             lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
             self.front.keep_in_touch(lane);
+            lane.links.follow_up_held(lane.now);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
             reads.for_each(|(since, group)| lane.probe_disk(since, group));
         }

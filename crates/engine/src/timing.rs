@@ -108,6 +108,16 @@ pub const NEWER_FILE: Span = ms(2_000);
 /// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
 /// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
 pub const LOST_TIME_MAX: Span = ms(100);
+/// For so long after a late frame, a lane asks its sender to follow each frame with one that bears it out.
+pub const DOUBTING: Span = ms(5_000);
+/// The longest that the sender then waits for a frame that would leave anyway.
+pub const FOLLOW_UP_MAX: Span = ms(400);
+/// The least time between two frames to such a lane, while the round trip to it is long too.
+pub const DOUBTED_GAP: Span = ms(100);
+/// A frame that nothing has borne out by then is lost.
+pub const HELD_MAX: Span = ms(10_000);
+/// A replica that could recover as from an old disk first gives the node's referees this long to spare it that.
+pub const VERDICT_WAIT: Span = ms(1_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);
@@ -178,6 +188,18 @@ pub const JOINING_ROUND: Span = ms(350);
 pub const ANSWERS_KEPT: Span = ms(2_800);
 /// Between two questions to a node, in a large cluster or once a lane has waited for long.
 pub const ASKING_GAP: Span = ms(150);
+/// The same while no stamp waits for the answer.
+pub const ASKING_GAP_MAX: Span = ms(1_000);
+/// A clock serves for this long after the nodes without which no line can begin last agreed with it.
+pub const UNSUPPORTED_MAX: Span = ms(13_000);
+/// It asks them again after this long.
+pub const SUPPORT_RENEWAL: Span = ms(4_000);
+/// A quorum that has supported no other line for this long may begin its own. Its answers may be old.
+pub const SUPPORT_OUTLASTED: Span = ms(16_000);
+const _: () = assert!(
+    UNSUPPORTED_MAX.as_nanos() + ANSWERS_KEPT.as_nanos() + 2 * STAMP_AHEAD_MAX.as_nanos()
+        < SUPPORT_OUTLASTED.as_nanos()
+);
 /// An answer within this hides no more of a step than an interval may.
 pub const QUICK_ANSWER: Span = ERROR_BOUND_MAX;
 

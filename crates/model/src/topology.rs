@@ -82,6 +82,8 @@ pub struct GroupPlacement {
     pub wanted: Vec<NodeId>,
     /// Other nodes that once had a replica, newest first. During a move the group may still be there.
     pub former: Vec<NodeId>,
+    /// What `wanted` was before each change, and still is to a node with an older file.
+    pub wanted_before: Vec<Vec<NodeId>>,
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,

@@ -148,6 +148,7 @@ impl Node {
         }
         // The transport last, so that no engine gets a frame from a node it has not heard of.
         self.transport.set_peers(peers(&next, self.id, self.options.direct_peers));
+        self.mark.follow(&next, self.id);
         tracing::info!(epoch = next.epoch, "following the changed cluster file");
         let next = Arc::new(next);
         self.cluster.store(next.clone());
@@ -166,7 +167,9 @@ impl Node {
         next: &ClusterFile,
     ) -> meridian_cluster::Result<()> {
         let region = next.nodes[usize::from(self.id)].region;
-        let asking = |it: &ClusterFile| (it.settings.liars, it.settings.clock_poll_ms);
+        let asking = |it: &ClusterFile| {
+            (it.settings.liars, it.settings.clock_poll_ms, it.settings.time_offset_s)
+        };
         if asking(current) == asking(next)
             && current.masters_to_ask(region).eq(next.masters_to_ask(region))
         {

@@ -32,11 +32,12 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 21] = [
+    pub const ALL: [(&str, Self); 23] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
         ("lease", Self::Engine(meridian_engine::Safeguard::Lease)),
+        ("read-round", Self::Engine(meridian_engine::Safeguard::ReadRound)),
         ("liar-filter", Self::LiarFilter),
         ("step-pause", Self::StepPause),
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
@@ -54,6 +55,7 @@ impl Safeguard {
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
         ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
+        ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [
@@ -112,6 +114,8 @@ pub struct Shape {
     pub load: Load,
     /// Each region has twice as many masters and one more.
     pub liars: usize,
+    /// Whether they are stock NTP servers, which do not tell their counters.
+    pub stock_masters: bool,
     /// The width of an honest master's interval.
     pub clock_width: Span,
     /// One way. Each message takes between this and twice this.
@@ -146,6 +150,7 @@ impl Default for Shape {
             limits: Limits::default(),
             load: Load::default(),
             liars: 2,
+            stock_masters: false,
             clock_width: millis(1),
             lan_delay: micros(100),
             wan_delay: millis(30),
@@ -193,6 +198,7 @@ impl Shape {
                 ..Load::default()
             },
             liars: dice.pick(&[1, 2, 2]),
+            stock_masters: false,
             clock_width: dice.scaled(micros(50), millis(16)),
             lan_delay: dice.scaled(micros(20), millis(1)),
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),

@@ -170,6 +170,9 @@ pub struct Run {
     pub step: Span,
     /// Until then the masters have been heard within the last few polls.
     pub fresh_until: Monotonic,
+    /// Masters that were asked at this reading of the counter or later, one of them honest, have shown that
+    /// the clock is not behind. So a restore from a snapshot before then has had its effect on the time.
+    pub checked_at: Monotonic,
     /// This long after a step, every clock that is fresh has followed it.
     pub apart: Span,
     /// This long after that, every other clock refuses.
@@ -187,4 +190,30 @@ pub enum ClockRefusal {
     Behind { by: Span },
     #[error("too few other machines have borne out the clock since it started or stepped")]
     NotJoined,
+}
+
+/// A number that a node raises as it runs, and that other machines remember. Only a machine that is put
+/// back to a snapshot has a lower one than they do.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tally {
+    /// Random.
+    pub id: u64,
+    pub count: u64,
+}
+
+/// Asks another machine what its counter reads.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CounterQuestion {
+    pub tally: Tally,
+    /// By the asker's counter.
+    pub asked_at: Monotonic,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CounterAnswer {
+    /// It comes back with the highest count that has been heard under its id.
+    pub question: CounterQuestion,
+    pub counter: Monotonic,
+    /// About what the time is there. Zero if that is not known.
+    pub time: Timestamp,
 }

@@ -32,7 +32,7 @@ mod runs;
 mod source;
 mod together;
 
-use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span};
+use meridian_time::{ClockRefusal, ERROR_BOUND_MAX, Interval, Monotonic, Run, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -64,6 +64,11 @@ const APART_MAX: Span = Span::from_secs(5);
 /// For so long after an agreement a clock is fresh. That lets it lose a round.
 const FRESH_POLLS: i64 = 3;
 const FRESH_MIN: Span = Span::from_millis(300);
+
+/// An answer bears the clock out if it allows the time to be only so much later. A restore loses more.
+const CHECK_SLACK: Span = Span::from_millis(60);
+
+const NEVER: Monotonic = Monotonic::from_nanos(i64::MIN);
 
 /// A quicker one leaves most of the error bound to age on.
 const SLOW_ROUND_TRIP: Span = Span::from_millis(4);
@@ -102,6 +107,8 @@ pub struct ClientOptions {
     pub jitter_percent: u8,
     pub drift: Drift,
     pub role: Role,
+    /// It is added to all that the sources say, so a change of it is a step of theirs.
+    pub offset: Span,
     /// Must differ at every start, or an answer from an earlier life could be replayed.
     pub seed: u64,
 }
@@ -116,6 +123,7 @@ impl ClientOptions {
             jitter_percent: 25,
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
+            offset: Span::ZERO,
             seed,
         }
     }
@@ -126,7 +134,7 @@ impl ClientOptions {
     }
 
     fn take_sources(&mut self) -> Vec<Source> {
-        self.sources.drain(..).map(|source| Source::new(source, self.drift)).collect()
+        self.sources.drain(..).map(|it| Source::new(it, self.drift, self.offset)).collect()
     }
 
     /// Says what is wrong with options on which [`Client::new`] would panic.
@@ -156,6 +164,8 @@ pub struct Client {
     /// sources step one by one, it can widen to cover both lines and then narrow to the new one.
     line: Option<Estimate>,
     runs: Runs,
+    /// See [`Run::checked_at`].
+    checked_at: Monotonic,
     /// When a source last left that line. It may have been the first to step.
     line_left_at: Option<Monotonic>,
     /// No estimate is given out before the counter reads this.
@@ -170,6 +180,9 @@ pub struct Client {
     last_step: Option<Span>,
     /// What steps forward have lately added and none back has taken away, and when the last came.
     rise: (Span, Monotonic),
+    /// The highest time that a step back has undone in this pause. The pause ends only above that,
+    /// however the sources step meanwhile.
+    risen_to: Timestamp,
     /// The highest counter reading seen since the last resync.
     counter: Monotonic,
     /// Sources from this place on are yet to be asked in the current round.
@@ -191,6 +204,7 @@ impl Client {
             estimate: None,
             line: None,
             runs: Runs::default(),
+            checked_at: NEVER,
             line_left_at: None,
             pause_ends: None,
             witnesses_from: None,
@@ -199,6 +213,7 @@ impl Client {
             steps: 0,
             last_step: None,
             rise: (Span::ZERO, now),
+            risen_to: Timestamp::ZERO,
             counter: now,
             next_source: sources.len(),
             last_round: now,
@@ -232,6 +247,11 @@ impl Client {
         self.estimate().ok_or(ClockRefusal::Unsynchronised)?.read(now)
     }
 
+    /// What it would read but for its pause. That orders nothing, but is enough to notice a restore by.
+    pub fn read_unsettled(&self, now: Monotonic) -> Option<Interval> {
+        self.estimate?.read(now).ok()
+    }
+
     /// The newest agreement, however wide: all that a reader on another thread needs.
     pub fn estimate(&self) -> Option<Estimate> {
         self.estimate.filter(|_| self.pause_ends.is_none())
@@ -251,6 +271,7 @@ impl Client {
             number: if is_node { self.runs.number } else { 0 },
             step: if is_node { self.runs.step } else { Span::MAX },
             fresh_until: self.estimate.map_or(Monotonic::ZERO, |it| it.at + self.freshness()),
+            checked_at: self.checked_at,
             apart: self.apart(),
             holdover: self.options.drift.holdover(),
         }
@@ -286,7 +307,9 @@ impl Client {
         }
         let place = self.next_source;
         self.next_source += 1;
-        Some((place, self.sources[place].request(self.rng.random(), now)))
+        // A machine that is restored from a snapshot draws the same numbers again.
+        let nonce = self.rng.random::<u64>() ^ now.as_nanos() as u64;
+        Some((place, self.sources[place].request(nonce, now)))
     }
 
     /// Takes a datagram that had arrived by `received`. `from` is `None` for an address that is no
@@ -304,7 +327,10 @@ impl Client {
             None => Err(Reject::Unsolicited),
         };
         match taken {
-            Ok(()) => self.agree(now),
+            Ok(()) => {
+                self.agree(now);
+                self.note_check(now);
+            }
             Err(reject) => self.dropped.count(reject),
         }
     }
@@ -319,7 +345,7 @@ impl Client {
 
     fn drop_samples(&mut self, now: Monotonic) {
         self.resyncs += 1;
-        self.estimate = None;
+        (self.estimate, self.checked_at) = (None, NEVER);
         self.sources.iter_mut().for_each(Source::forget);
         self.counter = now;
         self.next_source = self.sources.len();
@@ -430,6 +456,18 @@ impl Client {
         }
     }
 
+    /// An agreement may rest on old samples, so this goes by when each source was asked.
+    fn note_check(&mut self, now: Monotonic) {
+        let Some(estimate) = self.estimate else { return };
+        let (latest, mut asked) =
+            (estimate.project(now).latest + CHECK_SLACK, [NEVER; SOURCES_MAX]);
+        for (at, source) in asked.iter_mut().zip(&self.sources) {
+            *at = source.bore_out(latest, now).unwrap_or(NEVER);
+        }
+        asked.sort_unstable();
+        self.checked_at = asked[SOURCES_MAX - 1 - self.options.liars];
+    }
+
     fn line_at(&self, now: Monotonic) -> Option<Interval> {
         self.line.map(|line| line.project(now))
     }
@@ -466,9 +504,15 @@ impl Client {
         }
         if let Some(by) = step.filter(|&by| !self.explains(leap, by)) {
             (self.steps, self.last_step) = (self.steps + 1, Some(by));
-            let undone = self.undo_rise(by, agreed.at);
-            let ends = self.end_of_pause(agreed.at).map(|end| end + undone);
-            self.pause_ends = self.pause_ends.max(ends);
+            let (time, undone) = (agreed.interval.earliest, self.undo_rise(by, agreed.at));
+            if self.pause_ends.is_none() {
+                self.risen_to = Timestamp::ZERO;
+            }
+            if undone > Span::ZERO {
+                self.risen_to = self.risen_to.max(time + undone);
+            }
+            let below = (self.risen_to - time).max(Span::ZERO);
+            self.pause_ends = self.end_of_pause(agreed.at).map(|end| end + below);
         } else if std::mem::take(&mut self.is_new) {
             // The sources may have stepped just before we started.
             self.pause_ends = self.end_of_pause(agreed.at);

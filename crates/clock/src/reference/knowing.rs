@@ -105,6 +105,7 @@ impl Reference {
         let checked = all_heard && self.is_checked(theirs, own) && !others.any(objects);
         if let Some(both) = overlap(own, theirs)
             && (own.error_bound() <= IN_TOUCH || checked)
+            && !self.would_leave_behind(third, theirs, own, now)
         {
             // Never leaving its own interval is what shows a drift that is too slow to see in one
             // answer. But a sliver of overlap must not make it surer than the one that it follows.
@@ -113,6 +114,20 @@ impl Reference {
             let earliest = both.earliest.min(own.latest - width);
             self.state.known = Some(estimate(now, Interval { earliest, latest: earliest + width }));
         }
+    }
+
+    /// Whether the active reference is drifting away from the third, which may not hear it. If we went along,
+    /// that one would have our word against its own, and masters that hear only us two would have no time.
+    fn would_leave_behind(
+        &self,
+        third: usize,
+        active: Interval,
+        own: Interval,
+        now: Monotonic,
+    ) -> bool {
+        let middle = active.earliest + active.error_bound();
+        let is_left = |it: Interval| !it.contains(middle) && overlap(it, own).is_some();
+        self.opinion_of(third, now).is_some_and(is_left)
     }
 
     /// Whether a standby's interval confirms the active reference's. One that is too wide to serve

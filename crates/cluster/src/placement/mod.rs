@@ -49,6 +49,8 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
         for (group, before) in placer.topology.placement.iter_mut().zip(before) {
             if epoch == 0 {
                 group.founders = group.wanted.clone();
+            } else if before.iter().any(|node| !group.wanted.contains(node)) {
+                group.wanted_before.push(before.clone());
             }
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));

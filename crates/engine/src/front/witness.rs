@@ -22,6 +22,9 @@ const HEDGE_MAX: Span = Span::from_millis(25);
 const PING_GAP: Span = Span::from_micros(200);
 /// How long one machine's contradiction waits for a second's.
 const CONTRADICTION_MEMORY: Span = Span::from_millis(500);
+/// How many questions are remembered from before one that has been answered, and in all.
+const QUESTIONS_BEHIND: usize = 256;
+const QUESTIONS_MAX: usize = 1 << 16;
 
 pub struct Witnesses {
     candidates: Candidates,
@@ -33,8 +36,13 @@ pub struct Witnesses {
     first_round: u64,
     corrections: u64,
     round: u64,
+    /// The `latest` that went with each of the last rounds. A machine that is restored from a snapshot
+    /// numbers its rounds again, but does not begin them in the same nanoseconds.
+    questions: VecDeque<Timestamp>,
     /// Each call, with the first round that began after it arrived.
     waiting: VecDeque<(u64, CallId)>,
+    /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
+    held: VecDeque<(Monotonic, CallId)>,
     asked_at: Monotonic,
     ping_after: Monotonic,
     /// Since the last answer or hedge, if a round is unanswered.
@@ -55,7 +63,9 @@ impl Witnesses {
             first_round: round,
             corrections: 0,
             round,
+            questions: VecDeque::new(),
             waiting: VecDeque::new(),
+            held: VecDeque::new(),
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
             waiting_since: None,
@@ -119,12 +129,27 @@ impl Witnesses {
         }
     }
 
-    pub fn enqueue(&mut self, call: CallId) {
-        self.waiting.push_back((self.round + 1, call));
+    pub fn enqueue(&mut self, lane: &Lane, call: CallId) {
+        if lane.clock_doubt() > Span::ZERO {
+            self.held.push_back((lane.now, call));
+        } else {
+            self.waiting.push_back((self.round + 1, call));
+        }
+    }
+
+    /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
+    #[inline]
+    pub fn release_held(&mut self, lane: &Lane) -> Span {
+        let came_by = lane.now - lane.clock_doubt();
+        while let Some((_, call)) = self.held.pop_front_if(|(came, _)| *came <= came_by) {
+            self.waiting.push_back((self.round + 1, call));
+        }
+        self.held.front().map_or(Span::MAX, |&(came, _)| came - came_by)
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
+        self.held.retain(|&(_, call)| keep(call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
@@ -168,6 +193,10 @@ impl Witnesses {
     fn start_round(&mut self, lane: &mut Lane, own: Interval, witness: Endpoint) {
         self.drop_rounds_if_corrected(lane);
         self.round += 1;
+        if self.questions.len() == QUESTIONS_MAX {
+            self.questions.pop_front();
+        }
+        self.questions.push_back(own.latest);
         self.asked_at = lane.now;
         self.unanswered_since.get_or_insert(lane.now);
         lane.counters.witness_rounds += 1;
@@ -189,6 +218,11 @@ impl Witnesses {
         if round <= self.first_round || round > self.round || !lane.is_other_machine(from.node) {
             return None;
         }
+        let place =
+            self.questions.len().checked_sub(usize::try_from(self.round - round).ok()? + 1)?;
+        if self.questions[place] != asked.latest {
+            return None;
+        }
         if theirs.earliest > own.latest || theirs.latest < asked.earliest {
             self.contradict(lane, from.node);
             return None;
@@ -202,6 +236,7 @@ impl Witnesses {
         if lane.is_used_time(stamp, own) || !lane.is_remembered(own) {
             return None;
         }
+        self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND));
         if self.waiting.front().is_some_and(|&(first, _)| first <= round) || round == self.round {
             if let Some(since) = self.waiting_since.filter(|_| !self.has_hedged) {
                 let (old, new) = (self.round_trip.as_nanos(), (lane.now - since).as_nanos());
@@ -271,7 +306,8 @@ mod tests {
         });
         let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
         let limits = Limits::default();
-        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1 });
+        let mut lane =
+            Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1, former: None });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
         assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
         for _ in 0..200 {

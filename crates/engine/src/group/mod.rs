@@ -68,6 +68,7 @@ impl<B: Book> Group<B> {
     #[inline]
     fn leader<'a>(&'a mut self, lane: &'a mut Lane) -> Option<Leader<'a, B>> {
         let tenure = self.tenure.as_mut().filter(|_| self.ledger.flaw.is_none())?;
+        tenure.announced_ahead = self.replica.announced_ahead();
         Some(Leader { tenure, ledger: &mut self.ledger, lane })
     }
 
@@ -183,7 +184,7 @@ impl<B: Book> Group<B> {
     #[inline]
     fn read_safe(&mut self, lane: &mut Lane, at: Timestamp, query: &Query) -> Option<Answer> {
         let (None, Query::Balances { wallets, .. }) = (&self.tenure, query) else { return None };
-        let answer = self.safe_at(at)?.balances(wallets, at).ok()?;
+        let answer = self.safe_at(at).filter(|_| !query.is_strong())?.balances(wallets, at).ok()?;
         lane.counters.reads_from_followers += 1;
         Some(answer)
     }
@@ -210,8 +211,8 @@ impl<B: Book> Group<B> {
         self.end_lost_tenure(lane);
     }
 
-    pub fn begin_era(&mut self, lane: &mut Lane) {
-        self.replica.begin_era(lane);
+    pub fn change_eras(&mut self, lane: &mut Lane, change: crate::lane::EraChange) {
+        self.replica.change_eras(lane, change);
         self.end_lost_tenure(lane);
     }
 
@@ -269,6 +270,7 @@ impl<B: Book> Group<B> {
         };
         if self.tenure.is_none()
             && self.replica.is_established()
+            && !self.replica.is_removing_the_lost()
             && self.is_trusted()
             && lane.clock.map_or(true, |own| waited(own.latest))
         {
@@ -385,6 +387,9 @@ impl<B: Book> Group<B> {
         }
         self.end_lost_tenure(lane);
         if self.tenure.is_none() {
+            if self.is_trusted() {
+                self.replica.remove_the_lost(lane);
+            }
             return true;
         }
         let book = &self.ledger.book;

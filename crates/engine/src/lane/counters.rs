@@ -23,7 +23,7 @@ counters! {
     batches transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns messages frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
     hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions clock_behind reads_moved_up resyncs gate_pings leader_searches resends
-    joined_by_two joined_by_all joined_by_majority
+    joined_by_two joined_by_all joined_by_majority support_lost
     replays rejections_repeated joins debits_parked credits_yielded legs_parked parked_expired busy_votes contended_votes
     remote_declines attempts_timed_out votes_from_followers results_ahead
     rides rides_void past_declines rides_given_up chains_cut hopes_met careful_attempts harmless_attempts patience_lost
@@ -33,7 +33,7 @@ counters! {
     legs_left_out legs_posted_late attempts_recalled trials
     leases reads_shared reads_blocked reads_from_followers bulk_reads reads_moved_back congested appends_refused applied_unsynced checkpoints_ahead leads_dropped
     elections tenures handovers handovers_abandoned fell_sick messages_kept quorum_lost peer_restarts
-    starts_proved eras_begun frames_from_the_future messages_refused rejoined votes_withheld vouches superseded releases write_offs
+    starts_proved eras_begun proofs_doubted counters_heard frames_from_the_future frames_held frames_to_the_undone tails_forgotten messages_refused rejoined votes_withheld vouches superseded releases write_offs
     replicas_created replicas_reused replicas_destroyed replicas_damaged replicas_repaired
     stand_ins_added voters_relieved room_refused
     promotions removals checkpoints compactions paged_in fetches fetches_outdated installs

@@ -66,6 +66,8 @@ pub struct Trips {
     /// each end tells the other.
     ours: [Brief; WINDOWS],
     theirs: [Brief; WINDOWS],
+    /// A bit for each window in which either end said that it had lately stood still itself.
+    pauses: u32,
 }
 
 impl Trips {
@@ -96,7 +98,9 @@ impl Trips {
         self.distance.map(|it| it.max(self.told.distance.into()))
     }
 
-    pub fn end_window(&mut self, is_far: bool) {
+    pub fn end_window(&mut self, is_far: bool, own: Vitals) {
+        let has_paused = Span::from(own.turns.max(self.told.turns)) > STALL;
+        self.pauses = self.pauses << 1 | u32::from(has_paused);
         let (sum, count) = (std::mem::take(&mut self.sum), std::mem::take(&mut self.count));
         self.ours.rotate_right(1);
         self.theirs.rotate_right(1);
@@ -121,6 +125,11 @@ impl Trips {
     pub fn longest_stall(&self) -> Span {
         let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
+    }
+
+    /// Whether it has stalled in a way that no pause of either end explains.
+    pub fn is_unsteady(&self) -> bool {
+        self.stalls() & !self.pauses != 0
     }
 
     fn excess(&self, trip: Brief) -> Span {
@@ -216,6 +225,10 @@ pub struct Health {
     newest: [Span; LATE_WINDOWS],
     /// How late its turns were in the last windows.
     turns: [Span; LATE_WINDOWS + 1],
+    /// For how long it stood still in this window and the last ones, if that was a stall.
+    stood_still: [Span; LATE_WINDOWS + 1],
+    /// By the counter: the last tick that did not find its turns late by a stall.
+    fed_at: Option<Monotonic>,
     /// The busiest group, if it leads several, and whether that has twice the records of all the others.
     busiest: Option<GroupId>,
     has_hot_group: bool,
@@ -246,6 +259,18 @@ impl Health {
         if passed > STALL {
             self.answers[2] = self.answers[2].max(passed);
             self.vitals.answers = self.vitals.answers.max(passed.into());
+            self.stood_still[0] = passed;
+            self.vitals.turns = self.vitals.turns.max(passed.into());
+        }
+    }
+
+    /// Windows are in the lane's own time, of which a badly starved one has little: its turns may be
+    /// seconds apart. So a wait that has lasted for as long by the counter stands for them all.
+    fn watch_core(&mut self, withheld: Percent, counter: Monotonic) {
+        let by = wait_for_a_core(withheld.into(), 1);
+        let fed_at = *self.fed_at.insert(self.fed_at.filter(|_| by > STALL).unwrap_or(counter));
+        if counter - fed_at >= WINDOW * self.turns.len() as i64 {
+            self.turns.iter_mut().for_each(|it| *it = by.max(*it));
         }
     }
 
@@ -327,7 +352,7 @@ impl Lane {
         }
         let (topology, me) = (&self.config.topology, self.config.me.node);
         let region = |node: NodeId| topology.nodes.get(usize::from(node)).map(|it| it.region);
-        self.links.end_window(|peer| region(peer) != region(me));
+        self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
 
         let health = &mut self.health;
         // Early by half a tick, so that it is always as many ticks.
@@ -336,10 +361,12 @@ impl Lane {
         health.flat_out = health.flat_out << 1 | u32::from(ticks.flat_out * 2 > ticks.count);
         health.excused = health.excused << 1 | health.flat_out & 1;
         health.vitals.load = (ticks.wanted / ticks.count.max(1)).min(u8::MAX.into()) as u8;
-        let running = (100 * ticks.count - ticks.withheld).max(1);
         health.turns.rotate_right(1);
-        health.turns[0] = Span::from_nanos(2 * LATE.as_nanos() * ticks.withheld / running);
-        health.vitals.turns = health.turns.into_iter().fold(Span::ZERO, Span::max).into();
+        health.turns[0] = wait_for_a_core(ticks.withheld, ticks.count);
+        let turns = health.turns.into_iter().chain(health.stood_still);
+        health.vitals.turns = turns.fold(Span::ZERO, Span::max).into();
+        health.stood_still.rotate_right(1);
+        health.stood_still[0] = Span::ZERO;
 
         let (all, busiest) = (led.iter().map(|it| it.0).sum::<u64>(), led.iter().max());
         health.busiest = busiest.filter(|_| led.len() > 1).map(|it| it.1);
@@ -380,7 +407,8 @@ impl Lane {
 
     pub fn examine(&mut self, examination: Examination) {
         let Examination { writes, is_store_stalled, is_returning } = examination;
-        let health = &mut self.health;
+        let (counter, health) = (self.counter(), &mut self.health);
+        health.watch_core(self.load.withheld, counter);
         health.ticks.count += 1;
         health.ticks.flat_out += i64::from(self.load.is_flat_out);
         health.ticks.wanted += i64::from(self.load.wanted);
@@ -431,6 +459,11 @@ impl Lane {
         self.counters.fell_sick += u64::from(health.judge(found, self.now));
         health.hear(self.config.me.node, health.vitals, self.now);
     }
+}
+
+/// How long twice [`LATE`] of work waits, if so many gauges add up to this many percent.
+fn wait_for_a_core(withheld: i64, count: i64) -> Span {
+    Span::from_nanos(2 * LATE.as_nanos() * withheld / (100 * count - withheld).max(1))
 }
 
 /// The median. Of an even number, callers take the one that gives the lane the benefit of the doubt.

@@ -6,6 +6,11 @@
 //!
 //! Under load a peer should be missed sooner than a heartbeat allows, and more heartbeats would cost
 //! every idle cluster. So each frame of a steady stream promises a *sequel*, and one last frame says that the stream has ended.
+//!
+//! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
+//! their questions need not wait for a timeout.
+
+mod presence;
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
@@ -17,12 +22,14 @@ use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
+pub use presence::LateFrame;
+use presence::{Held, Own, Trail};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
 const STREAM_FRAMES: u8 = 16;
-/// Of the numbers of frames. Another boot's must stay unlikely to be among ours.
-const SKIPPED_MAX: u64 = 1 << 40;
+/// The most that docs/promises.md lets be cut into a ring.
+const RING_NODES: usize = 6;
 const SPARES_MAX: usize = 256;
 const SPARE_BYTES_MAX: usize = 64 << 10;
 
@@ -31,12 +38,20 @@ struct Link {
     frame: Vec<u8>,
     /// Whether the frame holds a message that [`Message::is_urgent`].
     urgent: bool,
+    /// Whether it holds any but [`Message::Alive`].
+    has_news: bool,
+    /// In this turn, since it says when it left, or has a message whose delay could cost an election.
+    must_leave: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
     newest_sequence: Sequence,
     /// The newest frame of the boot that was last heard, whether or not that boot is believed.
     heard: (BootId, Sequence),
+    /// The same of the frames that are known to be from the present. Ours name this one.
+    taken: (BootId, Sequence),
+    trail: Trail,
+    held: Held,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
@@ -46,6 +61,11 @@ struct Link {
     sent_at: Monotonic,
     /// Counts up to [`STREAM_FRAMES`].
     streak: u8,
+    /// [`Header::count`] and [`Header::gaps`], as we tell them and as we last heard them.
+    ours: (u16, u8),
+    theirs: (u16, u8),
+    /// When we last learnt that a frame had been lost, either way.
+    lost_at: Monotonic,
     round_trips: RoundTrips,
     fitness: Fitness,
     trips: Trips,
@@ -53,13 +73,35 @@ struct Link {
     fit_since: Option<Monotonic>,
 }
 
+impl Link {
+    /// The peer holds each frame until a later one bears it out, which takes a poll of our masters. So more
+    /// frames would gain little, and their headers would lengthen the queue that makes them late.
+    #[inline]
+    fn is_paced(&self, lags: &Lags, now: Monotonic) -> bool {
+        self.trail.is_doubted
+            && now - self.sent_at < timing::DOUBTED_GAP
+            && lags.of(Some(&self.round_trips), now) > timing::LOST_TIME_MAX
+    }
+
+    #[inline]
+    fn take(&mut self, &Header { from_boot: boot, sequence, .. }: &Header) {
+        if boot == self.heard.0 && (boot != self.taken.0 || sequence > self.taken.1) {
+            self.taken = (boot, sequence);
+        }
+    }
+}
+
 pub struct Links {
+    node: NodeId,
     boot: BootId,
     silence: Span,
     /// The lane's time, less its own stalls, which are no evidence against a peer.
     listened: Span,
     pub lags: Lags,
     sequence: Sequence,
+    own: Own,
+    /// The peers whose frames we hold.
+    holding: Vec<Endpoint>,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
@@ -71,13 +113,16 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(boot: BootId, silence: Span) -> Self {
+    pub fn new(node: NodeId, boot: BootId, silence: Span) -> Self {
         Self {
+            node,
             boot,
             silence,
             listened: Span::ZERO,
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
+            own: Own::NEW,
+            holding: vec![],
             links: FxHashMap::default(),
             filling: vec![],
             streams: vec![],
@@ -89,12 +134,12 @@ impl Links {
 
     #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, message.is_urgent()), message);
+        wire::put(self.frame_for(to, message, message.is_urgent()), message);
     }
 
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, false), message);
+        wire::put(self.frame_for(to, message, false), message);
     }
 
     /// Puts the message first in each frame that is yet to leave.
@@ -109,11 +154,13 @@ impl Links {
         self.filling.sort_unstable();
         self.filling.dedup();
         for to in &self.filling {
-            put_first(&mut self.links.get_mut(to).expect("it has a frame").frame);
+            let link = self.links.get_mut(to).expect("it has a frame");
+            put_first(&mut link.frame);
+            link.must_leave = true;
         }
     }
 
-    fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
+    fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -122,8 +169,13 @@ impl Links {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
+            if link.trail.named < self.own.line {
+                wire::put(&mut link.frame, &Message::Break(self.own.line));
+            }
         }
         link.urgent |= is_urgent;
+        link.has_news |= !matches!(message, Message::Alive);
+        link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
     }
@@ -137,11 +189,25 @@ impl Links {
 
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
-        let is_for_this_boot = header.knows_boot && self.has_sent(header.heard);
+        let names_ours = self.has_sent(from, header.heard);
+        let is_for_this_boot = header.knows_boot && names_ours;
         let link = self.links.entry(from).or_default();
+        if names_ours {
+            link.trail.forget_up_to(header.heard);
+            if from.node != self.node {
+                self.own.named = self.own.named.max(header.heard);
+            }
+        }
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
             return false;
+        }
+        link.trail.is_doubted = header.presence.doubts;
+        let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));
+        let has_gap = header.count != count.wrapping_add(1);
+        link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
+        if has_gap || header.gaps != gaps {
+            link.lost_at = now;
         }
         link.fitness = header.fitness;
         if header.fitness < Fitness::Fit {
@@ -164,13 +230,20 @@ impl Links {
     }
 
     /// `passed` is the time since the last turn. A lane that runs has one in every tick.
-    pub fn begin_turn(&mut self, passed: Span) {
+    pub fn begin_turn(&mut self, counter: Monotonic, passed: Span) {
+        self.own.counter = counter;
+        self.sequence += passed.as_nanos() as u64;
         self.listened += passed.min(timing::TICK);
     }
 
     /// How late a leader's next frame is, of any group or none.
     pub fn overdue(&self, peer: Endpoint) -> Span {
         self.listened - self.links.get(&peer).map_or(Span::ZERO, |link| link.due)
+    }
+
+    /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.
+    pub fn has_lost_since(&self, peer: Endpoint, sent: Monotonic) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.lost_at > sent)
     }
 
     /// When the next turn must come, for the sequels that were promised.
@@ -195,18 +268,6 @@ impl Links {
     #[inline]
     pub fn next_sequence(&self) -> Sequence {
         self.sequence + 1
-    }
-
-    /// A restored machine may have sent frames in the time that it has lost, and its peers take none
-    /// twice under one number. No lane sends one in every microsecond.
-    pub fn skip_frames_of(&mut self, lost: Span) {
-        self.sequence += (lost.as_micros() as u64).min(SKIPPED_MAX);
-    }
-
-    /// Whether it numbers a frame of this boot.
-    #[inline]
-    pub fn has_sent(&self, sequence: Sequence) -> bool {
-        self.boot >> 1 < sequence && sequence <= self.sequence
     }
 
     pub fn boot(&self) -> BootId {
@@ -266,6 +327,20 @@ impl Links {
         now - first >= patience
     }
 
+    /// For a peer that is presumed gone. A way round a cut is soon found, but we hear of that only
+    /// when something that we send gets through. The peer may only be starved, and must not be buried.
+    /// So the pings of all `nodes` together are no more than those of the largest ring that is promised.
+    pub fn ping_again(&mut self, peer: Endpoint, now: Monotonic, nodes: usize) {
+        let pinged = self.links.get_mut(&peer).and_then(|link| link.pinged.as_mut());
+        if let Some((first, last)) = pinged
+            && now - *first < timing::QUORUM
+            && now - *last >= timing::TICK * nodes.div_ceil(RING_NODES) as i64
+        {
+            *last = now;
+            self.send(peer, &Message::Ping);
+        }
+    }
+
     /// For a peer that has just won an election. If it was paused, its first answers were seconds
     /// late, and nothing may have come from it since. If it is really slow, that will soon show.
     pub fn forget_round_trips(&mut self, peer: Endpoint) {
@@ -313,11 +388,13 @@ impl Links {
     }
 
     pub fn has_stalled(&self, peer: Endpoint) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.trips.longest_stall() > Span::ZERO)
+        self.links.get(&peer).is_some_and(|link| link.trips.is_unsteady())
     }
 
-    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool) {
-        self.links.iter_mut().for_each(|(peer, link)| link.trips.end_window(is_far(peer.node)));
+    pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {
+        for (peer, link) in &mut self.links {
+            link.trips.end_window(is_far(peer.node), own);
+        }
     }
 
     /// Returns how many frames, and bytes, it sent.
@@ -332,34 +409,46 @@ impl Links {
         if now >= self.streams_at {
             self.end_dry_streams(now);
         }
-        for to in self.filling.drain(..) {
+        self.filling.retain(|&to| {
             let link = self.links.get_mut(&to).expect("it has a frame");
-            if !link.frame.is_empty() {
-                let direct = std::mem::take(&mut link.urgent);
-                self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            if link.frame.is_empty() {
+                return false;
+            } else if !std::mem::take(&mut link.must_leave) && link.is_paced(&self.lags, now) {
+                link.streak = 0;
+                return true;
             }
-        }
+            let direct = std::mem::take(&mut link.urgent);
+            self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            false
+        });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let link = self.links.get_mut(&to).expect("it has a frame");
+            let (has_news, doubts) = (link.has_news, now < link.held.doubts_until);
+            let presence = self.own.tell((to, self.sequence), has_news, &mut link.trail, doubts);
+            link.has_news = false;
             let gap = now - std::mem::replace(&mut link.sent_at, now);
             if link.streak < STREAM_FRAMES {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
                 self.streams.extend((link.streak == STREAM_FRAMES).then_some(to));
             }
+            link.ours.0 = link.ours.0.wrapping_add(1);
             let header = Header {
                 from_boot: self.boot,
                 sequence: self.sequence,
-                heard: link.heard.1,
-                knows_boot: link.boot == link.heard.0,
+                heard: link.taken.1,
+                knows_boot: link.boot == link.taken.0,
                 time,
                 fitness,
                 vitals: link.trips.tell(vitals),
                 echo: link.round_trips.echo(now),
                 backlog_ms,
+                presence,
                 has_sequel: link.streak == STREAM_FRAMES,
+                count: link.ours.0,
+                gaps: link.ours.1,
             };
             borsh::to_writer(&mut frame[..Header::BYTES], &header).expect("room was reserved");
             frames += 1;
@@ -383,9 +472,11 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     };
     let meet = |links: &mut Links, header: Header| {
         links.receive(peer, &header, now);
+        links.take_on_time(peer, &header);
         links.welcomed(peer, &header, links.boot + links.links[&peer].adoptions);
     };
-    let [mut sender, mut old, mut new] = [1, 2, 3].map(|it| Links::new(it << 40, timing::QUORUM));
+    let [mut sender, mut old, mut new] =
+        [1, 2, 3].map(|it| Links::new(1, it << 50, timing::QUORUM));
     meet(&mut sender, frame_of(&mut old));
     meet(&mut old, frame_of(&mut sender));
     meet(&mut new, frame_of(&mut sender));
@@ -394,6 +485,7 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     let for_old = frame_of(&mut sender);
     assert!(old.receive(peer, &for_old, now) && !new.receive(peer, &for_old, now));
     sender.receive(peer, &greeting, now);
+    sender.take_on_time(peer, &greeting);
     let in_doubt = frame_of(&mut sender);
     assert!(!old.receive(peer, &in_doubt, now) && !new.receive(peer, &in_doubt, now));
     meet(&mut sender, greeting);

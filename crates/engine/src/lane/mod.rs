@@ -1,6 +1,8 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
+mod census;
 mod counters;
+mod eras;
 mod gate;
 mod haste;
 mod health;
@@ -11,6 +13,7 @@ mod past;
 mod reckoning;
 mod roll;
 mod routes;
+mod support;
 mod unsynced;
 
 use std::collections::BTreeMap;
@@ -28,11 +31,15 @@ use crate::timing::{self, Profile};
 use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
+use census::Census;
 pub use counters::Counters;
+pub use eras::EraChange;
+use eras::Referees;
 use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
 use joining::Joining;
+pub use links::LateFrame;
 use links::Links;
 use past::Past;
 use reckoning::Reckoning;
@@ -41,7 +48,7 @@ pub use routes::Sent;
 use unsynced::Unsynced;
 
 /// Where an answer goes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller {
     pub front: Endpoint,
     pub call: CallId,
@@ -72,7 +79,8 @@ pub struct Lane {
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
     pub reckoning: Reckoning,
-    /// See [`Engine::recall_absence`](crate::Engine::recall_absence).
+    pub referees: Referees,
+    /// See [`Standing`](crate::Standing).
     pub absence: Option<Interval>,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
@@ -95,6 +103,7 @@ pub struct Lane {
     copies_lost: BTreeMap<GroupId, u64>,
     /// When each region was last pinged.
     roll_called_at: BTreeMap<u16, Monotonic>,
+    census: Census,
     pub rng: SmallRng,
     pub links: Links,
     pub routes: Routes,
@@ -136,6 +145,7 @@ impl Lane {
             now: Monotonic::ZERO,
             last_counter: None,
             reckoning: Reckoning::default(),
+            referees: Referees::default(),
             absence: None,
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
@@ -152,7 +162,8 @@ impl Lane {
             quarantined: BTreeMap::new(),
             copies_lost: BTreeMap::new(),
             roll_called_at: BTreeMap::new(),
-            links: Links::new(rng.random::<u64>() | 1, profile.silence),
+            census: Census::default(),
+            links: Links::new(config.me.node, rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             past: Past::default(),
@@ -179,9 +190,12 @@ impl Lane {
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
         if let Some(lost) = self.reckoning.watch(reading) {
-            self.links.skip_frames_of(lost);
+            self.links.break_after(lost);
         }
-        self.links.begin_turn(passed);
+        self.links.begin_turn(reading.counter, passed);
+        if reading.interval.is_ok() {
+            self.links.note_check(reading.run.checked_at);
+        }
         self.health.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -220,6 +234,7 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        self.tell_old_line();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
         }
@@ -294,7 +309,7 @@ impl Lane {
             self.time_hop(from.node, earliest, own);
         }
         let heard = match self.keeps(Safeguard::FreshReading) {
-            true if self.links.has_sent(header.heard) => header.heard,
+            true if self.links.has_sent(from, header.heard) => header.heard,
             false if self.clock.is_ok_and(|own| earliest <= own.latest) => Sequence::MAX,
             _ => return,
         };
@@ -309,7 +324,7 @@ impl Lane {
     pub fn frontier(&self, since: Sequence) -> Timestamp {
         match self.clock {
             Ok(own) if self.needs_second_clock() => {
-                own.earliest.min(self.gate.second_earliest(since))
+                (own.earliest - self.clock_doubt()).min(self.gate.second_earliest(since))
             }
             Ok(own) => own.earliest,
             Err(_) => Timestamp::ZERO,

@@ -7,7 +7,7 @@
 //!
 //! Both ends go by their last reading and their counter, so this holds while their clocks refuse too.
 
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span};
 
 use super::Lane;
 use crate::ports::{Reading, Safeguard};
@@ -19,49 +19,78 @@ const DRIFT_ONE_IN: i64 = 1_000;
 
 #[derive(Default)]
 pub struct Reckoning {
-    /// The last reading that had a time.
+    /// The last reading that had a time. It may be an earlier process's.
     last: Option<(Monotonic, Interval)>,
+    has_told_time: bool,
     /// Of the frame that is being taken in, as its sender has it.
-    pub frame_left_after: Timestamp,
+    pub frame_left: Option<Interval>,
+    /// Whether it left after now on the line that the sources have stepped back from.
+    pub is_old_line_ahead: bool,
 }
 
 impl Reckoning {
+    pub fn recall(&mut self, moment: Option<(Monotonic, Interval)>) {
+        self.last = self.last.or(moment);
+    }
+
     /// Returns how much time the counter has lost since the last reading, at most, if a restore could hide in that.
     #[inline]
     pub fn watch(&mut self, reading: Reading) -> Option<Span> {
         let time = reading.interval.ok()?;
+        self.has_told_time = true;
         let (counter, then) = self.last.replace((reading.counter, time))?;
         let lost = time.latest - then.earliest - (reading.counter - counter);
         (lost > timing::LOST_TIME_MAX).then_some(lost)
     }
 
     #[inline]
-    fn at(&self, counter: Monotonic) -> Option<Interval> {
-        let (then, Interval { earliest, latest }) = self.last?;
-        let counted = counter - then;
-        let drift = Span::from_nanos(counted.as_nanos() / DRIFT_ONE_IN);
-        Some(Interval { earliest: earliest + counted - drift, latest: latest + counted + drift })
+    pub(super) fn at(&self, counter: Monotonic) -> Option<Interval> {
+        self.last.map(|last| reckon(last, counter))
     }
+}
+
+#[inline]
+pub(super) fn reckon((then, time): (Monotonic, Interval), counter: Monotonic) -> Interval {
+    let counted = counter - then;
+    let drift = Span::from_nanos(counted.as_nanos() / DRIFT_ONE_IN);
+    Interval { earliest: time.earliest + counted - drift, latest: time.latest + counted + drift }
 }
 
 impl Lane {
     /// Whether the driver has had a time by which to judge [`Config::era`](crate::Config::era).
     pub fn has_told_time(&self) -> bool {
+        self.reckoning.has_told_time
+    }
+
+    /// Until then nothing would show it a restore, so no replica may end its recovery.
+    pub fn can_reckon(&self) -> bool {
         self.reckoning.last.is_some()
     }
 
+    /// After a pause any frame may be, until the referees have answered.
     #[inline]
     pub fn is_frame_from_the_future(&self) -> bool {
+        let times = self.reckoning.frame_left.zip(self.reckoning.at(self.counter()));
         let is_ahead =
-            |now: Interval| self.reckoning.frame_left_after > now.latest + timing::LOST_TIME_MAX;
-        self.reckoning.at(self.counter()).is_some_and(is_ahead)
+            times.is_some_and(|(left, now)| left.earliest > now.latest + timing::LOST_TIME_MAX);
+        (is_ahead || self.reckoning.is_old_line_ahead || self.referees.are_awaited)
             && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// Whether its sender may be living in the past. A lane that has had no time cannot tell.
+    #[inline]
+    pub fn is_frame_late(&self) -> bool {
+        let is_late = |left: Interval| {
+            let now = self.reckoning.at(self.counter());
+            now.is_none_or(|now| now.earliest > left.latest + timing::LOST_TIME_MAX)
+        };
+        self.reckoning.frame_left.is_some_and(is_late) && self.keeps(Safeguard::FutureFrames)
     }
 
     /// For the frames of a turn whose header will have no time.
     pub(super) fn date_frames(&mut self) {
         if let Some(now) = self.reckoning.at(self.counter()) {
-            self.links.begin_frames_with(&Message::Reckoning(now.earliest));
+            self.links.begin_frames_with(&Message::Reckoning(now));
         }
     }
 }

@@ -176,6 +176,8 @@ pub trait Book {
 
     /// Postings come nearly, but not exactly, in the order of their positions.
     fn post(&mut self, slot: Slot, position: Position, change: i64);
+    /// None of the wallet's postings is above this. It needs no disk.
+    fn ceiling(&self, slot: Slot) -> Timestamp;
     /// The opening balance plus the postings at or below `at`.
     fn balance_at(&self, slot: Slot, at: Timestamp) -> Result<i64, Unreadable>;
     /// Adds the balances at `at` to `totals`, from the first of `slots` on. Returns where it stopped:
@@ -241,6 +243,8 @@ pub struct ReplicaState {
     pub term: u64,
     pub vote: u64,
     pub commit: u64,
+    /// The last term in which it was the leader, or 0.
+    pub led: u64,
     pub incarnations: Incarnations,
     /// The [`Config::era`](super::Config::era) in which it had rejoined, or else 0.
     pub rejoined_in: u32,

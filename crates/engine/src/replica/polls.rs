@@ -10,7 +10,9 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
 use crate::timing;
-use crate::wire::{LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
+use crate::wire::{
+    LogEnd, Members, Message, NoCopy, Overlap, Poll, ReplicaId, ReplicaMessage, Report,
+};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -58,7 +60,7 @@ impl Replica {
     /// Our own idea of the members may be old, so the last that anyone has applied counts.
     pub(super) fn newest_members(&self, lane: &Lane) -> &Members {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
-        reported.fold(&self.members, |a, b| if b.changed_at > a.changed_at { b } else { a })
+        reported.fold(&self.members, Members::or_newer)
     }
 
     /// The same by these answers, and by all that a start has heard.
@@ -67,7 +69,7 @@ impl Replica {
         answers: impl Iterator<Item = &'a Answer>,
     ) -> &'a Members {
         let reported = answers.filter_map(|it| Some(&it.report.as_ref()?.members));
-        reported.fold(self.known_members(), |a, b| if b.changed_at > a.changed_at { b } else { a })
+        reported.fold(self.known_members(), Members::or_newer)
     }
 
     /// Those of `replicas`, other than this one, that have no sound report among the answers.
@@ -99,11 +101,16 @@ impl Replica {
         if lane.awaits_book(self.group) {
             return;
         }
+        self.forget_uncounted(lane);
         let mut nodes: Vec<NodeId> =
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));
         nodes.extend(self.newest_members(lane).all().map(ReplicaId::node));
         nodes.extend(self.known_members().voters.iter().map(|it| it.node()));
+        if self.needs_census(lane) {
+            lane.take_census(self.group);
+            nodes.extend(lane.strays(self.group));
+        }
         nodes.sort_unstable();
         nodes.dedup();
         // Without the floor on voters, to say so is to ask to be removed, so a voter waits first.
@@ -111,18 +118,20 @@ impl Replica {
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
         let claim = self.words.pending.is_some().then(|| self.log_end());
-        let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
+        let poll = Poll { from: self.id, is_recovering, round: self.round, claim, tail: None };
         // Only a search and a write-off need the spares, so an ordinary start does not ask them.
         let asks_spares = self.is_orphaned(lane) && !self.leads() || self.is_searching(lane);
         let spares = lane.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
+            let poll = Poll { tail: self.tail_to_compare(lane, to.node), ..poll };
             let (message, incarnations) =
                 (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
             lane.tell_spare(to, &Message::Replica { group: self.group, message, incarnations });
         }
         for node in nodes {
+            let poll = Poll { tail: self.tail_to_compare(lane, node), ..poll };
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
         self.weigh_answers(lane);
@@ -139,9 +148,12 @@ impl Replica {
         }
     }
 
-    pub fn polled(&mut self, lane: &mut Lane, Poll { from, is_recovering, round, claim }: Poll) {
-        // An answer could let it rejoin beside us. Once the log has removed it, our report says so.
-        if self.salvage.written_off.contains(&from) {
+    pub fn polled(&mut self, lane: &mut Lane, poll: Poll) {
+        let Poll { from, is_recovering, claim, .. } = poll;
+        // An answer could let it rejoin beside us. Once the log has removed the lost, our report says so.
+        // We may have missed whole moves, and then the lost include replicas that we have never heard of.
+        let is_stranger = claim.is_none() && self.members.all().all(|it| it != from);
+        if self.salvage.written_off.iter().any(|&it| it == from || is_stranger) {
             return;
         }
         if is_recovering {
@@ -149,7 +161,7 @@ impl Replica {
         }
         if claim.is_none_or(|log| self.admits_claim(from, log)) {
             self.pollers.retain(|it| it.0 != from.node());
-            self.pollers.push((from.node(), round));
+            self.pollers.push((from.node(), poll));
             self.answer_polls(lane);
         }
         if is_recovering {
@@ -162,6 +174,7 @@ impl Replica {
         if self.pollers.is_empty() {
             return;
         }
+        self.forget_uncounted(lane);
         let can_report = self.fence.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
@@ -169,20 +182,25 @@ impl Replica {
         if !can_answer {
             return;
         }
-        for (node, round) in std::mem::take(&mut self.pollers) {
+        for (node, Poll { round, tail, .. }) in std::mem::take(&mut self.pollers) {
+            let overlap = tail.filter(|_| !is_unreadable).map(|tail| self.overlap(tail));
+            if !is_unreadable && self.log().is_damaged.get() {
+                return;
+            }
             let answer = match self.is_blank() || is_unreadable {
                 true => ReplicaMessage::NoCopy(lane.no_copy(self.group, round)),
-                false => ReplicaMessage::Report(Box::new(self.report(lane, round))),
+                false => ReplicaMessage::Report(Box::new(self.report(lane, round, overlap))),
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: &Lane, round: u64) -> Report {
+    fn report(&self, lane: &Lane, round: u64, overlap: Option<Overlap>) -> Report {
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
+            overlap,
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
             backing: self.backing(lane),
@@ -225,13 +243,21 @@ impl Replica {
         if !self.is_known_to(lane, theirs) && !report.members.has_removed(self.id) {
             return;
         }
+        // We were written off in turn, so there are two groups unless we wait.
+        let mut written_off = self.members.written_off.iter();
+        if written_off.any(|it| it.0 == report.from && it.1.is_defied_by(&report)) {
+            return;
+        }
         // Its log and its members are of a history that the group has given up.
         if self.members.has_written_off(report.from) {
             let Report { from, wanted, epoch, round, life, .. } = report;
             return self.has_no_copy(lane, from.node(), NoCopy { wanted, epoch, round, life });
         }
+        if !self.compare_tail(lane, &report) {
+            return;
+        }
         // The leader that committed a change may be gone, and the voters that it needed before too.
-        if !self.leads() {
+        if !self.leads() && !self.is_tail_unheard(lane) {
             let Members { changed_at, changed_in, .. } = report.members;
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.

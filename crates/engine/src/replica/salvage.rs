@@ -54,6 +54,21 @@ impl Replica {
         voters.iter().copied().filter(|it| !written_off.contains(it)).chain(survivor)
     }
 
+    /// Nothing is served meanwhile. After a restart only the members in our log would show the lost that we
+    /// had gone on, and they may know of later ones than we began with.
+    pub fn is_removing_the_lost(&self) -> bool {
+        self.salvage.is_under_way()
+    }
+
+    pub fn remove_the_lost(&mut self, lane: &mut Lane) {
+        if self.is_removing_the_lost()
+            && self.is_established()
+            && let Some((change, replica)) = self.next_change(lane)
+        {
+            self.propose_change(lane, change, replica);
+        }
+    }
+
     pub fn has_written_off(&self, replica: ReplicaId) -> bool {
         self.salvage.written_off.contains(&replica) || self.members.has_written_off(replica)
     }
@@ -159,6 +174,14 @@ impl Replica {
             lane.unjoined_clock().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
         let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..TERMS_SKIPPED);
         self.raft.raft.become_follower(term, INVALID_ID);
+    }
+
+    /// At a start. A sole survivor needs no vote, so after the term that it skipped to it may have led the
+    /// next without saving that. The others may yet return, and hold an ordinary election.
+    pub(super) fn pass_unsaved_term(&mut self) {
+        if may_have_lost_entries(self.log_end().term, self.term()) {
+            self.raft.raft.become_follower(self.term().saturating_add(1), INVALID_ID);
+        }
     }
 
     /// Whether a write-off has replaced an entry that we know to be committed, which a late message

@@ -26,13 +26,19 @@ impl Message {
             | Self::NotLeading { group, .. }
             | Self::Digests { group, .. }
             | Self::Replica { group, .. } => group < sharding.groups,
+            Self::Counted { ref groups, .. } => groups.iter().all(|&it| it < sharding.groups),
             Self::Alive
+            | Self::Census
             | Self::Ping
             | Self::Reckoning(_)
+            | Self::Break(_)
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
             | Self::ClockAnswer(_)
+            | Self::CounterQuestion(_)
+            | Self::CounterAnswer(_)
+            | Self::OldLine(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }
@@ -67,7 +73,7 @@ impl Recipient {
             }
             LedgerMessage::Vote { participant, vote, .. } => {
                 let stamp = match vote {
-                    Vote::Prepared(at) | Vote::Declined { at, .. } => Some(at),
+                    Vote::Prepared(at) | Vote::Upheld(at) | Vote::Declined { at, .. } => Some(at),
                     Vote::Recalled(found) => found,
                     _ => None,
                 };
@@ -95,7 +101,7 @@ impl Recipient {
             Query::Lookup(identity) => self.holds(identity.owner),
             Query::Balances { wallets, .. } => holds_all(wallets, READ_WALLETS_MAX),
             Query::Scan { scan: Scan::Statement { wallet, .. }, .. } => self.holds(*wallet),
-            Query::Scan { .. } => true,
+            Query::Scan { .. } | Query::Newest => true,
         }
     }
 

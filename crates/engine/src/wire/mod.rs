@@ -4,6 +4,7 @@
 //! on twice, so they need no more. Those between replicas are fenced by the header (see `Links`).
 
 mod fitting;
+mod header;
 mod packed;
 mod replication;
 
@@ -12,9 +13,11 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Serial};
+pub use header::Presence;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -25,11 +28,11 @@ pub type CallId = u64;
 /// Numbers a lane's frames, to whomever they go. It starts at random in each boot, and above zero.
 pub type Sequence = u64;
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug)]
 pub struct Header {
     pub from_boot: BootId,
     pub sequence: Sequence,
-    /// The receiver's newest frame that the sender had when it read its clock. Zero if it had none.
+    /// The receiver's newest frame that the sender had, and did not hold as late, when it read its clock. Or zero.
     pub heard: Sequence,
     /// Whether the sender believes the boot that sent `heard`. Each boot numbers its frames from
     /// a random start, so the two name the receiver's boot.
@@ -42,6 +45,11 @@ pub struct Header {
     pub backlog_ms: u16,
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
+    pub presence: Presence,
+    /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
+    /// that came the other way. Both wrap, and only decide when to send a question again.
+    pub count: u16,
+    pub gaps: u8,
 }
 
 /// What a frame says of the time.
@@ -119,7 +127,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 62;
+    pub const BYTES: usize = 65;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -210,10 +218,24 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
-    /// From a lane with no reading for the header: by its counter alone, the frame left after this.
-    Reckoning(Timestamp),
+    /// From a lane with no reading for the header: when the frame left, by its counter alone.
+    Reckoning(Interval),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
+    /// The sender's frames below this number may be from a restored machine. It is said until one from there on is named.
+    Break(Sequence),
+    /// From a node whose masters do not tell their counters: see the store's `Referees`.
+    CounterQuestion(CounterQuestion),
+    CounterAnswer(CounterAnswer),
+    /// The frame left after this, on the line that the sources have lately stepped back from.
+    OldLine(Timestamp),
+    /// From a lane that may have been restored with an old cluster file: see `Census`.
+    Census,
+    /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
+    Counted {
+        epoch: u32,
+        groups: Vec<GroupId>,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -227,6 +249,14 @@ pub struct ClockQuestion {
     pub is_urgent: bool,
 }
 
+/// How far along a line the nodes have come without which no other line can begin.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Support {
+    pub agreed: Timestamp,
+    /// The proof that is on their disks.
+    pub saved: Timestamp,
+}
+
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ClockAnswer {
     /// It comes back unchanged.
@@ -235,6 +265,11 @@ pub struct ClockAnswer {
     pub reading: Option<Interval>,
     pub has_joined: bool,
     pub is_fresh: bool,
+    /// How far other lines that serve may be from its own.
+    pub doubt: Span,
+    pub support: Support,
+    /// Since it was first past its pause and above its bar in its present run.
+    pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
     /// The proof that is on its node's disk.
@@ -289,15 +324,33 @@ pub enum Query {
         wallets: Vec<WalletId>,
     },
     Lookup(Identity),
-    /// Without `wait`, a read that would wait for a Prepare is answered [`Answer::Blocked`].
     Balances {
         wallets: Few<WalletId>,
-        wait: bool,
+        how: Reading,
     },
     Scan {
         scan: Scan,
         limit: u32,
     },
+    /// A strong read of all the group's wallets, which asks only for [`Answer::Newest`].
+    Newest,
+}
+
+impl Query {
+    /// Whether only a leader may answer it, once a majority has confirmed that it still leads.
+    #[inline]
+    pub fn is_strong(&self) -> bool {
+        matches!(self, Self::Balances { how: Reading::Strong, .. } | Self::Newest)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reading {
+    /// A read that would wait for a Prepare is answered [`Answer::Blocked`].
+    Unblocked,
+    Waiting,
+    /// It waits too. If a confirmed transfer may lie above it, it is answered [`Answer::MovedUp`].
+    Strong,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -318,6 +371,16 @@ pub enum Answer {
     /// A Prepare with this stamp is undecided.
     Blocked(Timestamp),
     Page(Box<Page>),
+    MovedUp(Box<MovedUp>),
+    /// All that the group had confirmed when the question came is at or below `after`.
+    Newest,
+}
+
+/// The balances of a strong read, at a higher timestamp than was asked for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct MovedUp {
+    pub at: Timestamp,
+    pub balances: Few<i64>,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -361,6 +424,15 @@ pub struct Trace {
     pub stamp: Timestamp,
     /// The owner's log may have lost entries since its Begin, such as its Abort and a later attempt.
     pub may_have_ended: bool,
+    /// The [`digest`] of the participant's part. A leader that is restored from a snapshot gives out a serial twice.
+    pub digest: u64,
+}
+
+/// Tells apart two attempts of one serial. The order of the legs does not matter.
+pub fn digest(identity: Identity, legs: impl Iterator<Item = Leg>) -> u64 {
+    let seed = xxh3_64_with_seed(&{ identity.id }.to_le_bytes(), identity.owner);
+    let hash = |leg: Leg| xxh3_64_with_seed(&leg.change.to_le_bytes(), seed ^ leg.wallet);
+    legs.map(hash).fold(0, u64::wrapping_add)
 }
 
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -391,9 +463,26 @@ pub enum Vote {
         at: Timestamp,
     },
     Invalid(Invalid),
+    /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].
+    Upheld(Timestamp),
 }
 
 impl Message {
+    /// Whether it could do harm if it answered a time that was undone.
+    pub fn needs_true_past(&self) -> bool {
+        matches!(self, Self::Replica { .. } | Self::Ledger { .. } | Self::Answer { .. })
+    }
+
+    /// Whether it could do harm if its sender had been restored from a snapshot. A question could as well
+    /// be a late copy, and a vote binds no one or is in a committed entry, of which that sender gets no more.
+    pub fn needs_presence(&self) -> bool {
+        use LedgerMessage::{Prepare, Resolve};
+        match self {
+            Self::Ledger { message, .. } => matches!(message, Prepare(_) | Resolve { .. }),
+            _ => self.needs_true_past(),
+        }
+    }
+
     /// An owner acts on these by what it remembers, and does not wait for its log.
     #[inline]
     pub fn decides_an_attempt(&self) -> bool {
@@ -419,8 +508,14 @@ impl Message {
                 }
                 | Self::Digests { .. }
                 | Self::Reckoning(_)
+                | Self::Break(_)
+                | Self::CounterQuestion(_)
+                | Self::CounterAnswer(_)
+                | Self::OldLine(_)
                 | Self::Ping
                 | Self::Alive
+                | Self::Census
+                | Self::Counted { .. }
                 | Self::ClockQuestion(ClockQuestion { is_urgent: false, .. })
         ) && !matches!(self, Self::ClockAnswer(answer) if !answer.question.is_urgent)
     }

@@ -9,6 +9,7 @@ mod damage;
 mod dispatchers;
 mod forgetting;
 mod large;
+mod lasting;
 mod load;
 mod membership;
 mod nemesis;
@@ -22,6 +23,7 @@ use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
+use crate::world::Rehearsal;
 use crate::{
     Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
 };
@@ -80,14 +82,14 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     if time.violation.is_some() || only_time {
         return time;
     }
-    let mut verdict = run_ledger(Run::new(seed, options));
+    let mut verdict = run_ledger(Run::new, seed, options);
     let second: Option<fn(u64, Options) -> Run> = match seed {
         _ if seed.is_multiple_of(MEMBERSHIP_EVERY) => Some(Run::against_membership),
         _ if seed % HEALING_EVERY == 1 => Some(Run::against_healing),
         _ => None,
     };
     if let Some(second) = second.filter(|_| verdict.violation.is_none()) {
-        let second = run_ledger(second(seed, options));
+        let second = run_ledger(second, seed, options);
         for (path, times) in second.coverage {
             let total = verdict.coverage.entry(path).or_default();
             *total = total.saturating_add(times);
@@ -98,8 +100,20 @@ pub fn run_seed(seed: u64, options: Options) -> Verdict {
     verdict
 }
 
-fn run_ledger(mut run: Run) -> Verdict {
-    let (violation, coverage) = (run.play().err(), run.world.coverage());
+fn run_ledger(begin: fn(u64, Options) -> Run, seed: u64, options: Options) -> Verdict {
+    let mut run = begin(seed, options);
+    run.world.rehearsal = Rehearsal::UnderWay;
+    let mut violation = run.play().err();
+    if let Rehearsal::EndedAt(node) = run.world.rehearsal {
+        let rehearsed = std::mem::replace(&mut run, begin(seed, options)).world;
+        let twin = rehearsed.give_up(node);
+        run.world.rehearsal = twin.map_or(Rehearsal::None, |it| Rehearsal::Gave(it.into()));
+        run.world.narrate(format_args!(
+            "that was to copy the process of node {node}; the story begins again"
+        ));
+        violation = run.play().err();
+    }
+    let coverage = run.world.coverage();
     let alarm = ALARMS.iter().find(|&name| coverage.get(name).is_some_and(|&count| count > 0));
     let alarm = alarm.map(|name| Violation { check: Check::Panic, what: format!("it has {name}") });
     // An alarm is the cause of a stall, but says less than a broken promise does.
@@ -121,6 +135,8 @@ pub struct Run {
     slowing: Option<Dice>,
     /// In every eighth, all time sources step once the storm is over.
     stepping: Option<Dice>,
+    /// In as many others, one fault then stays.
+    lasting: Option<Dice>,
 }
 
 impl Run {
@@ -132,6 +148,7 @@ impl Run {
         let mut whole = (seed % HARDWARE_EVERY == 2).then(|| Dice::new(seed.rotate_left(16)));
         whole.iter_mut().for_each(|dice| shape = shape.with_hardware(dice));
         let mut run = Self { slowing, stepping, ..Self::with(shape, dice, Nemesis::new, options) };
+        run.lasting = (seed % 8 == 2).then(|| Dice::new(seed.rotate_left(40)));
         run.clients.dispatchers = whole.map(|dice| Dispatchers::new(dice, &mut run.world));
         run
     }
@@ -158,14 +175,15 @@ impl Run {
 
     fn with(shape: Shape, mut dice: Dice, nemesis: fn(Dice) -> Nemesis, options: Options) -> Self {
         let seed = dice.seed();
-        let world =
-            World::new(Shape { keeps_marks: seed.is_multiple_of(3), ..shape }, seed, options);
+        let (keeps_marks, stock_masters) = (seed.is_multiple_of(3), seed.is_multiple_of(5));
+        let world = World::new(Shape { keeps_marks, stock_masters, ..shape }, seed, options);
         Self {
             clients: Clients::new(Dice::new(dice.seed())),
             workload: Workload::new(Dice::new(dice.seed()), world.topology.sharding),
             nemesis: nemesis(Dice::new(dice.seed())),
             slowing: None,
             stepping: None,
+            lasting: None,
             dice,
             world,
         }
@@ -181,6 +199,9 @@ impl Run {
         self.calm(quiet_from, true)?;
         if let Some(dice) = self.stepping.take() {
             self.step_sources(dice)?;
+        }
+        if let Some(dice) = self.lasting.take() {
+            self.outlast_a_fault(dice)?;
         }
         self.insist_on(self.workload.closing(self.world.now()));
         self.calm(self.world.now(), true)?;
@@ -257,8 +278,15 @@ impl Run {
         let Some(dice) = &mut self.slowing else { return };
         let node = dice.below(self.world.node_ids().len()) as NodeId;
         let (by, length) = (dice.scaled(millis(10), millis(100)), dice.up_to(FAULT_LENGTH_MAX));
-        self.world.count("fault: late frames");
-        self.world.inject(Fault::Sick { node, sickness: Sickness::Late(by), length });
+        let per_byte = dice.scaled(micros(20), millis(1));
+        let (name, fault) = match dice.percent(50) {
+            true => ("fault: starved node", Fault::Starve { node, per_byte, length }),
+            false => {
+                ("fault: late frames", Fault::Sick { node, sickness: Sickness::Late(by), length })
+            }
+        };
+        self.world.count(name);
+        self.world.inject(fault);
     }
 
     /// Returns the time over which the requests are spread.

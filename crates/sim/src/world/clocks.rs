@@ -6,6 +6,7 @@
 use meridian_clock::ntp::Datagram;
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
+    counters,
 };
 use meridian_engine::{Load, PROVED_SAVING, Proof, Reading, SAVING_LATE};
 use meridian_model::NodeId;
@@ -86,7 +87,7 @@ impl TimeMaster {
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),
         };
-        self.logic.answer(request, client.into(), moment).filter(|_| !self.dead)
+        if self.dead { None } else { self.logic.answer(request, client.into(), moment) }
     }
 }
 
@@ -115,14 +116,28 @@ impl World {
         self.topology.nodes[usize::from(node)].machine as usize
     }
 
-    pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
+    fn clock_options(&mut self, node: NodeId) -> ClientOptions {
         let source = SourceOptions { name: String::new(), key: None };
         let sources = vec![source; 2 * self.shape.liars + 1];
         let options = ClientOptions::new(sources, self.shape.liars, POLL, self.dice.seed());
         assert!(options.window() < WINDOW);
         let pauses = self.options.without != Some(Safeguard::StepPause);
         let role = if pauses { Role::Node } else { Role::Observer };
-        let mut client = Client::new(ClientOptions { role, ..options }, self.counter(node));
+        ClientOptions { role, offset: self.nodes[usize::from(node)].time_offset, ..options }
+    }
+
+    pub(super) fn set_time_offset(&mut self, node: NodeId, offset: Span) {
+        self.break_oscillator(node, Span::MAX);
+        self.nodes[usize::from(node)].time_offset = offset;
+        if self.nodes[usize::from(node)].process.is_some() {
+            let (options, counter) = (self.clock_options(node), self.counter(node));
+            self.process(node).clock.client.change_sources(options, counter);
+            self.poll_masters(node);
+        }
+    }
+
+    pub(super) fn new_clock(&mut self, node: NodeId) -> NodeClock {
+        let mut client = Client::new(self.clock_options(node), self.counter(node));
         if self.options.without == Some(Safeguard::LiarFilter) {
             client.remove_liar_filter();
         }
@@ -286,6 +301,9 @@ impl World {
     }
 
     pub(super) fn take_time_answer(&mut self, node: NodeId, master: usize, answer: &[u8]) {
+        if let Some(answer) = counters::decode_answer(answer, None) {
+            return self.hear_referee(node, master as u32, answer);
+        }
         let (counter, now) = (self.counter(node), self.now);
         let clock = &mut self.process(node).clock;
         let before = clock.client.estimate();
@@ -318,8 +336,8 @@ impl World {
         }
     }
 
-    /// Masters keep no state, so the answer can be worked out as the request leaves.
-    fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
+    /// The answer is worked out as the request leaves. So a master hears a slow question's tally early.
+    pub(super) fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
         let (lag, until) = self.nodes[usize::from(node)].time_lag;
         if self.now < until {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use meridian_cluster::Pin;
+use meridian_cluster::{ClusterFile, Pin};
 use meridian_engine::{Damage, Input};
 use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
@@ -137,6 +137,11 @@ pub enum Fault {
         lag: Span,
         length: Span,
     },
+    /// An operator sets `time_offset_s` in this node's file.
+    TimeOffset {
+        node: NodeId,
+        offset: Span,
+    },
     /// The disk does nothing for so long.
     SlowDisk {
         node: NodeId,
@@ -264,6 +269,12 @@ pub enum Fault {
         nodes: Vec<NodeId>,
         retire: NodeId,
     },
+    /// The same, with one that pins a group.
+    PartFilesByPin {
+        nodes: Vec<NodeId>,
+        group: GroupId,
+        node: NodeId,
+    },
     /// The operator copies the newest cluster file over the node's own.
     CopyFile {
         node: NodeId,
@@ -303,7 +314,7 @@ impl World {
             }
             Fault::RestoreMemory { node } => {
                 let backup = self.nodes[usize::from(node)].backups.last();
-                self.restore_memory(node, backup.expect("the node was backed up").2);
+                self.restore_memory(node, backup.expect("the node was backed up").2.clone());
             }
             Fault::Snapshot { node } => self.take_snapshot(node),
             Fault::Revert { node } => self.revert(node),
@@ -348,6 +359,7 @@ impl World {
             Fault::SlowTime { node, lag, length } => {
                 self.nodes[usize::from(node)].time_lag = (lag, now + length);
             }
+            Fault::TimeOffset { node, offset } => self.set_time_offset(node, offset),
             Fault::SlowDisk { node, length } => {
                 self.nodes[usize::from(node)].disk_stalled_until = now + length;
             }
@@ -416,7 +428,13 @@ impl World {
                 state.own_file = Some(state.backups[number].1.clone());
                 self.schedule(now + length, node, Event::NewestFile);
             }
-            Fault::PartFiles { nodes, retire } => self.part_files(&nodes, retire),
+            Fault::PartFiles { nodes, retire } => self.part_files(&nodes, |file| {
+                file.nodes[usize::from(retire)].retired = Some(file.epoch);
+            }),
+            Fault::PartFilesByPin { nodes, group, node } => self.part_files(&nodes, |file| {
+                let node = file.nodes[usize::from(node)].name.clone();
+                file.pins.push(Pin { epoch: file.epoch, group, node, extra_load: 0 });
+            }),
             Fault::CopyFile { node } => self.give_newest_file(node),
             Fault::Erase { node } => {
                 self.watch_erasure(node);
@@ -481,14 +499,14 @@ impl World {
             node.lost_disks.push((*lost).clone());
             node.saved_past = Default::default();
             // The disk in memory has no positions by which to tell that it is old.
-            node.mark = node.mark.filter(|_| lost.real().is_some());
+            node.mark = node.mark.take().filter(|_| lost.real().is_some());
         }
         let backup = match loss {
             Loss::SinceBackup => node.backups.last(),
             Loss::SinceBackupNumber(number) => node.backups.get(number),
             _ => None,
         };
-        if let Some(&(.., memory)) = backup.filter(|_| self.shape.keeps_marks)
+        if let Some(memory) = backup.filter(|_| self.shape.keeps_marks).map(|it| it.2.clone())
             && self.disk_dice.percent(50)
         {
             self.restore_memory(id, memory);
@@ -540,10 +558,10 @@ impl World {
         }
     }
 
-    fn part_files(&mut self, nodes: &[NodeId], retire: NodeId) {
+    fn part_files(&mut self, nodes: &[NodeId], change: impl FnOnce(&mut ClusterFile)) {
         let mut file = self.file.clone();
         file.epoch += 1;
-        file.nodes[usize::from(retire)].retired = Some(file.epoch);
+        change(&mut file);
         let topology = Arc::new(file.topology());
         self.parted_files.push(topology.clone());
         for &node in nodes {
@@ -558,6 +576,9 @@ impl World {
     }
 
     pub(super) fn tell_of_file(&mut self, node: NodeId, topology: Arc<Topology>, at: Timestamp) {
+        if self.is_up(node) {
+            self.process(node).referees = self.referees(node, &topology);
+        }
         for lane in 0..self.shape.lanes {
             let input = Input::Topology(topology.clone());
             self.schedule_for(node, at, Event::Input { lane, input });

@@ -2,9 +2,13 @@
 
 mod bank;
 mod blind;
+mod far_ahead;
+mod frozen;
 mod joining;
 mod known_bugs;
 mod old_lines;
+mod small_steps;
+mod support;
 
 /// Their stories are played twice, since the bar must also hold by itself.
 #[path = "."]
@@ -43,17 +47,20 @@ fn a_reading_from_an_earlier_fault_is_no_second_clock_in_the_next() {
 
 #[test]
 fn two_clocks_that_are_wrong_in_turn_put_no_future_time_in_a_log() {
-    let pays_afterwards = |without| {
+    let pays_afterwards = |without, gap| {
         let mut bank = Bank::open(Shape::default(), without)?;
         let (payer, payee) = (bank.wallet_at(1), bank.wallet_at(2));
         bank.go_wrong_in_turn()?;
         bank.send(2, read(payer));
+        bank.world.run_for(gap)?;
         bank.send(1, bank.payment(payer, payee));
         bank.world.run_for(ms(3_000))?;
         Ok::<_, Violation>(matches!(bank.ask(2, bank.payment(payer, payee))?, Reply::Transfer(_)))
     };
-    assert_eq!(pays_afterwards(None), Ok(true));
-    assert_eq!(pays_afterwards(Some(FreshReading)), Ok(false));
+    assert_eq!(pays_afterwards(None, Span::ZERO), Ok(true));
+    // To node 1 the read seems late, so it is held for a poll. The payment has its clock corrected.
+    assert_eq!(pays_afterwards(None, ms(80)), Ok(true));
+    assert_eq!(pays_afterwards(Some(FreshReading), ms(80)), Ok(false));
 }
 
 /// The read meets two wrong clocks, so nothing is promised to it. Others must not pay for that.
@@ -92,12 +99,18 @@ fn nodes_find_a_witness_while_they_move_to_hosts_that_are_not_started() -> Resul
     (0..4).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
     let cut = Cut { from: (3..7).collect(), to: (0..3).collect(), delays: false };
     bank.world.inject(Fault::Cut { cut, length: ms(60_000) });
-    for retired in [0..0, 0..3] {
+    // With two retired, the others could begin a line without any machine that remembers an answer.
+    for (retired, serves) in [(0..0, true), (0..1, true), (1..3, false)] {
         retired.for_each(|node| bank.world.inject(Fault::Retire { node }));
         bank.world.run_for(ms(5_000))?;
         for node in 0..3 {
-            assert!(matches!(bank.ask(node, read(1))?, Reply::Balances { .. }), "node {node}");
+            let is_served = matches!(bank.ask(node, read(1))?, Reply::Balances { .. });
+            assert_eq!(is_served, serves, "node {node}");
         }
+    }
+    bank.world.inject(Fault::Mend);
+    for node in 0..3 {
+        bank.insist(node, &read(1))?;
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ mod sync;
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use meridian_clock::ntp::Key;
@@ -17,7 +17,9 @@ use meridian_clock::{
     Client, ClientOptions, Diagnostics, Drift, Fault, Oscillator, Role, SourceOptions,
 };
 use meridian_cluster::Address;
-use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
+use meridian_time::{
+    ClockRefusal, CounterAnswer, CounterQuestion, Interval, Monotonic, Run, Span, Timestamp,
+};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
@@ -43,6 +45,8 @@ pub struct ClockOptions {
     pub poll: Span,
     pub drift: Drift,
     pub role: Role,
+    /// See [`ClientOptions::offset`].
+    pub offset: Span,
 }
 
 /// One look at the clock.
@@ -56,6 +60,14 @@ pub struct Reading {
     pub run: Run,
 }
 
+/// Compares the machine's counter with its masters'. It is called on the clock's thread, with no lock held.
+pub trait Comparer: Send + Sync {
+    /// The question that is due, if any, and the names of the masters that it is for.
+    fn question(&self) -> Option<(CounterQuestion, Vec<String>)>;
+    /// `at` is when the answer came.
+    fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic);
+}
+
 /// A cheap handle. The clock stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Clock {
@@ -67,6 +79,7 @@ pub struct Clock {
 struct Shared {
     latch: Latch,
     state: Mutex<State>,
+    comparer: OnceLock<Weak<dyn Comparer>>,
 }
 
 struct State {
@@ -89,7 +102,14 @@ impl TimeSource {
 impl ClockOptions {
     /// For a clock that follows real time servers, and is not a node's.
     pub fn new(sources: Vec<TimeSource>, liars: usize, poll: Span) -> Self {
-        Self { sources, liars, poll, drift: Drift::UNDER_SERVERS, role: Role::Observer }
+        Self {
+            sources,
+            liars,
+            poll,
+            drift: Drift::UNDER_SERVERS,
+            role: Role::Observer,
+            offset: Span::ZERO,
+        }
     }
 
     /// A master's clock.
@@ -107,7 +127,7 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { drift: self.drift, role: self.role, ..options })
+        Ok(ClientOptions { drift: self.drift, role: self.role, offset: self.offset, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -140,7 +160,11 @@ impl Clock {
             addresses,
             next_socket: None,
         };
-        let shared = Arc::new(Shared { latch: Latch::default(), state: Mutex::new(state) });
+        let shared = Arc::new(Shared {
+            latch: Latch::default(),
+            state: Mutex::new(state),
+            comparer: OnceLock::new(),
+        });
 
         let theirs = shared.clone();
         let syncer = Worker::spawn("clock-sync", move |bell| sync::run(&theirs, socket, bell))?;
@@ -173,6 +197,11 @@ impl Clock {
         Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
     }
 
+    /// See [`Client::read_unsettled`]. It takes a lock.
+    pub fn read_unsettled(&self, counter: Monotonic) -> Option<Interval> {
+        self.shared.lock().client.read_unsettled(counter)
+    }
+
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
     pub fn resync(&self) {
         let mut state = self.shared.lock();
@@ -180,6 +209,16 @@ impl Clock {
         state.client.resync(now);
         self.shared.publish(&state);
         drop(state);
+        self.syncer.wake();
+    }
+
+    /// From now on the clock asks it for a question at least ten times a second. A clock takes only one.
+    pub fn carry_questions_of(&self, comparer: Weak<dyn Comparer>) {
+        let _ = self.shared.comparer.set(comparer);
+        self.hurry_question();
+    }
+
+    pub fn hurry_question(&self) {
         self.syncer.wake();
     }
 

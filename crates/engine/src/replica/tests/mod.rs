@@ -56,7 +56,11 @@ impl Scene {
             limits: Limits::default(),
             seed: 1,
             era: 1,
+            former: None,
         });
+        let zero = meridian_time::Timestamp::ZERO;
+        lane.reckoning
+            .recall(Some((lane.now, meridian_time::Interval { earliest: zero, latest: zero })));
         let state = ReplicaState {
             replica: ME.0,
             term: BASE.term,
@@ -69,6 +73,7 @@ impl Scene {
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[]);
         let mut scene = Self { lane, replica };
         (1..5).for_each(|node| scene.meet(node));
+        (1..6).for_each(|node| scene.lane.count_in(Endpoint { node, lane: 0 }, 1, &[]));
         scene
     }
 
@@ -83,6 +88,9 @@ impl Scene {
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,
+            presence: Default::default(),
+            count: 0,
+            gaps: 0,
             from_boot: 1,
             knows_boot: false,
             sequence: 0,
@@ -105,7 +113,8 @@ impl Scene {
         self.lane.end_turn(&mut effects);
         for effect in effects {
             if let Effect::Send { frame, .. } = effect {
-                messages.extend(wire::messages_of(&frame));
+                let is_news = |it: &_| !matches!(it, wire::Message::Reckoning(_));
+                messages.extend(wire::messages_of(&frame).into_iter().filter(is_news));
             }
         }
         messages
@@ -123,6 +132,7 @@ impl Scene {
             from,
             term,
             log,
+            overlap: None,
             members,
             has_rejoined: true,
             backing: wire::Backing::Given,
@@ -235,7 +245,10 @@ impl Scene {
     }
 
     fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
-        self.replica.polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, claim });
+        self.replica.polled(
+            &mut self.lane,
+            Poll { from, is_recovering: true, round: 0, claim, tail: None },
+        );
     }
 
     fn say(&mut self, lost: &[NodeId]) {

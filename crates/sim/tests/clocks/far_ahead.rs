@@ -1,0 +1,78 @@
+//! A ledger that has used a time far ahead waits for it, unless an operator gives the nodes an offset.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Shape, Violation};
+use meridian_time::Span;
+
+use crate::bank::{Bank, ms, read};
+
+const YEAR: Span = Span::from_secs(365 * 86_400);
+
+/// All sources are a year ahead for a moment. The operator takes 20 s for each host, gives too little at
+/// first, makes a slip on one host, and later takes the offset away again.
+#[test]
+fn an_offset_ends_the_wait_after_a_step_far_forward_and_back() -> Result<(), Violation> {
+    // After a brief one the clocks themselves pause, and after a longer one the lanes wait for their proofs.
+    [ms(1_000), ms(3_000)].into_iter().try_for_each(step_far_forward_and_back)
+}
+
+fn step_far_forward_and_back(length: Span) -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    bank.step(YEAR);
+    bank.world.run_for(length)?;
+    let said = bank.insist(0, &bank.payment(1, 2))?;
+    bank.step(Span::ZERO);
+    bank.world.run_for(ms(1_000))?;
+    let (too_little, slip) = (YEAR - ms(3_600_000), YEAR + ms(1_000));
+    for (node, offset) in [(0, too_little), (1, too_little), (2, too_little), (2, slip), (0, YEAR)]
+    {
+        bank.world.inject(Fault::TimeOffset { node, offset });
+        assert_eq!(bank.try_for(ms(20_000), node, &Request::Now)?, None, "{node}, {offset}");
+    }
+    bank.world.inject(Fault::TimeOffset { node: 1, offset: YEAR });
+    let told = bank.insist(1, &Request::Now)?;
+    assert!(told > said && !bank.tells_the_time(2)?);
+    bank.world.run_for(ms(20_000))?;
+    bank.world.inject(Fault::TimeOffset { node: 2, offset: YEAR });
+    let paid = bank.insist(2, &bank.payment(1, 2))?;
+    bank.restart(0..3)?;
+    assert!(paid > told && bank.insist(0, &bank.payment(1, 2))? > paid);
+    let Reply::Balances { balances, .. } = bank.ask(1, read(2))? else { panic!("it is refused") };
+    assert_eq!(balances[..], [10_003]);
+
+    (0..3).for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset: Span::ZERO }));
+    bank.world.run_for(ms(500))?;
+    assert_eq!(bank.try_for(ms(10_000), 0, &Request::Now)?, None);
+    Ok(())
+}
+
+#[test]
+fn an_offset_ends_the_wait_after_two_clocks_were_far_ahead() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape::default(), None)?;
+    (0..2)
+        .for_each(|node| bank.world.inject(Fault::Delusion { node, by: YEAR, length: ms(2_000) }));
+    bank.world.run_for(ms(1_500))?;
+    let said = bank.insist(0, &bank.payment(1, 2))?;
+    bank.world.run_for(ms(1_000))?;
+    assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now)?, None);
+    (0..3).for_each(|node| bank.world.inject(Fault::TimeOffset { node, offset: YEAR }));
+    assert!(bank.try_for(ms(3_000), 2, &bank.payment(1, 2))? > Some(said));
+    Ok(())
+}
+
+/// The second step forward is too small to end the pause, and stays for too long to count as recent.
+#[test]
+fn a_pause_for_an_undone_step_follows_the_sources_both_ways() -> Result<(), Violation> {
+    for (last, least, most) in [(0, 16_000, 19_000), (20_000, 0, 1_000)] {
+        let mut bank = Bank::open(Shape::default(), None)?;
+        for (offset, length) in [(20_000, 300), (0, 300), (10_000, 2_000), (last, 200)] {
+            bank.step(ms(offset));
+            bank.world.run_for(ms(length))?;
+        }
+        let since = bank.world.now();
+        bank.insist(0, &Request::Now)?;
+        let waited = bank.world.now() - since;
+        assert!((ms(least)..ms(most)).contains(&waited), "{waited}");
+    }
+    Ok(())
+}
