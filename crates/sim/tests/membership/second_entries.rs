@@ -1,12 +1,12 @@
 //! The ways round the rules that keep a restored leader's second entry from passing for the first:
 //! restores that no clock shows, frames with no date, and peers that cannot compare.
 
-use meridian_engine::Limits;
+use meridian_engine::{Limits, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
 use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Span;
 
-use crate::story::{Ending, Story, secs};
+use crate::story::{Ending, Story, secs, without};
 
 const UNDONE: Span = secs(3);
 
@@ -20,9 +20,9 @@ fn one_group() -> Shape {
 
 /// The leader has confirmed a transfer that the third node missed, and is about to be put back. Another was
 /// on its way all the while, and will come 10 ms later. So will a request from any node that has no replica.
-fn on_the_brink(shape: Shape) -> Result<Story, Violation> {
+fn on_the_brink(shape: Shape, options: Options) -> Result<Story, Violation> {
     let tell = || {
-        let mut story = Story::begin_in(shape, Options::default())?;
+        let mut story = Story::begin_in(shape, options)?;
         let nodes @ [leader, _, third] = story.nodes();
         story.read(leader);
         story.wait(ms(20))?;
@@ -76,7 +76,7 @@ fn revert_and_step_back(story: &mut Story, node: NodeId) -> Ending {
 /// The leader has heard of a time that is ahead of its clock, so only a message dates its frames.
 #[test]
 fn the_frame_that_ends_a_stream_lets_no_second_entry_pass() -> Ending {
-    let mut story = on_the_brink(Shape { nodes: 4, ..one_group() })?;
+    let mut story = on_the_brink(Shape { nodes: 4, ..one_group() }, Options::default())?;
     let [leader, second, third] = story.nodes();
     let ask_the_time = |story: &mut Story, times| {
         (0..times).try_for_each(|_| {
@@ -143,7 +143,7 @@ fn known_bug_a_follower_takes_the_second_entry_of_a_restore_that_no_machine_reme
 
 /// The sources step back by as much as the leader. Either it or the follower then misses its masters.
 fn with_an_equal_step(stock_masters: bool, is_follower_deaf: bool, is_heard: bool) -> Ending {
-    let mut story = on_the_brink(Shape { stock_masters, ..one_group() })?;
+    let mut story = on_the_brink(Shape { stock_masters, ..one_group() }, Options::default())?;
     let [leader, second, third] = story.nodes();
     story.stop(second);
     story.wait(ms(1))?;
@@ -178,12 +178,10 @@ fn known_bug_a_follower_that_is_unheard_and_has_missed_an_equal_step_takes_the_s
     with_an_equal_step(true, true, false).unwrap();
 }
 
-/// The one peer that had the first entries keeps them only in its checkpoint, and its next would follow either.
-#[test]
-fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Ending {
-    let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
+/// The leader logs two entries and is restarted, and so are its peers. None is elected meanwhile.
+fn with_a_tail_to_compare(limits: Limits, options: Options) -> Ending {
     let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };
-    let mut story = on_the_brink(shape)?;
+    let mut story = on_the_brink(shape, options)?;
     let [leader, second, third] = story.nodes();
     story.stop(second);
     story.wait(ms(1))?;
@@ -197,12 +195,26 @@ fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Endi
     story.end(&[])
 }
 
+#[test]
+fn a_restored_leader_must_compare_its_tail() {
+    let story = |options| with_a_tail_to_compare(Limits::default(), options);
+    assert_eq!(story(Options::default()), Ok(()));
+    assert!(without(Safeguard::OwnTail, story).is_some());
+}
+
+/// The one peer that had the first entries keeps them only in its checkpoint, and its next would follow either.
+#[test]
+fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Ending {
+    let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
+    with_a_tail_to_compare(limits, Options::default())
+}
+
 /// To the two that are up, the leader has merely rebooted, and may have the last copy of a confirmed transfer.
 #[test]
 #[should_panic(expected = "OneLog")]
 fn known_bug_a_release_of_a_restored_leader_keeps_its_second_entry() {
     let ending = || {
-        let mut story = on_the_brink(one_group())?;
+        let mut story = on_the_brink(one_group(), Options::default())?;
         let [leader, second, _] = story.nodes();
         story.stop(second);
         story.wait(ms(1))?;

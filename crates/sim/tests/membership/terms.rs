@@ -72,11 +72,10 @@ fn nor_does_an_ordinary_election_use_the_term_of_a_forgotten_takeover() -> Endin
 }
 
 /// The learner had no more than the survivor when it was asked. Then the lost leader's last append came.
-/// So late a frame is held and never taken, unless the learner's clock is behind too. Here no frame is held.
+/// So late a frame is taken only because the learner's clock is as far behind at that moment.
 #[test]
 fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
-    let without = "future-frames".parse().ok();
-    let mut story = Story::begin(3, 3, Options { without, ..Options::default() })?;
+    let mut story = Story::begin(3, 3, Options::default())?;
     let ([source, replaced, survivor], ms) = (story.nodes(), Span::from_millis);
     let learner = story.replace(replaced);
     assert!(story.wait_for(learner, Step::Fetches { from: source }, secs(15))?);
@@ -89,6 +88,8 @@ fn a_replica_that_has_applied_what_was_given_up_is_refilled() -> Ending {
     story.delay(learner, source, ms(400));
     story.wait(ms(100))?;
     story.delay(source, learner, secs(9));
+    let behind = Fault::Delusion { node: learner, by: ms(-8_700), length: ms(100) };
+    story.then(Fault::Later { after: ms(8_950), fault: Box::new(behind) });
     story.part(&[survivor], &[source, replaced]);
     assert!(story.pay(source, 2, ms(250))?);
     story.wait(ms(500))?;
