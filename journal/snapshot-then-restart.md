@@ -16,8 +16,7 @@ Other machines' counters [tell the two apart](proof-thrown-away.md), and a mere 
 **The peers cover the moments before the clock notices.** That takes a poll of the masters and the pause after a step, or much longer if they are silent. Every frame says when it left, and a replica takes nothing from one that left over 100 ms after now.
 A lane whose clock refuses sends the time that it reckons from its counter instead, in a new message.
 
-**A node with no time does not rejoin.** It could neither be judged nor see that a frame is from its future. A restart reckons from the moment in its mark. After a reboot the replicas
-stay silent until the first reading, which begins an era, since it may be the first after a restore. `a_machine_that_had_never_told_the_time_does_not_miss_its_restore` lost a transfer before.
+**A node with no time [does not rejoin](restored-without-a-time.md).** It could neither be judged nor see that a frame is from its future.
 
 ## What it costs
 
