@@ -11,8 +11,30 @@ use crate::Survey;
 const NAMES_SHOWN: usize = 10;
 
 impl Survey<'_> {
-    /// In words: whom the held replicas of leaderless groups wait for, and what ends that.
+    /// In words: whom the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
+        self.holds().or_else(|| self.lost_majorities())
+    }
+
+    /// No replica is held, so a plain release has nothing to end.
+    fn lost_majorities(&self) -> Option<String> {
+        let (mut groups, mut awaited) = (0, BTreeSet::new());
+        for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
+            let nodes = Vec::from_iter(self.replicas(group).flat_map(|it| &it.1.waiting_for));
+            groups += usize::from(!nodes.is_empty());
+            awaited.extend(nodes);
+        }
+        let awaited = self.names(awaited);
+        (groups > 0).then(|| {
+            format!(
+                "{groups} groups cannot go on without {awaited}. Start those with their data, or mend \
+                 the network: that is always safe. If they are gone for good, or have lost their data, \
+                 `meridian release --write-off` of them ends the wait."
+            )
+        })
+    }
+
+    fn holds(&self) -> Option<String> {
         let (mut groups, mut holders, mut awaited) = (0, BTreeSet::new(), BTreeSet::new());
         for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
             let waits = |it: &GroupStatus| it.role() == Role::Held && !it.waiting_for.is_empty();

@@ -91,6 +91,8 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
         }
     };
     let late = request();
+    let advice = surveyor.survey().waits().unwrap();
+    assert!(advice.contains("node1, node2") && advice.contains("release --write-off"), "{advice}");
     cluster.fleet.kill("node0").unwrap();
     cluster.fleet.start("node0").unwrap();
     // Sooner than 2 s after its start it would refuse any word.
