@@ -159,7 +159,9 @@ impl Replica {
             let holders = members.all().map(ReplicaId::node).chain(members.left.iter().copied());
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
-        silent.iter().any(may_have_a_copy) && !self.has_run_on() && !self.is_backed(lane)
+        // A sole voter is a majority by itself, and that shows nothing.
+        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        silent.iter().any(may_have_a_copy) && !self.has_run_on() && !is_backed
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.

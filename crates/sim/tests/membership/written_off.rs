@@ -242,18 +242,52 @@ fn a_release_does_not_let_the_written_off_form_a_second_group() -> Ending {
     story.end(&[])
 }
 
-/// Its own log says that the two count for nothing, so it would lead alone.
+/// Its own log says that the two count for nothing, so it would lead alone, and its mark may prove its disk.
 #[test]
 fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() -> Ending {
-    let (mut story, survivor, gone) = written_off_and_cut_off()?;
-    story.stop(survivor);
-    story.wait(secs(6))?;
-    assert!(story.write_off(&gone, &[survivor])?);
-    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    story.then(Fault::Mend);
-    story.start(survivor);
+    for has_rebooted in [true, false] {
+        let (mut story, survivor, gone) = written_off_and_cut_off()?;
+        if has_rebooted {
+            story.stop(survivor)
+        } else {
+            kill(&mut story, &[survivor])
+        }
+        story.wait(secs(6))?;
+        assert!(story.write_off(&gone, &[survivor])?);
+        assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+        story.then(Fault::Mend);
+        story.start(survivor);
+        story.wait(secs(10))?;
+        assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
+        story.restart(survivor, Loss::Everything);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// It is a majority by itself. The move is called off, so its file wants it just where it is.
+#[test]
+fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Ending {
+    let mut story = Story::begin(4, 1, Options::default())?;
+    let [sole] = story.nodes();
+    let heir = (sole + 1) % 4;
+    story.then(Fault::Pin { group: 0, node: heir });
+    assert!(story.wait_for(sole, Step::Promotes(heir), secs(30))?);
+    story.stop(sole);
+    story.then(Fault::Pin { group: 0, node: sole });
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[heir], &[sole])?);
+    assert!(story.pay(heir, 2, secs(5))?);
+
+    story.part(&[sole], &[heir]);
+    story.start(sole);
     story.wait(secs(10))?;
-    assert_ne!(story.replica(survivor).unwrap().leader, Some(survivor));
-    story.restart(survivor, Loss::Everything);
+    story.then(Fault::Release { node: sole, group: 0 });
+    story.wait(secs(5))?;
+    assert_no_leader_among(&story, &[sole]);
+    assert_eq!(story.replica(sole).unwrap().waiting_for, [heir]);
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    assert!(!story.pay(sole, 3, secs(2))?, "the money was spent twice");
     story.end(&[])
 }
