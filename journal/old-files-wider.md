@@ -12,12 +12,12 @@ Hosts that were replaced, and are restored with their old cluster files, [listen
 **The cause.** A start asked only the nodes that its own file named for its group.
 
 **The fix.** Unless most of its voters have rejoined, a start also takes a *census* (`engine/src/lane/census.rs`). Every active node must say which epoch it has, and which groups it has replicas of. The start waits while one has not, or has a later epoch.
-A node that has a replica without being listed is searched too. A lane asks once in a boot and era, for all its groups. Every such recovery now listens for those 2 s.
+A node that has a replica without being listed is searched too. A lane asks once in a boot and era, for all its groups, and again if it finds by itself a restore that a step had hidden from its mark. Every such recovery now listens for those 2 s.
 
 A majority of the nodes would not do. The one node that was not restored may be any.
 
 **What it costs.** After a power cut, or whenever most of a group's voters have rebooted, the group waits for every active node of the cluster. `status` names the node. Starting it ends the wait, and so does `meridian release`.
-Before, only the groups that had it as a voter or spare waited. A cluster's first start takes 2 s longer, and needs every node. So does a restart of processes that were all down for 5 s, and a recovery after a step that no referees bear out.
+Before, only the groups that had it as a voter or spare waited. A cluster's first start takes 2 s longer, and needs every node. So does any restart in a cluster with one replica, a restart of processes that were all down for 5 s, and a recovery after a step that no referees bear out.
 
 **Where no waiting can help.** Every active node of the old file is restored with it, and no other node reaches any of them in 2 s. They have then heard from every node that they know of, and have read the same bytes as after a power cut on the day of the backup.
 [The promises](../docs/promises.md#what-is-assumed) have the two runs, and `known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger` plays the bad one.

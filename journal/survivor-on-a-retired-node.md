@@ -23,11 +23,16 @@ Such a survivor may have missed whole moves, and so may never have heard of the 
 - If half of a group's voters are retired but not yet removed, a power cut makes it wait for every node that it was ever listed on, or for a write-off of those.
 - A group that is taken over serves a few heartbeats later.
 
-## What is left
+## If every node that they know of is lost
 
-The lost may be all the active nodes that their own file knows of. They were then retired without a majority, and their census asks nobody. If no node with the newer file reaches them within 2 s of their start, they still form a second group.
-They could wait for the retired node, but so would every group after every power cut, once a dead node had been replaced. To refuse the takeover would give up the only copy. So erase a written-off node's data, or give it the newest file, before it is started.
-`known_bug_written_off_voters_that_no_newer_file_reaches_do_not_wait_for_a_retired_node` shows it, and so does the model with `ONLY_NEW_NODES_ARE_TOLD`.
+The lost may be all the active nodes of their own file. They were then retired without a majority, and their census asks nobody. With no newer file in 2 s, they still formed a second group.
+They could wait for the retired node, but so would every group after every power cut, once a dead node had been replaced. So the retired node waits instead.
+
+It takes a census too, and takes over only once an *older* active node has the file that retires the lost: one that had joined by the epoch that dropped the survivor.
+By a file from before that epoch the lost ask the survivor itself, and by any later one they must count that node. It then gives them the newer file.
+
+If no such node is left, the write-off is refused until most of the lost have been started, with their data or on empty folders. The refusal says so. That is the cost: it falls on a cluster that has lost every node that the survivor was ever in it with.
+`a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach` plays both ends, and the model fails with `ONLY_NEW_NODES_ARE_TOLD`.
 
 ## Tests
 

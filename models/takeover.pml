@@ -152,8 +152,10 @@ end:
 
 #ifdef ANY_COPY_TAKES_OVER
 #define will_be_asked true
-#else
+#elif defined(ONLY_NEW_NODES_ARE_TOLD)
 #define will_be_asked (is_listed || left || told)
+#else
+#define will_be_asked (is_listed || left || has(told, BYSTANDER))
 #endif
 
 init {
@@ -180,13 +182,9 @@ end:
 #ifdef NO_NOTICE
     :: WORD(6, false)
 #endif
-    /* The operator retires the voters, which are down. Some other node that they know of takes that file. */
-    :: d_step { lost == VOTERS && !up && !told ->
-#ifdef ONLY_NEW_NODES_ARE_TOLD
-            told = bit(HEIR) }
-#else
-            told = bit(HEIR) | bit(BYSTANDER) }
-#endif
+    /* The operator retires the voters, which are down. No other node that they know of need ever take that file. */
+    :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR) }
+    :: d_step { !up && told == bit(HEIR) -> told = told | bit(BYSTANDER) }
     :: d_step { heir == polling && answered == left && will_be_asked -> heir = taking_over }
     :: d_step { heir == taking_over && (has_entry || !left) -> heir = gone_on }
     :: d_step { heir == gone_on -> has_served = true }

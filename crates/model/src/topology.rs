@@ -25,6 +25,8 @@ pub struct NodeInfo {
     /// Nodes with the same number share a clock, so they cannot witness for each other.
     pub machine: u32,
     pub lanes: u16,
+    /// The epoch that added it.
+    pub joined: u32,
     /// Drained or being drained: it is given no replicas and is not asked to witness.
     pub retired: bool,
 }

@@ -212,12 +212,18 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> St
     let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();
     let active = names(survey, lost.iter().copied().filter(is_active));
     let is_on_retired = |&group: &GroupId| survey.replicas(group).any(|it| !is_active(&it.0));
-    let first = match !active.is_empty() && groups.iter().any(is_on_retired) {
-        true => format!(
+    let first = match (groups.iter().any(is_on_retired), active.is_empty()) {
+        (true, false) => format!(
             ". A copy on a retired node takes over only from retired nodes, so first \
              run `meridian replace NODE --no-wait` for {active}"
         ),
-        false => String::new(),
+        (true, true) => format!(
+            ". A copy on a retired node also needs a node that was in the cluster with it to be up, \
+             active and on the newest file. If none is left, first start {}: with their data if it \
+             exists anywhere, and otherwise with empty folders",
+            names(survey, lost.iter().copied())
+        ),
+        (false, _) => String::new(),
     };
     let awaited =
         groups.iter().flat_map(|&it| survey.replicas(it)).flat_map(|it| &it.1.waiting_for);

@@ -79,7 +79,13 @@ impl<'a> Placer<'a> {
             let next = machines.len() as u32;
             let machine = *machines.entry(&node.machine).or_insert(next);
             let retired = node.retired.is_some();
-            NodeInfo { region: node.region, machine, lanes: node.lanes, retired }
+            NodeInfo {
+                region: node.region,
+                machine,
+                lanes: node.lanes,
+                joined: node.joined,
+                retired,
+            }
         });
         let topology = Topology {
             epoch: cluster.epoch,

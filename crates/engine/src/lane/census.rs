@@ -25,15 +25,30 @@ pub struct Census {
 impl Lane {
     /// The active nodes that have not answered, or whose files are newer than ours.
     pub fn uncounted(&self, group: GroupId) -> impl Iterator<Item = Endpoint> {
+        let ours = self.config.topology.epoch;
+        self.epochs(group).filter(move |it| it.1.is_none_or(|epoch| epoch > ours)).map(|it| it.0)
+    }
+
+    /// Whether an active node that had joined by `epoch` has our file. Every census that goes by a file
+    /// of that epoch or a later one asks that node.
+    pub fn has_spread_since(&self, group: GroupId, epoch: u32) -> bool {
+        let topology = &self.config.topology;
+        let mut told = self.epochs(group).filter(|it| it.1 == Some(topology.epoch));
+        told.any(|it| topology.nodes[usize::from(it.0.node)].joined <= epoch)
+    }
+
+    /// What each other active node has last said.
+    fn epochs(&self, group: GroupId) -> impl Iterator<Item = (Endpoint, Option<u32>)> {
         let topology = &self.config.topology;
         let nodes = (0..).zip(&topology.nodes);
         let others = nodes.filter(|(node, it)| !it.retired && *node != self.config.me.node);
         let lanes = others.map(move |(node, _)| topology.endpoint(node, group));
-        lanes.filter(|it| self.census.epochs.get(it).is_none_or(|&epoch| epoch > topology.epoch))
+        lanes.map(|it| (it, self.census.epochs.get(&it).copied()))
     }
 
     pub fn take_census(&mut self, group: GroupId) {
-        for peer in Vec::from_iter(self.uncounted(group)) {
+        let differing = self.epochs(group).filter(|it| it.1 != Some(self.config.topology.epoch));
+        for peer in Vec::from_iter(differing.map(|it| it.0)) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
             if self.now >= *ask_at {
                 *ask_at = self.now + timing::ROLL_CALL;

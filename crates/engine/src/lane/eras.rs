@@ -103,6 +103,7 @@ impl Lane {
     pub fn gives_up_on_referees(&mut self) -> Option<EraChange> {
         std::mem::take(&mut self.referees.must_recover).then(|| {
             self.referees.recovered_at = Some(self.counter());
+            self.census = Default::default();
             self.links.break_after(UNDONE_AT_A_GUESS);
             EraChange { is_new: true, carried: [None; 2] }
         })

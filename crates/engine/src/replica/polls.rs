@@ -107,6 +107,9 @@ impl Replica {
         if self.needs_census(lane) {
             lane.take_census(self.group);
             nodes.extend(lane.strays(self.group));
+        } else if lane.is_retired(self.id.node()) && self.is_orphaned(lane) {
+            // For `will_be_asked`.
+            lane.take_census(self.group);
         }
         nodes.sort_unstable();
         nodes.dedup();

@@ -216,24 +216,33 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
     story.end(&voters)
 }
 
-/// The voters are all the active nodes that their file knows of, and were retired without it.
+/// The voters are all the active nodes that their file knows of, and were retired without it. So nothing
+/// would make them wait, and the retired node waits instead: until they return, with their data or without.
 #[test]
-#[should_panic(expected = "they have formed a second group")]
-fn known_bug_written_off_voters_that_no_newer_file_reaches_do_not_wait_for_a_retired_node() {
-    let play = || -> Ending {
+fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach() -> Ending {
+    for loss in [Loss::Unsynced, Loss::Everything] {
         let mut story = Story::begin(4, 3, Options::default())?;
         let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
-        voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: LONG }));
+        for node in voters {
+            story.then(Fault::StaleFile { node, length: secs(20) });
+        }
         let successors = voters.map(|node| story.replace(node));
         story.part(&voters, &[&successors[..], &[retired]].concat());
         story.wait(secs(7))?;
-        assert!(story.write_off(&[retired], &voters)?);
-        assert!(story.pay(retired, 2, secs(3))?);
-        voters.into_iter().for_each(|node| story.start(node));
-        assert!(hold(&mut story, &voters, retired).is_ok(), "they have formed a second group");
-        Ok(())
-    };
-    play().unwrap();
+        assert!(!story.write_off(&[retired], &voters)?, "the voters could form a second group");
+
+        voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
+        story.wait(secs(6))?;
+        let has_data = loss == Loss::Unsynced;
+        assert!(!has_data || story.pay(voters[0], 2, secs(2))?);
+        story.then(Fault::Mend);
+        story.wait(secs(15))?;
+        assert!(has_data || story.write_off(&[retired], &voters)?);
+        await_voters(&mut story, &successors)?;
+        assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_data);
+        story.end(&[])?;
+    }
+    Ok(())
 }
 
 /// They are cut off from every node that could tell them that they were retired.
@@ -262,11 +271,12 @@ fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_
 #[test]
 fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> Ending {
     for is_at_once in [true, false] {
-        let mut story = Story::begin(3, 3, Options::default())?;
+        // One node is never a voter before the write-off, and stays to tell the lost of the newest file.
+        let mut story = Story::begin(7, 3, Options::default())?;
         let founders @ [_, _, survivor] = story.nodes();
         story.stop(survivor);
         for node in founders.into_iter().rev() {
-            story.replace(node);
+            story.then(Fault::Retire { node });
             let wanted = story.nodes::<3>();
             await_voters(&mut story, &wanted)?;
         }
@@ -274,7 +284,8 @@ fn written_off_voters_give_way_to_a_survivor_that_has_never_heard_of_them() -> E
         let voters = story.nodes::<3>();
         let lost = [&founders[..2], &voters].concat();
         lost.iter().for_each(|&node| story.stop(node));
-        let successors = voters.map(|node| story.replace(node));
+        voters.into_iter().for_each(|node| _ = story.replace(node));
+        let successors = story.nodes::<3>();
         story.start(survivor);
         story.wait(secs(7))?;
         assert!(story.write_off(&[survivor], &lost)?);

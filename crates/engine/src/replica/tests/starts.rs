@@ -276,3 +276,42 @@ fn a_survivor_that_is_taking_over_does_not_answer_a_replica_that_it_has_never_he
         assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Report(_))), is_answered);
     }
 }
+
+/// A step back hides the restore from the mark, so the lane finds it with no change of era.
+#[test]
+fn a_lane_that_gives_up_on_its_referees_takes_its_census_again() {
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    assert_eq!(scene.lane.uncounted(0).count(), 0);
+    let ahead = meridian_time::Timestamp::ZERO + Span::from_secs(60);
+    for seconds in [1, 3] {
+        scene.lane.begin_turn(crate::ports::Reading {
+            counter: Monotonic::ZERO + Span::from_secs(seconds),
+            interval: Err(meridian_time::ClockRefusal::Unsynchronised),
+            may_witness: true,
+            run: Default::default(),
+            load: Default::default(),
+        });
+        scene.lane.hear_old_line(1, ahead);
+    }
+    assert!(scene.lane.gives_up_on_referees().is_some());
+    assert_eq!(scene.lane.uncounted(0).count(), 5);
+}
+
+/// It has answered the census, and may have the only good copy.
+#[test]
+fn a_start_waits_for_a_node_that_has_a_replica_and_is_not_listed() {
+    for (groups, awaited) in [(vec![], vec![]), (vec![0], vec![4])] {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.lane.count_in(Endpoint { node: 4, lane: 0 }, 1, &groups);
+        for _ in 0..3 {
+            for voter in [B, C] {
+                let (report, backing) =
+                    (scene.report(voter, BASE.term, BASE), wire::Backing::Withheld);
+                scene.hear(Report { has_rejoined: false, backing, ..report });
+            }
+            scene.wait(timing::NEWER_FILE);
+        }
+        assert_eq!(scene.replica.unheard(&scene.lane), awaited);
+        assert_eq!(scene.replica.has_rejoined(), awaited.is_empty());
+    }
+}
