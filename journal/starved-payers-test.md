@@ -1,15 +1,25 @@
-# A few starved payers blocked a tenth of a merchant's reads
+# A few starved payers blocked a merchant's reads
 
 **How it showed.** `a_few_starved_payers_do_not_block_the_merchants_reads` in `crates/sim/tests/overload.rs` starves three of 66 nodes of CPU, and wants 90% of
-the strong reads of one busy wallet to be served. It passed only by the luck of its seed: three seeds gave 89, 92 and 89. Any change of the frames could fail it.
+the strong reads of one busy wallet to be served within 2 s. It passed only by luck: three seeds gave 89, 92 and 89. A header that was 7 bytes shorter brought that to 95, and
+the next changes of the frames to 44. For two seconds no read at all was served in time.
 
-**The cause.** A strong read waits for every open Prepare on its wallet, also for those whose owner is on a starved node. The test starves a node by the byte,
-and most of that node's frames are small, so their headers took much of what CPU it had. A header had 69 bytes.
+**The cause.** A strong read waits for every open Prepare on its wallet, and a participant cannot take a Prepare back. One whose owner is starved stays open while the Begin is replicated and the
+result is sent. Each of those hops waits in the owner's queue, and is then [held for being late](two-futures-of-a-term.md). So a queue of half a second kept it open for several.
+Fronts let in only a share of a slow leader's requests, but one such Prepare blocks all readers, so a share does not help them.
 
-**The fix.** The header no longer names the receiver's boot, which saves 7 bytes. It already named the newest frame that the sender had heard from the receiver,
-and each boot numbers its frames from a random start. So that number names the boot, and one flag says whether the sender believes that boot.
+**The fix.** A participant votes `Busy` on a Prepare if reads are already waiting for one of its wallets, and its owner's delay is over 400 ms more than the participant's own (`would_hold_up_reads` in `leader/participant.rs`).
+The attempt is aborted and the front tries again. Where all are slow alike nobody is refused, and a distant owner is allowed three of its usual round trips.
 
-**What it costs.** The frames changed. After a late frame from a peer's earlier boot, that peer ignores our replicas until we have heard it again. It greets us when it does so.
+**What it costs.** While a leader is that far behind, its wallets cannot pay a wallet that is read all the time. Those transfers wait until it has caught up or lost its groups, or until their deadline.
+The share of all transfers that the test's cluster served in 2 s stayed at 92%.
 
-**The tests.** The test above now runs three seeds, which give 95, 94 and 95. `a_frame_counts_only_for_the_boot_that_its_sender_believes` in
-`crates/engine/src/lane/links.rs` shows that a frame still counts for one boot only.
+**What is left.** The Prepares that were taken before the delay showed still block. In three seeds of twelve that cost 15 to 36% of the reads of the first second.
+
+**The test** is unchanged. Twelve seeds give 94 to 96%, and 85 to 94% within half a second. About 4% name a starved payer's wallet too, and are refused for that.
+
+**What did not help enough.** With no holding of late frames it served 84%. With replicas' messages paced like the rest on a slow link it served 51%, and 62% with only their appends paced.
+
+**The shorter header** no longer names the receiver's boot. It already named the newest frame that the sender had heard from the receiver, and each boot numbers its frames from a random start.
+So that number names the boot, and one flag says whether the sender believes that boot. After a late frame from a peer's earlier boot, that peer ignores our replicas until we have heard it again, and greets us.
+`a_frame_counts_only_for_the_boot_that_its_sender_believes` in `crates/engine/src/lane/links.rs` shows that a frame still counts for one boot only.

@@ -38,7 +38,7 @@ The counter is in the nonce of a question to the masters too.
 - After a stall of over 100 ms in a link or at either end, what waited there is acted on only with the next frame that is on time. If none is coming, that is a round trip.
 - On a link that stays over 100 ms slow one way, or from a clock that is so far behind, each frame waits for the sender's next poll of its masters. If those are silent too, the link carries nothing.
 - A starved node's frames are all late, and the frames that bear them out took CPU that it lacked. So a slow link that is doubted carries ten frames a second besides those of replicas, and the hold counts in its lag.
-  In `a_few_starved_payers_do_not_block_the_merchants_reads` only 81% of the reads were served without that. The first second or two of such starving can still be worse than before.
+  A frame that only bears others out needs none itself, so that cost is bounded. But each hop of such a node takes about twice as long, and so [a busy wallet refuses its Prepares](starved-payers-test.md).
 - A lane holds up to 32 MiB for each such peer, for up to 10 s.
 - A new leader does not count votes that were sent to the old one, or by followers. It asks each participant at once, as it did before.
 - Eight more bytes go with each frame while the sender's clock refuses, and a replica's saved state has the last term that it led.

@@ -157,6 +157,19 @@ impl Lags {
 }
 
 impl super::Lane {
+    /// Whether a leader's delay is unbearable by a fault of its own: not by ours, or by its distance.
+    #[inline]
+    pub fn is_laggard(&self, leader: Endpoint) -> bool {
+        if !self.links.lags.any_unbearable(self.now) {
+            return false;
+        }
+        let ours = self.delay_at(self.config.me).max(self.disk_wait());
+        let distance = self.links.trips(leader, self.now).and_then(|it| it.distance());
+        // Frames from far enough are all held, which makes a healthy round trip twice as long.
+        let bearable = timing::DELAY_BEARABLE.max(distance.unwrap_or(Span::ZERO) * 3);
+        self.delay_at(leader) - ours > bearable
+    }
+
     /// How much longer than usual a leader takes to answer what it must first commit.
     pub fn delay_at(&self, leader: Endpoint) -> Span {
         if leader == self.config.me {

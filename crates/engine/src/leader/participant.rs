@@ -165,10 +165,17 @@ impl<B: Book> Leader<'_, B> {
         self.lane.second_stamp(prepare.stamp).filter(|_| self.lane.is_other_machine(from.node))
     }
 
+    /// A Prepare cannot be taken back, and blocks its wallets' reads for several of its owner's round trips.
+    /// So one slow owner would set the pace for all who read a popular wallet.
+    #[inline]
+    fn would_hold_up_reads(&self, owner: Endpoint, postings: &[Posting]) -> bool {
+        self.lane.is_laggard(owner) && postings.iter().any(|it| self.tenure.reads.wait_for(it.slot))
+    }
+
     fn rule_on_guest(&mut self, from: Endpoint, prepare: &Prepare, postings: &[Posting]) {
         let Prepare { attempt, watermark, identity, since, is_funded, depth, is_careful, .. } =
             *prepare;
-        if self.has_too_much_unfinished(2) {
+        if self.has_too_much_unfinished(2) || self.would_hold_up_reads(from, postings) {
             return self.vote(from, attempt, Vote::Busy);
         }
         let bid = bid(prepare, postings);

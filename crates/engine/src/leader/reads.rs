@@ -93,6 +93,11 @@ impl BlockedReads {
         self.queues.values().flat_map(BTreeMap::keys).map(|(_, caller)| caller.front)
     }
 
+    /// Whether any is held up by a claim on this wallet.
+    pub fn wait_for(&self, slot: Slot) -> bool {
+        self.queues.contains_key(&Obstacle::Claim(slot))
+    }
+
     /// Returns whether it is new.
     fn insert(&mut self, obstacle: Obstacle, caller: Caller, blocked: BlockedRead) -> bool {
         if blocked.read.confirmation.is_some() {
