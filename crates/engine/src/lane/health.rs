@@ -136,9 +136,16 @@ impl Trips {
         self.distance().map_or(Span::ZERO, |it| (Span::from(trip) - it).max(Span::ZERO))
     }
 
+    /// The most windows that one pause makes look late. Its end echoes old frames for a round trip,
+    /// and the peer's word of what that showed takes another.
+    fn late_windows(&self) -> usize {
+        let distance = self.distance().unwrap_or(Span::ZERO);
+        (LATE_WINDOWS + (2 * distance.as_nanos() / WINDOW.as_nanos()) as usize).min(WINDOWS)
+    }
+
     /// `excused` has a bit for each window that is not to count.
     fn lateness(&self, excused: u32) -> Span {
-        let of = |windows: &[Brief]| windows[..LATE_WINDOWS].iter().copied().min();
+        let of = |windows: &[Brief]| windows[..self.late_windows()].iter().copied().min();
         let least = of(&self.ours).max(of(&self.theirs));
         least
             .filter(|_| excused.trailing_zeros() as usize >= LATE_WINDOWS)
@@ -155,13 +162,18 @@ impl Trips {
 /// By peer node: the windows in which a link to it stalled, and the longest stall. Lost packets stall
 /// one link at a time, each too seldom to tell by itself, so all are taken together.
 #[derive(Default)]
-struct Stalls(BTreeMap<NodeId, (u32, Span)>);
+struct Stalls {
+    by_peer: BTreeMap<NodeId, (u32, Span)>,
+    /// The most [`Trips::late_windows`] of those links.
+    late_windows: usize,
+}
 
 impl Stalls {
     fn add(&mut self, peer: NodeId, trips: &Trips) {
         let longest = trips.longest_stall();
         if longest > Span::ZERO {
-            let known = self.0.entry(peer).or_default();
+            let known = self.by_peer.entry(peer).or_default();
+            self.late_windows = self.late_windows.max(trips.late_windows());
             *known = (known.0 | trips.stalls(), known.1.max(longest));
         }
     }
@@ -169,18 +181,18 @@ impl Stalls {
     /// Zero unless there were stalls on so many `occasions`, whichever one peer is left out.
     fn lateness(&self, occasions: usize, excused: u32) -> Span {
         let without = |peer: &NodeId| {
-            let rest = self.0.iter().filter(|it| it.0 != peer).map(|it| it.1);
+            let rest = self.by_peer.iter().filter(|it| it.0 != peer).map(|it| it.1);
             let (windows, longest) = rest.fold((0, Span::ZERO), |a, b| (a.0 | b.0, a.1.max(b.1)));
             // The news of one pause takes a few windows to come in.
             let after_one =
-                |it: u32, _| it.unbounded_shr(it.trailing_zeros() + LATE_WINDOWS as u32);
+                |it: u32, _| it.unbounded_shr(it.trailing_zeros() + self.late_windows as u32);
             if (1..occasions).fold(windows & !excused, after_one) > 0 {
                 longest
             } else {
                 Span::ZERO
             }
         };
-        self.0.keys().map(without).min().unwrap_or(Span::ZERO)
+        self.by_peer.keys().map(without).min().unwrap_or(Span::ZERO)
     }
 }
 
@@ -281,8 +293,7 @@ impl Health {
     /// Whether `group` should go to a peer that is well, and tells this of itself.
     pub fn would_lend(&self, group: GroupId, peer: Vitals) -> bool {
         let is_spare = self.is_overloaded && !self.has_lent && self.busiest != Some(group);
-        self.sickness.is_some()
-            && (!self.is_sick_by_load() || is_spare && self.is_far_busier_than(peer.load))
+        self.sickness.is_some() && (!self.is_sick_by_load() || is_spare && self.finds_room_at(peer))
     }
 
     fn is_sick_by_load(&self) -> bool {
@@ -296,8 +307,11 @@ impl Health {
         wanted > BUSY || self.sickness.is_some() && by > LATE * 2
     }
 
-    fn is_far_busier_than(&self, peer: u8) -> bool {
-        Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer) * 3 / 2)
+    /// Lending begins only between unequal loads. But a peer's load leaps with a shorter period, however much
+    /// room it has, so from then on it is enough that the peer is prompt.
+    fn finds_room_at(&self, peer: Vitals) -> bool {
+        Percent::from(self.vitals.load) > BUSY.max(Percent::from(peer.load) * 3 / 2)
+            || self.is_sick_by_load() && Span::from(peer.answers) < LATE
     }
 
     /// Returns whether it has just fallen sick.
@@ -438,13 +452,13 @@ impl Lane {
             .filter(|it| !was_flat_out && health.is_starved(it.by, self.load.node));
         let loads = Vec::from_iter(told.iter().map(|it| it.load));
         // Of two followers, one with room is enough to lend to.
-        let is_busier =
-            middle(loads.clone(), false).is_some_and(|it| health.is_far_busier_than(it));
+        let with_room = told.iter().filter(|&&it| health.finds_room_at(it)).count();
+        let has_room = 2 * with_room >= told.len().max(1);
         let peers_load = middle(loads, true).unwrap_or(u8::MAX);
         let is_worth_it = !health.has_hot_group
             || 100 * u32::from(peers_load) > SPARE * u32::from(health.vitals.load);
         let of_load = if_late(Symptom::Load, &health.newest, |it| it.answers)
-            .filter(|_| was_flat_out && is_busier && is_worth_it && health.busiest.is_some());
+            .filter(|_| was_flat_out && has_room && is_worth_it && health.busiest.is_some());
         health.is_overloaded = of_load.is_some();
         if health.is_overloaded {
             health.load_when_late = health.vitals.load;
