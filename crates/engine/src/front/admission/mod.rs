@@ -29,6 +29,8 @@ const WAIT_MAX: Span = Span::from_secs(1);
 
 /// There is an outage while over one in so many of the lane's requests wait for leaders that finish nothing.
 const OUTAGE_SHARE: usize = 4;
+/// Its backlog comes all at once when they are back, and has this long to be worked off, as in the Rust client.
+const AFTERMATH: Span = Span::from_secs(2);
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
@@ -53,6 +55,8 @@ pub struct Admission<T> {
     /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
     strain: Span,
     swept_at: Monotonic,
+    /// Until then its queues are the backlog of an outage.
+    excused_until: Monotonic,
 }
 
 impl<T> Admission<T> {
@@ -67,6 +71,7 @@ impl<T> Admission<T> {
             queued: 0,
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
+            excused_until: Monotonic::ZERO,
         }
     }
 
@@ -130,7 +135,10 @@ impl<T> Admission<T> {
 
     /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
     pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
-        let (mut is_strained, is_outage) = (false, self.is_outage(now));
+        if self.is_outage(now) {
+            self.excused_until = now + AFTERMATH;
+        }
+        let (mut is_strained, is_excused) = (false, now < self.excused_until);
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
@@ -139,7 +147,7 @@ impl<T> Admission<T> {
                 (false, true) => Overload::Lasting,
                 (false, false) => Overload::Waited,
             };
-            is_strained |= cause != Overload::SlowLeader && !is_outage;
+            is_strained |= cause != Overload::SlowLeader && !is_excused;
             let is_over =
                 |it: &mut (Monotonic, T)| cause == Overload::Lasting || now - it.0 > WAIT_MAX;
             while let Some((_, item)) = self.queues[group as usize].pop_front_if(is_over) {
