@@ -12,4 +12,5 @@ A node beside busy loops is not like this: its turns become rare, it falls silen
 **What might mend it.** Followers could cease to count a leader's frames once its round trips are far longer than those to the other voters. That has not been tried, and it must not unseat leaders when all are overloaded alike.
 
 **The test** is `known_bug_a_leader_whose_frames_are_ever_later_loses_its_group` in `crates/sim/tests/long_waits.rs`.
+It tries 13 prices with 8 seeds each, since those that show it move with the size of the frames. Most runs do lose the lead within seconds, but in many the group is without a healthy leader again 7 to 21 s into the fault.
 Seeds found it, in one of nine lasting starvations at 20 to 1,000 µs a byte. Until it is mended, those stop at 30 µs (`PER_BYTE_MAX` in `crates/sim/src/run/lasting.rs`). The storm's short ones have the whole range.

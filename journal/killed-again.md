@@ -14,5 +14,6 @@ A lane that has stood still says so, in the figure for its turns that every fram
 
 **What is left.** A link that has stalled for any other reason still earns the 110 ms for five seconds, and a kill in that time can cost that much too long.
 Without that patience a network that loses packets everywhere unseats one leader after another. `known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second` shows it.
+At 500 transfers a second that comes to just about the limit, and at 100 to as much as 350 ms.
 
 **The tests** are the first four in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after two pauses, after a pause of each other node, and at thirty moments of a handover.

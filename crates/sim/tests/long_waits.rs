@@ -101,14 +101,16 @@ fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation
     Ok(())
 }
 
-/// For five seconds its followers cannot tell that its silence is not another lost packet.
+/// For five seconds its followers cannot tell that its silence is not another lost packet. In a steady
+/// stream that comes to just about the limit, so the kill also falls at other moments, and under less load.
 #[test]
 #[should_panic(expected = "a kill after lost packets costs over 250 ms")]
 fn known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second() {
-    for seed in 1..=8 {
+    let runs = [(100.0, 13), (500.0, 13), (500.0, 0)];
+    for (seed, (rate, step)) in (1..=24).flat_map(|seed| runs.map(|run| (seed, run))) {
         let lossy = Fault::Sick { node: 0, sickness: Sickness::Lossy(5), length: ms(500) };
-        let faults = vec![(ms(1_000), lossy), (ms(3_100), killed(Span::MAX, 0))];
-        let report = six(1, (500.0, 4.0), seed, faults);
+        let faults = vec![(ms(1_000), lossy), (ms(3_100 + step * seed), killed(Span::MAX, 0))];
+        let report = six(1, (rate, 4.0), seed as u64, faults);
         let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
         assert!(longest <= 250.0, "a kill after lost packets costs over 250 ms: {longest} ms");
     }
@@ -136,11 +138,12 @@ fn a_restart_beside_a_dead_node_costs_two_seconds() {
 }
 
 /// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
-/// heartbeats keep its followers loyal.
+/// heartbeats keep its followers loyal. The prices at which that shows move with the size of the frames.
 #[test]
 #[should_panic(expected = "a leader whose frames are ever later keeps its group")]
 fn known_bug_a_leader_whose_frames_are_ever_later_loses_its_group() {
-    for (seed, micros) in (1..).zip([150, 250, 400, 600]) {
+    let prices = (150..=250).step_by(10).chain([400, 600]);
+    for (seed, micros) in prices.flat_map(|micros| (1..=8).map(move |seed| (seed, micros))) {
         let shape = Shape { groups: 2, lanes: 2, real_store: false, ..Shape::default() };
         let mut world = World::new(shape, seed, Options::default());
         world.run_for(ms(8_000)).unwrap();
