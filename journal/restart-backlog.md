@@ -8,8 +8,9 @@
 - Its budget for retries had run dry during the outage, and grew again only by a tenth of the successes.
 
 **The fix.**
-- A lane's strain does not grow while over a quarter of its requests wait for leaders that finish nothing, or for 2 s after that (`front/admission/mod.rs`).
+- A lane's strain does not grow while over a quarter of its requests wait for leaders that finish nothing, or for 2 s after as many waited for groups with no leader (`front/admission/mod.rs`).
   Those 2 s came when strong reads began to take an entry. The backlog then took over a second to drain, so it was refused as `lasting` after all, and some transfers waited 3.4 s.
+  A leader that only stands still earns no such time: one that is overloaded does that again and again, and the overload would never be called by its name.
 - The client knows an *outage* (`pipeline/outage.rs`). Its signs are a node in use that breaks or falls silent, and a `slow_leader` refusal for a group that has decided nothing for 200 ms.
   Until 2 s after the last sign, the backlog is not held back, no refusal makes the excess final, and each retry that succeeds pays for two more. The budget still bounds the retries that fail.
 

@@ -431,6 +431,9 @@ impl Front {
 
     /// Sends again what is due, and fails what has taken too long.
     pub fn sweep(&mut self, lane: &mut Lane, is_rerouted: bool) {
+        let groups = lane.config.topology.sharding.groups;
+        let is_leaderless = |group| group < groups && lane.routes.leader(group).is_none();
+        self.admission.expect_backlog(lane.now, is_leaderless);
         self.admission
             .sweep(lane.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
         let (mut failed, mut resent) = (vec![], 0);

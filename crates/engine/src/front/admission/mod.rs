@@ -133,12 +133,18 @@ impl<T> Admission<T> {
         None
     }
 
-    /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
-    pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
-        if self.is_outage(now) {
+    /// Due before each sweep. It goes by who is gone, since a leader that is only overloaded may stand still too.
+    pub fn expect_backlog(&mut self, now: Monotonic, is_leaderless: impl Fn(GroupId) -> bool) {
+        if self.is_outage_of(is_leaderless) {
             self.excused_until = now + AFTERMATH;
         }
-        let (mut is_strained, is_excused) = (false, now < self.excused_until);
+    }
+
+    /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
+    pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
+        let is_excused =
+            now < self.excused_until || self.is_outage_of(|it| self.is_stalled(now, it));
+        let mut is_strained = false;
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
@@ -166,12 +172,12 @@ impl<T> Admission<T> {
 
     /// What is stuck behind leaders that are gone takes the free places, and blocks other groups' readers.
     /// The queues for the leaders that work then say nothing of the load.
-    fn is_outage(&self, now: Monotonic) -> bool {
-        let stalled = self.waiting.iter().filter(|&&group| self.is_stalled(now, group));
+    fn is_outage_of(&self, is_gone: impl Fn(GroupId) -> bool) -> bool {
+        let gone = self.waiting.iter().filter(|&&group| is_gone(group));
         let held = |&group: &GroupId| {
             self.windows[group as usize].under_way() + self.queues[group as usize].len()
         };
-        stalled.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
+        gone.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
     }
 
     fn end_turn_of(&mut self, group: GroupId) {
