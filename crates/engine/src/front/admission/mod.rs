@@ -29,6 +29,8 @@ const WAIT_MAX: Span = Span::from_secs(1);
 
 /// There is an outage while over one in so many of the lane's requests wait for leaders that finish nothing.
 const OUTAGE_SHARE: usize = 4;
+/// Its backlog comes all at once when they are back, and has this long to be worked off, as in the Rust client.
+const AFTERMATH: Span = Span::from_secs(2);
 
 /// The places that an empty queue keeps of those that a burst gave it.
 const QUEUE_KEPT: usize = 64;
@@ -53,6 +55,8 @@ pub struct Admission<T> {
     /// short lull buys only a short grace, and a load right at capacity does not get a whole new one.
     strain: Span,
     swept_at: Monotonic,
+    /// Until then its queues are the backlog of an outage.
+    excused_until: Monotonic,
 }
 
 impl<T> Admission<T> {
@@ -67,6 +71,7 @@ impl<T> Admission<T> {
             queued: 0,
             strain: Span::ZERO,
             swept_at: Monotonic::ZERO,
+            excused_until: Monotonic::ZERO,
         }
     }
 
@@ -128,9 +133,18 @@ impl<T> Admission<T> {
         None
     }
 
+    /// Due before each sweep. It goes by who is gone, since a leader that is only overloaded may stand still too.
+    pub fn expect_backlog(&mut self, now: Monotonic, is_leaderless: impl Fn(GroupId) -> bool) {
+        if self.is_outage_of(is_leaderless) {
+            self.excused_until = now + AFTERMATH;
+        }
+    }
+
     /// Gives up the queued requests that may wait no longer. Due every few milliseconds.
     pub fn sweep(&mut self, now: Monotonic, mut refuse: impl FnMut(T, Overload)) {
-        let (mut is_strained, is_outage) = (false, self.is_outage(now));
+        let is_excused =
+            now < self.excused_until || self.is_outage_of(|it| self.is_stalled(now, it));
+        let mut is_strained = false;
         for _ in 0..self.waiting.len() {
             let group = self.waiting.pop_front().expect("it was counted");
             // A failover is no overload, and what waits for one may wait as long as a burst.
@@ -139,7 +153,7 @@ impl<T> Admission<T> {
                 (false, true) => Overload::Lasting,
                 (false, false) => Overload::Waited,
             };
-            is_strained |= cause != Overload::SlowLeader && !is_outage;
+            is_strained |= cause != Overload::SlowLeader && !is_excused;
             let is_over =
                 |it: &mut (Monotonic, T)| cause == Overload::Lasting || now - it.0 > WAIT_MAX;
             while let Some((_, item)) = self.queues[group as usize].pop_front_if(is_over) {
@@ -158,12 +172,12 @@ impl<T> Admission<T> {
 
     /// What is stuck behind leaders that are gone takes the free places, and blocks other groups' readers.
     /// The queues for the leaders that work then say nothing of the load.
-    fn is_outage(&self, now: Monotonic) -> bool {
-        let stalled = self.waiting.iter().filter(|&&group| self.is_stalled(now, group));
+    fn is_outage_of(&self, is_gone: impl Fn(GroupId) -> bool) -> bool {
+        let gone = self.waiting.iter().filter(|&&group| is_gone(group));
         let held = |&group: &GroupId| {
             self.windows[group as usize].under_way() + self.queues[group as usize].len()
         };
-        stalled.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
+        gone.map(held).sum::<usize>() * OUTAGE_SHARE > self.under_way + self.queued
     }
 
     fn end_turn_of(&mut self, group: GroupId) {
