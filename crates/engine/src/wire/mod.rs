@@ -475,9 +475,11 @@ impl Message {
 
     /// Whether it could do harm if its sender had been restored from a snapshot. A question could as well
     /// be a late copy, and a vote binds no one or is in a committed entry, of which that sender gets no more.
+    /// But a transfer takes its place in the order from its stamp, and the witness may have lost time too.
     pub fn needs_presence(&self) -> bool {
-        use LedgerMessage::{Prepare, Resolve};
+        use LedgerMessage::{Ask, Prepare, Resolve};
         match self {
+            Self::Ledger { message: Ask { query: Query::Transfer(_), .. }, .. } => true,
             Self::Ledger { message, .. } => matches!(message, Prepare(_) | Resolve { .. }),
             _ => self.needs_true_past(),
         }

@@ -1,7 +1,7 @@
 //! Two machines whose clocks are behind alike bear each other out. A strong read must not mind.
 //! Each story is also told without the round that confirms a read, to show that it would end badly.
 
-use meridian_engine::Safeguard::{self, ReadRound};
+use meridian_engine::Safeguard::{self, FutureFrames, ReadRound};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Shape, Violation, play_the_operator};
 use meridian_time::{Span, Timestamp};
@@ -162,7 +162,7 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
 }
 
 /// A wallet is opened while the pair are frozen. They stamp a payment to it below that, and send it
-/// to the right leader.
+/// to the right leader. After a freeze of over 100 ms that would not take it at all.
 #[test]
 fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
     needs_the_round(|without| {
@@ -170,7 +170,7 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
         let sharding = bank.world.topology().sharding;
         let payee = (31..).find(|&it| sharding.group_of(it) == group).unwrap();
         let leader = bank.world.leader_of(group).unwrap();
-        freeze(&mut bank, pair, ms(200), ms(40));
+        freeze(&mut bank, pair, ms(90), ms(40));
         bank.world.run_for(ms(20))?;
         bank.insist(leader, &Request::Open { terms: TERMS, wallets: vec![payee] })?;
         let payment = bank.payment(bank.wallets_in(group)[0], payee);
@@ -179,6 +179,67 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
         assert_eq!(reply, Reply::Failed(Refusal::Unavailable.into()));
         end(bank, pair[0], &payment, Timestamp::ZERO)
     });
+}
+
+/// The last of eight nodes holds no replica. It is frozen with its witness, and they may wake `deaf` to the
+/// rest. Meanwhile a transfer is confirmed. How far above that is one that the node is then sent?
+fn rise_at_a_frozen_front(
+    without: Option<Safeguard>,
+    front: NodeId,
+    (length, deaf): (Span, Span),
+) -> Result<Span, Violation> {
+    let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
+    let pair = [front, (front + 1) % 8];
+    let placement = &bank.world.topology().placement;
+    assert!(placement.iter().all(|it| !it.wanted.contains(&front)));
+    let other = bank.world.leader_of(1).unwrap();
+    bank.insist(front, &bank.payment_in(0))?;
+    let rest: Vec<_> = bank.world.node_ids().filter(|it| !pair.contains(it)).collect();
+    if deaf > Span::ZERO {
+        bank.part(&pair, &rest, length + deaf);
+    }
+    for node in pair {
+        bank.world.inject(Fault::Freeze { node, length });
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-5_000), length: length + ms(40) });
+    }
+    bank.world.run_for(length - ms(20))?;
+    let first = bank.insist(other, &bank.payment_in(1))?;
+    let payment = bank.payment_in(0);
+    let rise = bank.insist(front, &payment)? - first;
+    end(bank, front, &payment, Timestamp::ZERO)?;
+    Ok(rise)
+}
+
+/// No link is cut, and the group's leader has the right time.
+#[test]
+fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
+    for length in [150, 3_000] {
+        let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
+        assert!(rise(None) > Span::ZERO && rise(Some(FutureFrames)) < Span::ZERO);
+    }
+}
+
+/// By the time that the leader is in reach, their clocks have been corrected.
+#[test]
+fn a_stamp_of_two_frozen_machines_is_not_sent_again_once_they_know_the_time() {
+    let rise = |without| rise_at_a_frozen_front(without, 6, (ms(1_000), ms(450))).unwrap();
+    assert!(rise(None) > Span::ZERO && rise(Some(FutureFrames)) < Span::ZERO);
+}
+
+/// Node 7's witness is node 0, which leads the group and logs the transfer at once.
+#[test]
+fn a_frozen_leader_commits_no_transfer_that_it_has_witnessed_for_a_frozen_front() {
+    for (length, deaf) in [(150, 0), (150, 450), (3_000, 0), (3_000, 450)] {
+        assert!(rise_at_a_frozen_front(None, 7, (ms(length), ms(deaf))).unwrap() > Span::ZERO);
+    }
+}
+
+/// Their frames seem no later than those of a slow link.
+#[test]
+#[should_panic(expected = "a later transfer has a lower timestamp")]
+fn known_bug_two_machines_that_are_frozen_for_under_100_ms_misorder_a_transfer() {
+    let rise = rise_at_a_frozen_front(None, 6, (ms(90), Span::ZERO)).unwrap();
+    assert!(rise > Span::ZERO, "a later transfer has a lower timestamp");
 }
 
 /// The pair are a majority of their group, and hear nobody else, not even a master. Another group
