@@ -136,6 +136,7 @@ impl Front {
         let (arrived, stamp, stage) = (lane.now, Timestamp::ZERO, Stage::Stamping);
         let is_hasty = self.may_hasten(lane, &request);
         let is_unconfirmed = request.is_strong_read() && lane.keeps(Safeguard::ReadRound);
+        let is_transfer = matches!(request, Request::Transfer(_));
         let since = lane.links.next_sequence();
         let call = |id| Call {
             id,
@@ -158,6 +159,8 @@ impl Front {
             self.start(lane, id, at);
         } else if is_hasty {
             self.stamp(lane, id, lane.first_stamp(own));
+        } else if lane.needs_second_clock() && is_transfer {
+            self.witnesses.enqueue_transfer(lane, id);
         } else if lane.needs_second_clock() {
             self.witnesses.enqueue(lane, id);
         } else {
@@ -422,6 +425,7 @@ impl Front {
         let Ok(own) = lane.clock else { return Span::MAX };
         let passed = own.earliest - lane.clock_doubt();
         let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
+        self.witnesses.release_lonely(lane);
         let own_wait = own_wait.min(self.witnesses.release_held(lane));
         if !lane.needs_second_clock() {
             return own_wait;

@@ -43,6 +43,9 @@ pub struct Witnesses {
     waiting: VecDeque<(u64, CallId)>,
     /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
     held: VecDeque<(Monotonic, CallId)>,
+    /// Transfers that came while the lane was [alone](Lane::is_alone), each with the counter then.
+    lonely: VecDeque<(Monotonic, CallId)>,
+    seek_company_at: Monotonic,
     asked_at: Monotonic,
     ping_after: Monotonic,
     /// Since the last answer or hedge, if a round is unanswered.
@@ -66,6 +69,8 @@ impl Witnesses {
             questions: VecDeque::new(),
             waiting: VecDeque::new(),
             held: VecDeque::new(),
+            lonely: VecDeque::new(),
+            seek_company_at: Monotonic::ZERO,
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
             waiting_since: None,
@@ -81,6 +86,7 @@ impl Witnesses {
         self.candidates = Candidates::new(&lane.config.topology, lane.config.me);
         self.favourite = self.candidates.first().unwrap_or(lane.config.me);
         lane.has_other_machines = self.candidates.first().is_some();
+        lane.company.count_machines(&lane.config.topology, lane.config.me.node);
         lane.joining.witnesses = self.candidates.usual().to_vec();
     }
 
@@ -137,6 +143,30 @@ impl Witnesses {
         }
     }
 
+    pub fn enqueue_transfer(&mut self, lane: &Lane, call: CallId) {
+        if lane.is_alone() {
+            self.lonely.push_back((lane.counter(), call));
+        } else {
+            self.enqueue(lane, call);
+        }
+    }
+
+    /// They go on when a third machine speaks, or the masters have checked our clock since they came.
+    #[inline]
+    pub fn release_lonely(&mut self, lane: &mut Lane) {
+        while let Some((_, call)) = (self.lonely)
+            .pop_front_if(|(came, _)| !lane.is_alone() || lane.links.is_checked_after(*came))
+        {
+            lane.counters.stamped_alone += u64::from(lane.is_alone());
+            self.enqueue(lane, call);
+        }
+        // An idle lane may just have had nothing to say to them.
+        if !self.lonely.is_empty() && lane.now >= self.seek_company_at {
+            self.seek_company_at = lane.now + timing::TICK;
+            self.candidates.usual().iter().for_each(|&it| lane.send(it, Message::Ping));
+        }
+    }
+
     /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
     #[inline]
     pub fn release_held(&mut self, lane: &Lane) -> Span {
@@ -150,6 +180,7 @@ impl Witnesses {
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
         self.held.retain(|&(_, call)| keep(call));
+        self.lonely.retain(|&(_, call)| keep(call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.

@@ -1,6 +1,7 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
 mod census;
+mod company;
 mod counters;
 mod eras;
 mod gate;
@@ -32,6 +33,7 @@ use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
 use census::Census;
+use company::Company;
 pub use counters::Counters;
 pub use eras::EraChange;
 use eras::Referees;
@@ -116,6 +118,7 @@ pub struct Lane {
     pub has_other_machines: bool,
     /// The last lane on another machine whose frame had a reading.
     pub last_told_time: Option<Endpoint>,
+    pub company: Company,
     pub batching: Batching,
     pub load: Load,
     pub health: Health,
@@ -171,6 +174,7 @@ impl Lane {
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
+            company: Company::default(),
             batching: Batching::default(),
             load: Load::default(),
             health: Health::default(),
@@ -305,6 +309,7 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
+        self.company.hear(machine, self.now);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }

@@ -259,6 +259,30 @@ fn two_machines_that_are_a_majority_commit_while_they_are_cut_off() {
     assert!(second > Some(first));
 }
 
+/// The same pair have been cut off for a second, but hear their masters. Each transfer waits for those.
+#[test]
+fn two_machines_that_know_that_they_are_alone_keep_the_order_across_a_freeze() {
+    let (mut bank, pair, [other, _]) = a_pair_that_is_a_majority(None).unwrap();
+    let rest: Vec<_> = bank.world.node_ids().filter(|it| !pair.contains(it)).collect();
+    bank.part(&pair, &rest, ms(6_000));
+    bank.world.run_for(ms(1_000)).unwrap();
+    for _ in 0..5 {
+        let began = bank.world.now();
+        bank.insist(pair[0], &bank.payment_in(0)).unwrap();
+        assert!(bank.world.now() - began < ms(250));
+    }
+    for node in pair {
+        bank.world.inject(Fault::Freeze { node, length: ms(3_000) });
+    }
+    bank.world.run_for(ms(1_000)).unwrap();
+    let node = bank.world.leader_of(other).unwrap();
+    let first = bank.insist(node, &bank.payment_in(other)).unwrap();
+    let payment = bank.payment_in(0);
+    let second = bank.try_for(ms(1), pair[0], &payment).unwrap();
+    assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");
+    end(bank, pair[0], &payment, first).unwrap();
+}
+
 /// Nothing that they can see tells this run from the last, in which they must commit.
 #[test]
 #[should_panic(expected = "a later transfer has a lower timestamp")]

@@ -219,6 +219,11 @@ impl Links {
         self.own.checked_at = Some(checked_at);
     }
 
+    /// Whether masters that were asked after that reading of the counter have shown that no time was lost.
+    pub fn is_checked_after(&self, counter: Monotonic) -> bool {
+        self.own.checked_at > Some(counter)
+    }
+
     pub fn hear_of_break(&mut self, from: Endpoint, header: &Header, line: Sequence) {
         let held = &mut self.links.entry(from).or_default().held;
         held.turn_to(header.from_boot);
