@@ -22,6 +22,7 @@ It also proposed an entry for every turn that had a read, which made a third mor
 since no peer then had the room to take a third group from the late lane. So while a node batches and a group has an entry under way, a read waits for the group's next entry, or at most 20 ms.
 
 **The tests** are in `sim/tests/clocks/frozen.rs`. Each story is told a second time without the safeguard `read-round`, and must then end in a wrong answer.
+`far_participant.rs` has a read that comes after a follower has voted and before its leader has applied the Prepare.
 The seeds now freeze two machines together. The oracle holds every strong read to all that any client had been told or shown of its wallets, however many clocks were wrong.
 
 **What it costs.** A strong read takes a round of replication, so it needs a majority of its groups at that moment, with disks that work. One that names a busy wallet and another group takes a second trip.
@@ -36,21 +37,44 @@ A strong journal or audit is refused unless every group has answered within 0.9 
 
 Each cell has the figure before the fix and after it. The p99 of the first row is the wait for the next entry: with an entry for every read it was 3.0 ms.
 
+In a simulated cluster under load, a strong journal's timestamp took 0.2 s with regions 60 ms apart, also with 2,001 groups, and 0.45 s at 150 ms. At 200 ms, where every frame seems late and is
+[held](two-futures-of-a-term.md), its median was 1.2 s. Such a cluster refuses most strong journals and audits. Those at a timestamp, or `stale`, wait for no group before they begin.
+
 ## The order of transfers
-The same two machines can still give a transfer a timestamp below one that was confirmed before it began. Let them be a majority of a group, and take two runs:
+The same two machines could give a transfer B a timestamp below that of a transfer A which was confirmed while they were frozen. Two ways to that are closed, and two are open.
 
-1. They are cut off from all other nodes and from their masters. A moment later a client sends them transfer B, within that group.
-2. They are cut off in the same way, and at that instant frozen for 3 s. Meanwhile another group confirms transfer A. They wake, and the client sends B.
+**A healthy leader took their stamp.** No link had to be cut, and neither machine needed a replica. If B's group had been idle since the freeze began, B landed 3 s below A.
+But their frames are late by the length of the freeze. So a transfer in a late frame is now held like a Prepare, and dropped when its sender finds that it has lost time.
+That front also ends the transfers that it had stamped as `unknown`. It used to send them again with the old stamp, in frames that were on time.
 
-In both runs they read the same counters and get the same messages, so they give B the same answer. In the first they must commit: a group needs only its majority and two clocks, and a clock
-[outlasts its masters](../docs/clock.md) for the holdover. B's timestamp is then about the time of the cut, or its reply would have to wait. In the second run that is below A's, and A can be as far above it as the freeze is long.
+**They were a majority of B's group, and had been cut off for some time.** They knew that, and could have asked their masters. A lane that has heard no third machine for 200 ms now holds each transfer,
+until one speaks or its masters have checked its clock since the transfer came (`lane/company.rs`). With three machines it does not, since the third can confirm nothing by itself.
 
-So no rule keeps the order while such a pair may commit by itself. These ways out were weighed, and none was built:
+What these cost:
+- A transfer that crosses a link of over 100 ms one way waits for its front's next poll of the masters, as Prepares and answers do.
+- After a freeze or a step forward of over 100 ms, a node's transfers under way end as `unknown`, and their clients send them again.
+- With four machines or more, a lane that has been idle pings its witnesses before its first transfer. Two machines that are alone add up to one poll period to each transfer.
+  They refuse transfers while their masters are silent too, and most of them if `clock_poll_ms` is well over 500.
 
-- **Confirmation by the group,** as for reads. The pair are that majority.
-- **A third clock, or a master's, for each stamp.** Payments would stop whenever two nodes, or a region's masters, are cut off. A host that pauses all three has the same two runs again.
-- **Machines that any two transfers share,** such as a majority of the cluster or one service that gives out timestamps. That does keep the order with no clock. But every transfer would
+The tests are in `frozen.rs`, from `a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped` on.
+
+### What is left
+**They are a majority of B's group, and lose touch less than 200 ms before the freeze, or with it.** Take two runs:
+
+1. They are cut off from all other nodes. A moment later a client sends them B.
+2. They are cut off in the same way, and at that instant frozen for 3 s. Meanwhile another group confirms A. They wake, and the client sends B.
+
+Until they next hear a third machine or a master, they read the same counters and get the same messages in both, and the same as in a healthy cluster between two frames.
+So only a rule that makes *every* transfer wait for such a word can help. The runs are `two_machines_that_are_a_majority_commit_while_they_are_cut_off` and `known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer`.
+
+**Any two are frozen for under 100 ms.** Their frames then seem no later than a slow link's, and B can be below A by as much (`known_bug_two_machines_that_are_frozen_for_under_100_ms_misorder_a_transfer`).
+
+Neither is beyond a fix for *two* machines. These were weighed, and none was built:
+
+- **A third clock, or a master's, for each stamp.** That is the rule of `company.rs` with no 200 ms of grace. Every transfer would wait for two witnesses, none could be hasty, and a region with two
+  machines left would wait for a far one or a poll. A host that pauses three machines has the same two runs again.
+- **Confirmation by the group,** as for reads. The pair may be that majority.
+- **Machines that any two transfers share,** such as a majority of the cluster or one service that gives out timestamps. Only that keeps the order however many are frozen. But every transfer would
   ask it at the start and tell it at the end, across regions and whatever its shards, which is what clocks with bounds are there to avoid.
 
-The timestamp of a strong read, and `Now`, can be too low in the same way as B's.
-The two runs are `two_machines_that_are_a_majority_commit_while_they_are_cut_off` and `known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer`.
+The timestamp of a strong read, and `Now`, can be too low after any such freeze.

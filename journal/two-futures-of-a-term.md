@@ -15,7 +15,7 @@ But it is the *receiver* that judges, by its own clock, and a wrong clock there 
 ## The fix
 
 **A late frame is held** (`lane/links/presence.rs`). A restored machine dates its frames by a clock that has lost the undone time, so all of them seem over 100 ms late.
-No message between replicas, no Prepare, no result and no answer to a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
+No message between replicas, no transfer, no Prepare, no result and no answer to a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
 A lane that finds that it has lost time declares a *break*, and its peers drop what they hold from before. So neither a second entry nor a second vote reaches anyone.
 
 **A leader's own log is checked** (`replica/tail.rs`). The second entries are now only there, in its uncommitted *tail*. It lets no later leader build on that until a peer has taken a frame that left after it.
@@ -48,6 +48,8 @@ None of this was measured on real processes.
 ## What is left
 
 The rule sees only restores that lose time. One that is [hidden](snapshot-then-restart.md#what-is-left) from every clock still lets a follower take the second entry, unless a peer has first named a frame of the undone time.
+So does a follower that was frozen, with its counter, for just the time that was undone: to it the frames are on time. A confirmed transfer is then in only one log of three.
+The two read the same bytes as if both had been paused while the third replica is down, so only a master's word before every commit could help (`known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry`).
 An operator who releases the restored replica also excuses the comparison with the voters that are away.
 
 ## Tests
