@@ -2,7 +2,7 @@
 //! region. That takes one round trip, and is as durable as if the payee's leader had spoken.
 
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Cut, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 const PAYER: WalletId = 3;
@@ -61,6 +61,31 @@ fn it_outlives_a_leader_that_never_knew_of_it() -> Result<(), Violation> {
         assert_paid(&mut world)?;
     }
     Ok(())
+}
+
+/// Two machines beside the payee's leader are frozen from before the transfer, so they stamp the read below it.
+#[test]
+fn a_strong_read_has_it_although_the_leader_has_yet_to_apply_its_prepare() -> Result<(), Violation>
+{
+    let (mut world, ms) = (opened(3)?, Span::from_millis);
+    let (node, nodes) = (leader(&world, PAYEE).node, &world.topology().nodes);
+    let is_near = |it: &NodeId| nodes[usize::from(*it)].region == nodes[usize::from(node)].region;
+    let pair = Vec::from_iter((1..12).map(|step| (node + step) % 12).filter(is_near).take(2));
+    let from = world.node_ids().filter(|it| !pair.contains(it)).collect();
+    world.inject(Fault::Cut { cut: Cut { from, to: pair.clone(), delays: true }, length: ms(90) });
+    for &node in &pair {
+        world.inject(Fault::Freeze { node, length: SOON + ms(10) });
+        world.inject(Fault::SlowTime { node, lag: ms(-5_000), length: ms(1_000) });
+    }
+    world.run_for(ms(10))?;
+    assert!(is_confirmed_soon(&mut world)?);
+    let read = Request::Balances { wallets: [PAYEE].into_iter().collect(), at: ReadAt::Strong };
+    world.ask(Endpoint { node: pair[0], lane: 0 }, read);
+    world.run_for(ms(1_000))?;
+    let reply = world.calls().last().unwrap().reply();
+    let is_paid = matches!(reply, Some(Reply::Balances { balances, .. }) if balances[..] == [107]);
+    assert!(is_paid, "{reply:?}");
+    assert_paid(&mut world)
 }
 
 #[test]

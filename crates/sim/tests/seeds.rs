@@ -81,7 +81,7 @@ fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
 /// A panic or a stall would not do: the oracle must see a promise broken.
 #[test]
 fn each_safeguard_is_missed_within_500_seeds() {
-    // These guard against faults too rare for so few seeds. `membership` has their stories.
+    // These guard against faults too rare for so few seeds. `membership` and `clocks` have their stories.
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
     let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers", "future-frames"]].concat();
@@ -98,12 +98,6 @@ fn each_safeguard_is_missed_within_500_seeds() {
 #[test]
 fn a_fresh_reading_is_missed_within_5000_seeds() {
     assert_is_missed("fresh-reading", "fresh-reading".parse().unwrap(), 5_000);
-}
-
-/// About one seed in 150 shows it.
-#[test]
-fn the_round_that_confirms_a_read_is_missed_within_3000_seeds() {
-    assert_is_missed("read-round", "read-round".parse().unwrap(), 3_000);
 }
 
 fn assert_is_missed(name: &str, safeguard: Safeguard, seeds: u64) {

@@ -30,8 +30,11 @@ const REST_MAX: Duration = Duration::from_millis(250);
 /// start a scan although the last has not ended. With so many such scans under way they are refused.
 const EXTRA_SCANS: usize = 4;
 
-type Task<T> = Shared<BoxFuture<'static, Result<T, Status>>>;
+type Task<T> = Shared<Work<T>>;
 type Scan = (Timestamp, Task<Vec<Total>>);
+type Work<T> = BoxFuture<'static, Result<T, Status>>;
+/// Picks a strong timestamp, and gives the work of adding up at it.
+type Begin = Box<dyn Fn() -> Work<(Timestamp, Work<Vec<Total>>)> + Send + Sync>;
 
 /// The work has a task of its own, so that its steps do not wake all who wait for it.
 fn share<T: Clone + Send + 'static>(
@@ -41,7 +44,7 @@ fn share<T: Clone + Send + 'static>(
 }
 
 pub struct Totals {
-    long_reads: Arc<LongReads>,
+    begin: Begin,
     scanner: Arc<Semaphore>,
     extra_scanners: Arc<Semaphore>,
     gathering: Mutex<Option<Task<Scan>>>,
@@ -49,8 +52,18 @@ pub struct Totals {
 
 impl Totals {
     pub fn new(long_reads: Arc<LongReads>) -> Arc<Self> {
+        Self::of(Box::new(move || {
+            let long_reads = long_reads.clone();
+            Box::pin(async move {
+                let read = long_reads.begin(None, None, ReadAt::Strong).await?;
+                Ok((read.at, async move { read.totals().await }.boxed()))
+            })
+        }))
+    }
+
+    fn of(begin: Begin) -> Arc<Self> {
         let [scanner, extra_scanners] = [1, EXTRA_SCANS].map(|it| Arc::new(Semaphore::new(it)));
-        Arc::new(Self { long_reads, scanner, extra_scanners, gathering: Mutex::new(None) })
+        Arc::new(Self { begin, scanner, extra_scanners, gathering: Mutex::new(None) })
     }
 
     pub async fn audit(self: &Arc<Self>) -> Result<Parts<pb::AuditPart>, Status> {
@@ -75,15 +88,31 @@ impl Totals {
             Err(_) => self.extra_scanners.clone().try_acquire_owned().ok(),
         };
         let scanner = scanner.ok_or_else(|| status_of(Refusal::Unavailable))?;
-        let read = self.long_reads.begin(None, None, ReadAt::Strong).await?;
-        let at = read.at;
+        let (at, adding_up) = (self.begin)().await?;
         let totals = share(async move {
             let began = Instant::now();
-            let totals = read.totals().await;
+            let totals = adding_up.await;
             let rest = (2 * began.elapsed()).clamp(REST_MIN, REST_MAX);
             tokio::spawn(tokio::time::sleep(rest).map(|()| drop(scanner)));
             totals
         });
         Ok((at, totals))
     }
+}
+
+/// No scan ever ends, and the runtime's clock is simulated.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+async fn audits_behind_a_stuck_scan_start_their_own_until_too_many_are_under_way() {
+    use futures_util::StreamExt;
+    let totals = Totals::of(Box::new(|| {
+        Box::pin(async { Ok((Timestamp::ZERO, std::future::pending().boxed())) })
+    }));
+    for _ in 0..=EXTRA_SCANS {
+        let began = tokio::time::Instant::now();
+        let first = totals.audit().await.unwrap().next().await.unwrap().unwrap();
+        assert!(first.end.is_none() && began.elapsed() < Duration::from_secs(1));
+    }
+    let status = totals.audit().await.map(drop).unwrap_err();
+    assert_eq!(meridian_api::failure_of(&status), Some(Refusal::Unavailable.into()));
 }

@@ -91,17 +91,19 @@ fn a_strong_statement_journal_and_audit_have_every_confirmed_transfer() {
 
 #[test]
 fn a_wallet_that_is_open_can_be_paid() {
-    let is_paid = |without| {
+    let is_stamped_too_early = |without| {
         let mut story = Story::begin(without)?;
         let sharding = story.bank.world.topology().sharding;
         let [payer, _] = story.bank.wallets_in(sharding.group_of(NEW));
         let reply = story.final_reply(&story.bank.payment(payer, NEW))?;
         let is_right = |it: Outcome| it.verdict == Verdict::Confirmed && it.timestamp > story.paid;
-        Ok::<_, Violation>(matches!(reply, Reply::Transfer(it) if is_right(it)))
+        assert!(matches!(reply, Reply::Transfer(it) if is_right(it)), "{reply:?}");
+        // A transfer gets this refusal only for a stamp from below an opening.
+        let too_early = Reply::Failed(Refusal::Unavailable.into());
+        Ok::<_, Violation>(story.bank.world.calls().iter().any(|it| it.reply() == Some(&too_early)))
     };
-    assert_eq!(is_paid(None), Ok(true));
-    // A stamp from below the opening is refused, and the next try gets a better one.
-    assert_eq!(is_paid(Some(Safeguard::Joining)), Ok(true));
+    assert_eq!(is_stamped_too_early(None), Ok(false));
+    assert_eq!(is_stamped_too_early(Some(Safeguard::Joining)), Ok(true));
 }
 
 /// Its owner is the payee, in the group of the earlier payments. The payer's group has seen none.

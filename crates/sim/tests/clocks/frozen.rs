@@ -1,5 +1,6 @@
 //! Two machines whose clocks are behind alike bear each other out. A strong read must not mind.
-//! Each story is also told without the round that confirms a read, to show that it would end badly.
+//! Nor must the order of transfers.
+//! Most stories are also told without their safeguard, to show that they would end badly.
 
 use meridian_engine::Safeguard::{self, FutureFrames, ReadRound};
 use meridian_model::*;

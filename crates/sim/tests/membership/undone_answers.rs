@@ -2,7 +2,7 @@
 
 use meridian_engine::Role;
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
+use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
 
 use crate::story::{Ending, Story, secs};
@@ -104,6 +104,51 @@ fn an_acknowledgement_from_the_undone_time_commits_no_second_entry() -> Ending {
     put_back(&mut story, leader);
     story.pay(leader, 3, ms(500))?;
     story.end(&[])
+}
+
+/// The machine is frozen until the leader is put back, and hears nothing meanwhile. Its masters are then silent for a second.
+fn freeze_alongside(story: &mut Story, node: NodeId) {
+    let from = story.world.node_ids().filter(|&it| it != node).collect();
+    story.then(Fault::Cut { cut: Cut { from, to: vec![node], delays: false }, length: UNDONE });
+    story.then(Fault::Freeze { node, length: UNDONE });
+    story.then(Fault::SlowTime { node, lag: secs(5), length: UNDONE + secs(1) });
+}
+
+/// Here the second entry would confirm a read, whose witness has no replica and is as far behind as the leader.
+#[test]
+fn an_acknowledgement_from_the_undone_time_confirms_no_read() -> Ending {
+    let (mut story, leader) = with_a_snapshot(one_group(4), |it| it.nodes::<3>()[0])?;
+    let [_, second, third] = story.nodes();
+    let witness = (0..4).find(|it| ![leader, second, third].contains(it)).unwrap();
+    let revert_at = story.world.now() + UNDONE;
+    freeze_alongside(&mut story, witness);
+    story.delay(second, leader, UNDONE + ms(30));
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(30))?;
+    story.mute(&[second, third], &[leader, witness]);
+    story.wait(revert_at - story.world.now())?;
+    put_back(&mut story, leader);
+    story.read(leader);
+    story.wait(ms(500))?;
+    story.end(&[])
+}
+
+/// The two read the same bytes as if both had been paused, and the third replica were down.
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry() {
+    let (mut story, leader) = with_a_snapshot(one_group(3), |it| it.nodes::<3>()[0]).unwrap();
+    let [_, second, third] = story.nodes();
+    let revert_at = story.world.now() + UNDONE;
+    freeze_alongside(&mut story, second);
+    assert!(story.pay(leader, 2, secs(1)).unwrap());
+    story.wait(ms(30)).unwrap();
+    story.part(&[third], &[leader, second]);
+    story.wait(revert_at - story.world.now()).unwrap();
+    put_back(&mut story, leader);
+    story.read(leader);
+    story.wait(ms(500)).unwrap();
+    story.end(&[]).unwrap();
 }
 
 /// In the undone time only the participant heard of the attempt. The second one of that name has other legs.
