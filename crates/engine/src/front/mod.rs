@@ -506,6 +506,7 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
         (Stage::Asking(_), _)
             if matches!(call.request, Request::Transfer(_))
                 && !lane.links.is_since_break(call.since)
+                && lane.needs_second_clock()
                 && lane.keeps(Safeguard::FutureFrames) =>
         {
             Some(Failure::Unknown)
