@@ -8,7 +8,7 @@ The two heard only that second, and the three missed just that one. So the two s
 The wait rested on what the missing machines heard from their masters, which nobody else can know.
 
 ## The fix
-A clock that has had no [support](time-told-by-two.md) for 13 s must join anew, whatever its masters say. Every set that may begin a line has a node of any support.
+A clock that has had no [support](time-told-by-two.md) for 13 s stops, whatever its masters say, and goes on [only if no other line can have begun](stopped-after-a-long-cut.md). Every set that may begin a line has a node of any support.
 That node may itself have gone back to the old line meanwhile. So each member of the set now counts the wait for itself, from when it was first above its bar in its present run, and says so in its answers.
 
 ## What it costs

@@ -21,9 +21,9 @@ Two machines may go on by an old cluster file, so a quorum needs most of every s
 - Each lane asks one group's replicas every 4 s. A clock's answer is 32 bytes longer. A request costs nothing more.
 - Nodes that reach less than half of every group, and less than half of the cluster, refuse after 9 to 13 s. They could commit nothing, unless the groups are still on retired nodes. So a cluster that has retired most of its nodes stops until their successors are started. With fewer than two other machines left it does so within two seconds.
 - A retired node that runs asks its peers about twice a second for what they have saved.
-- Nodes that have lost support must then join anew. If two machines are still missing and a needed node has just started, that takes 18 s, or a minute under real servers.
+- Nodes that have lost support [go on once it is back](stopped-after-a-long-cut.md). If two machines are still missing and a needed node has just started, they must join anew, which takes 18 s, or a minute under real servers, and a quorum.
 - A step or a restart of all, with half the nodes missing in half the regions, or half of a group's earlier nodes, now waits for them or for an operator.
 
 ## The tests
 `a_time_that_only_two_missing_machines_told_is_not_forgotten` in `sim/tests/clocks/support.rs`, also with three disks that hang. Two more there play it with a retired node and with an old file, and four show who goes on serving.
-`models/support.pml` finds the bug with `NO_SUPPORT` and with `SUPPORT_IS_UNSAVED`, and `models/memory.pml` has the rules for retired nodes and old files. [One case is left](gaps-in-joining.md), with a file that no node of the quorum has heard of.
+`models/support.pml` finds the bug with `NO_SUPPORT` and with `SUPPORT_IS_UNSAVED`, and `models/memory.pml` has the rules for retired nodes and old files. A file that no node of the quorum has heard of [needed one more rule](file-that-a-quorum-missed.md), and [one case is left](gaps-in-joining.md).

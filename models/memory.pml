@@ -5,7 +5,9 @@
  * Sets of machines are bits. Machines 0 to 4 are one region, and 5 is retired. The group has moved from 0, 1, 2 to 1, 2, 3,
  * and the two that answer may have either file. Any disks may have saved the answer's time, and any a time within the support.
  *
- * Left out: time itself; a quorum that has the older file, for which this does not hold.
+ * Those that begin may all have the older file, too. A machine that has said that it has the newer is then not among them.
+ *
+ * Left out: time itself.
  * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.
  */
 #define ACTIVE 31
@@ -17,7 +19,7 @@
 #define COUNTED ACTIVE
 #endif
 
-byte front, witness, saved, support, beginners;
+byte front, witness, saved, support, informed, beginners;
 
 #define has(set, n) ((set) >> (n) & 1)
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
@@ -28,10 +30,16 @@ byte front, witness, saved, support, beginners;
 #else
 #define is_needed(set) (is_half(set, ACTIVE) || is_half(set, NEW_PLACE) || is_half(set, OLD_PLACE))
 #endif
+#define is_old_support(set) (is_half(set, ACTIVE) || is_half(set, OLD_PLACE))
+#ifdef NEW_PLACE_COUNTS_AT_ONCE
+#define is_established true
+#else
+#define is_established (is_old_support(informed) || !is_needed(~informed) || size(ACTIVE & ~informed) <= 1)
+#endif
 #ifdef RETIRED_IS_SUPPORT
 #define is_support(set) (is_needed(set) || has(set, 5))
 #else
-#define is_support(set) (is_needed(set) || is_half(set, OLD_PLACE))
+#define is_support(set) (is_needed(set) && is_established || is_old_support(set))
 #endif
 #define any(set) set = 0; if :: set = 1 :: skip fi; if :: set = set + 2 :: skip fi; if :: set = set + 4 :: skip fi; \
     if :: set = set + 8 :: skip fi; if :: set = set + 16 :: skip fi; if :: set = set + 32 :: skip fi
@@ -39,12 +47,14 @@ byte front, witness, saved, support, beginners;
 init {
     atomic { select(front : 0 .. 5); select(witness : 0 .. 5); any(saved) };
     front != witness && is_remembered(front) && is_remembered(witness) -> front = 0; witness = 0;
-    atomic { any(support) };
+    /* The disks matter only to those with the newer file, and who is informed only to the others. */
+    atomic { any(support); if :: informed = ACTIVE :: saved = 0; any(informed) fi };
     is_support(support);
     atomic { any(beginners) };
     if
-    :: size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
-    :: !is_needed(~beginners) ->
+    :: !(beginners & informed) && !is_old_support(~beginners) -> assert(beginners & support)
+    :: saved && size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
+    :: saved && !is_needed(~beginners) ->
 #ifdef REACH
         assert(beginners & saved);
 #endif

@@ -1,5 +1,5 @@
 /*
- * How a line begins without machines that nobody can reach: see engine/src/lane/support.rs, and the third rule in joining.rs.
+ * How a line begins without machines that nobody can reach: see engine/src/lane/support.rs, and the last two rules in joining.rs.
  * What must hold: no stamp is below a time that any gate has let out.
  *
  * As in joining.pml a clock is just its line, and any clock may begin a new run at any moment. Here that is on either line, and an
@@ -28,6 +28,7 @@ byte clock[N] = HIGH, bar[N], highest;
 byte support[N] = SUPPORT;  /* The ticks that it has left. */
 byte settled[N] = WAIT + 1; /* One more than the ticks for which it has been above its bar in this run. */
 bool has_joined[N] = true;
+bool had_joined[N] = true;  /* In this run, although its support may have lapsed since. */
 hidden byte i, j;
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -67,14 +68,20 @@ inline supported(a, m, n) {
     answer()
 }
 
-#define RUN(a, to) :: d_step { clock[a] = to; has_joined[a] = false; support[a] = 0; settled[a] = 0; answer() }
+#define RUN(a, to) :: d_step { clock[a] = to; has_joined[a] = false; had_joined[a] = false; support[a] = 0; settled[a] = 0; answer() }
 #define PAIR(a, m, n) :: d_step { agrees(m, a) && agrees(n, a) -> supported(a, m, n) }
 #define is_quorum(a) (waited(0, a) + waited(1, a) + waited(2, a) + waited(SPARES, a) >= 3)
 #define ADOPT(a, n) :: d_step { agrees(n, a) && support[n] > support[a] -> support[a] = support[n]; answer() }
+#ifdef ANY_RUN_RESUMES
+#define kept(n, a) agrees(n, a)
+#else
+#define kept(n, a) (agrees(n, a) && had_joined[n])
+#endif
+#define may_resume(a) (had_joined[a] && kept(0, a) + kept(1, a) + kept(2, a) + kept(SPARES, a) >= 2)
+#define JOIN(a, rule) :: d_step { !has_joined[a] && support[a] > 0 && rule -> has_joined[a] = true; had_joined[a] = true; answer() }
 #define MACHINE(a, b, c, d) RUN(a, LOW) RUN(a, HIGH) PAIR(a, 0, 1) PAIR(a, 0, 2) PAIR(a, 1, 2) \
     PAIR(a, 0, SPARES) PAIR(a, 1, SPARES) PAIR(a, 2, SPARES) ADOPT(a, b) ADOPT(a, c) ADOPT(a, d) \
-    :: d_step { !has_joined[a] && support[a] > 0 && settled[a] > WAIT && is_quorum(a) -> has_joined[a] = true; answer() } \
-    :: d_step { !has_joined[a] && support[a] > 0 && vouches(b, a) + vouches(c, a) + vouches(d, a) >= 2 -> has_joined[a] = true; answer() }
+    JOIN(a, settled[a] > WAIT && is_quorum(a)) JOIN(a, vouches(b, a) + vouches(c, a) + vouches(d, a) >= 2) JOIN(a, may_resume(a))
 
 init {
     d_step { answer() };

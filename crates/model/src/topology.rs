@@ -25,6 +25,8 @@ pub struct NodeInfo {
     /// Nodes with the same number share a clock, so they cannot witness for each other.
     pub machine: u32,
     pub lanes: u16,
+    /// The epoch that added it.
+    pub joined: u32,
     /// Drained or being drained: it is given no replicas and is not asked to witness.
     pub retired: bool,
 }
@@ -82,8 +84,9 @@ pub struct GroupPlacement {
     pub wanted: Vec<NodeId>,
     /// Other nodes that once had a replica, newest first. During a move the group may still be there.
     pub former: Vec<NodeId>,
-    /// What `wanted` was before each change, and still is to a node with an older file.
-    pub wanted_before: Vec<Vec<NodeId>>,
+    /// What `wanted` was before each change, and still is to a node with an older file. Each has the
+    /// epoch of that change, oldest first.
+    pub wanted_before: Vec<(Vec<NodeId>, u32)>,
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,
@@ -104,6 +107,12 @@ impl GroupPlacement {
     pub fn listed_since(&self, epoch: u32) -> impl Iterator<Item = NodeId> + Clone {
         let dropped = self.dropped.iter().filter(move |it| it.1 > epoch);
         self.listed().chain(dropped.map(|it| it.0))
+    }
+
+    /// Each set of nodes that was wanted in `epoch` or an earlier one.
+    pub fn places_up_to(&self, epoch: u32) -> impl Iterator<Item = &Vec<NodeId>> {
+        let changes = self.wanted_before.partition_point(|it| it.1 <= epoch);
+        self.wanted_before.iter().map(|it| &it.0).chain([&self.wanted]).take(changes + 1)
     }
 
     /// Where the group is or was wanted. Most of its voters are always there.

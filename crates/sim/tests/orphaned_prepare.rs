@@ -14,10 +14,9 @@ fn searches(world: &World) -> u64 {
     world.coverage().get("leader_searches").copied().unwrap_or(0)
 }
 
-fn story(shape: Shape) -> Result<(), Violation> {
+fn story(shape: Shape, begins: Span) -> Result<(), Violation> {
     let mut world = World::new(shape, 1, Options { without: None, trace: 0 });
-    // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
-    world.run_for(Span::from_secs(7))?;
+    world.run_for(begins)?;
     let topology = world.topology().clone();
     let replicas = |wallet| &topology.placement[topology.sharding.group_of(wallet) as usize].wanted;
     // Groups with no node in common, so that no other traffic tells one of the other's new leader.
@@ -64,10 +63,11 @@ fn story(shape: Shape) -> Result<(), Violation> {
 
 #[test]
 fn in_one_region() -> Result<(), Violation> {
-    story(Shape { nodes: 12, groups: 12, ..Shape::default() })
+    story(Shape { nodes: 12, groups: 12, ..Shape::default() }, Span::from_secs(5))
 }
 
 #[test]
 fn across_regions() -> Result<(), Violation> {
-    story(Shape { regions: 3, nodes: 12, groups: 12, ..Shape::default() })
+    // Until then the clocks of a new cluster across regions have a doubt, which holds each request.
+    story(Shape { regions: 3, nodes: 12, groups: 12, ..Shape::default() }, Span::from_secs(7))
 }

@@ -50,7 +50,7 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
             if epoch == 0 {
                 group.founders = group.wanted.clone();
             } else if before.iter().any(|node| !group.wanted.contains(node)) {
-                group.wanted_before.push(before.clone());
+                group.wanted_before.push((before.clone(), epoch));
             }
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));
@@ -79,7 +79,13 @@ impl<'a> Placer<'a> {
             let next = machines.len() as u32;
             let machine = *machines.entry(&node.machine).or_insert(next);
             let retired = node.retired.is_some();
-            NodeInfo { region: node.region, machine, lanes: node.lanes, retired }
+            NodeInfo {
+                region: node.region,
+                machine,
+                lanes: node.lanes,
+                joined: node.joined,
+                retired,
+            }
         });
         let topology = Topology {
             epoch: cluster.epoch,

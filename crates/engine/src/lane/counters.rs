@@ -23,7 +23,7 @@ counters! {
     batches transfer_nanos stamp_wait_nanos commit_wait_nanos
     turns messages frames_sent frame_bytes_sent frames_malformed frames_fenced entries_proposed
     hasty hasty_returned hasty_refused witness_rounds witness_hedges contradictions clock_behind reads_moved_up resyncs gate_pings leader_searches resends
-    joined_by_two joined_by_all joined_by_majority support_lost
+    joined_by_two joined_by_all joined_by_majority joined_again support_lost
     replays rejections_repeated joins debits_parked credits_yielded legs_parked parked_expired busy_votes contended_votes
     remote_declines attempts_timed_out votes_from_followers results_ahead
     rides rides_void past_declines rides_given_up chains_cut hopes_met careful_attempts harmless_attempts patience_lost

@@ -13,6 +13,8 @@
 //!    each earlier answer, so one of them has agreed, from above its bar.
 //! 3. A quorum agrees, each from a run in which it has been above its bar for so long that no other
 //!    line still has support. One of them had saved a time not far below each answer of such a line.
+//! 4. It has only lost its support, and two machines agree that are support and have kept their line since
+//!    they joined. Any other line would have taken one of them away.
 //!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
 //! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
@@ -31,7 +33,9 @@ use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 use super::Lane;
-use super::support::{Supporters, is_quorum, usual_supporters};
+use super::support::{
+    Epochs, Supporters, are_two_machines, is_quorum, is_support, usual_supporters,
+};
 use crate::ports::{Reading, Safeguard};
 use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
@@ -47,6 +51,7 @@ struct Heard {
     /// If it agrees: how far its line may yet be from ours.
     hidden: Option<Span>,
     has_joined: bool,
+    has_kept_line: bool,
     doubt: Span,
     support: Support,
     settled_for: Span,
@@ -78,6 +83,10 @@ pub struct Joining {
     has_joined: bool,
     doubt: Span,
     supporters: Supporters,
+    epochs: Epochs,
+    /// If we were sure in this run when our support lapsed: the file that was then established.
+    /// A line may have begun by that one since, whatever is established by now.
+    lapsed_in: Option<u32>,
     /// This turn's reading, whether or not we have joined.
     clock: Option<Interval>,
     heard: BTreeMap<NodeId, Heard>,
@@ -125,7 +134,7 @@ impl Lane {
         let joining = &mut self.joining;
         if reading.run.number != joining.run.number {
             (joining.run_began, joining.settled_at) = (self.now, None);
-            joining.supporters = Supporters::default();
+            (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
             joining.leave();
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
@@ -141,6 +150,9 @@ impl Lane {
         }
         if self.joining.has_joined && !self.joining.supporters.keep_joined(reading.counter) {
             self.counters.support_lost += 1;
+            if self.joining.is_sure() {
+                self.joining.lapsed_in = Some(self.joining.epochs.established());
+            }
             self.joining.leave();
         }
         if !self.has_joined() {
@@ -298,11 +310,13 @@ impl Lane {
             question,
             reading,
             has_joined: self.has_joined() && reading.is_some(),
+            has_kept_line: self.joining.is_sure() || self.joining.lapsed_in.is_some(),
             is_fresh: self.is_fresh(),
             doubt: self.joining.doubt,
             support: self.joining.supporters.support(),
             settled_for: self.settled_for(),
             epoch: self.config.topology.epoch,
+            established: self.joining.epochs.established(),
             saved: self.joining.saved,
         };
         if reading.is_some() && self.is_other_machine(from.node) {
@@ -320,6 +334,7 @@ impl Lane {
         if let Some(machine) = self.other_machine(from).filter(|_| !self.is_retired(from)) {
             self.hear_saved(machine, answer.saved);
         }
+        self.joining.epochs.hear(from, answer.epoch, answer.established);
         let Some(own) = self.settled_reading() else { return };
         self.hear_support(from, own, answer);
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
@@ -330,6 +345,7 @@ impl Lane {
             asked_at,
             hidden: self.hidden_by(own, answer),
             has_joined: answer.has_joined,
+            has_kept_line: answer.has_kept_line,
             doubt: answer.doubt,
             support: answer.support,
             settled_for: answer.settled_for,
@@ -365,10 +381,12 @@ impl Lane {
     /// Returns whether it keeps us joined.
     fn count_support(&mut self, own: Interval) -> bool {
         let counter = self.counter();
-        let Joining { supporters, saved, .. } = &mut self.joining;
+        let Joining { supporters, epochs, saved, .. } = &mut self.joining;
+        epochs.count(&self.config.topology, self.config.me.node);
         let ours = Support { agreed: own.earliest, saved: *saved };
         supporters.hear(self.config.me.node, ours.up_to(own.earliest));
-        supporters.adopt(supporters.count(&self.config.topology), own, counter);
+        let support = supporters.count(&self.config.topology, epochs.established());
+        supporters.adopt(support, own, counter);
         supporters.keep_joined(counter)
     }
 
@@ -403,7 +421,7 @@ impl Lane {
         (are_fresh && could_hide < step).then_some(hidden)
     }
 
-    /// The least doubt that any of the three rules leaves, if one is met.
+    /// The least doubt that any of the rules leaves, if one is met.
     fn borne_out_within(&mut self, own: Interval) -> Option<Span> {
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let serving: Vec<_> = recent
@@ -418,11 +436,13 @@ impl Lane {
         }
         let by_all = self.all_but_one_agree_within();
         let by_majority = self.has_quorum_outlasted_others().then_some(Span::ZERO);
-        let doubt = [by_two, by_all, by_majority].into_iter().flatten().min()?;
-        *match (by_two, by_all) {
-            (Some(_), _) => &mut self.counters.joined_by_two,
-            (None, Some(_)) => &mut self.counters.joined_by_all,
-            (None, None) => &mut self.counters.joined_by_majority,
+        let again = self.has_support_kept_line().then_some(Span::ZERO);
+        let doubt = [by_two, by_all, by_majority, again].into_iter().flatten().min()?;
+        *match (by_two, by_all, by_majority) {
+            (Some(_), ..) => &mut self.counters.joined_by_two,
+            (_, Some(_), _) => &mut self.counters.joined_by_all,
+            (.., Some(_)) => &mut self.counters.joined_by_majority,
+            _ => &mut self.counters.joined_again,
         } += u64::from(!self.joining.has_joined);
         Some(doubt)
     }
@@ -470,6 +490,19 @@ impl Lane {
             && is_quorum(&self.config.topology, is_member)
     }
 
+    /// They must be two machines that are not retired, or the second rule could have done without them.
+    fn has_support_kept_line(&self) -> bool {
+        let Some(established) = self.joining.lapsed_in else { return false };
+        let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
+        let kept = recent
+            .filter(|it| it.1.counts() && it.1.has_kept_line && it.1.hidden == Some(Span::ZERO));
+        let kept = kept.map(|it| it.0).chain([self.config.me.node]);
+        let kept: BTreeSet<_> = kept.filter(|&node| !self.is_retired(node)).collect();
+        let topology = &self.config.topology;
+        are_two_machines(kept.iter().map(|&node| topology.nodes[usize::from(node)].machine))
+            && is_support(topology, established, |node| kept.contains(&node))
+    }
+
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
     pub fn clock_waits_for(&self) -> Option<Vec<NodeId>> {
         let agreed = || self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
@@ -481,10 +514,6 @@ impl Lane {
 fn second_least(mut spans: Vec<(Span, u32)>) -> Option<Span> {
     spans.sort_unstable();
     spans.iter().find(|it| it.1 != spans[0].1).map(|it| it.0)
-}
-
-fn are_two_machines(mut machines: impl Iterator<Item = u32>) -> bool {
-    machines.next().is_some_and(|first| machines.any(|it| it != first))
 }
 
 /// The first groups' nodes, each on another machine. Two of them are up while those have a majority.

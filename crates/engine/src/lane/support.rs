@@ -8,10 +8,13 @@
 //!
 //! Support is a fact about a line, so a clock may take it from any other that agrees with it.
 //!
-//! Known gap: a quorum that has heard nothing of a newer cluster file need not share a node with
-//! support by that file.
+//! Nodes that have not heard of a cluster file need not wait for the nodes and places that it adds. So those
+//! count only once it is [established](Epochs).
+//!
+//! Known gap: nodes that have missed a change may be support by their old file, and none by the new.
+//! That is so if it retires them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{Interval, Monotonic, Timestamp};
@@ -30,6 +33,45 @@ impl Support {
 
     pub fn keeps_joined(self, own: Interval) -> bool {
         own.latest <= self.agreed + timing::UNSUPPORTED_MAX
+    }
+}
+
+/// Which cluster files the nodes have. One is *established* once no line can begin by an older: every
+/// set that could has a node whose answers do not count, since it knows more.
+#[derive(Default)]
+pub struct Epochs {
+    established: u32,
+    each: BTreeMap<NodeId, u32>,
+}
+
+impl Epochs {
+    pub fn established(&self) -> u32 {
+        self.established
+    }
+
+    pub fn hear(&mut self, node: NodeId, epoch: u32, established: u32) {
+        self.each.insert(node, epoch);
+        self.established = self.established.max(established);
+    }
+
+    /// Nothing of this is saved. Whoever may begin a line after a restart is enough to find it again.
+    pub fn count(&mut self, topology: &Topology, me: NodeId) {
+        if self.established >= topology.epoch {
+            return;
+        }
+        self.each.insert(me, topology.epoch);
+        let of = |node| self.each.get(&node).map_or(0, |&it| it.min(topology.epoch));
+        for epoch in BTreeSet::from_iter(self.each.keys().map(|&node| of(node))) {
+            let has_it = |node| of(node) >= epoch;
+            let rest = (0..).zip(&topology.nodes).filter(|it| !it.1.retired && !has_it(it.0));
+            if epoch > self.established
+                && (is_support(topology, self.established, has_it)
+                    || is_quorum(topology, has_it)
+                    || !are_two_machines(rest.map(|it| it.1.machine)))
+            {
+                self.established = epoch;
+            }
+        }
     }
 }
 
@@ -76,26 +118,46 @@ impl Supporters {
     }
 
     /// It looks at every group, so it is not for every answer.
-    pub fn count(&self, topology: &Topology) -> Support {
+    pub fn count(&self, topology: &Topology, established: u32) -> Support {
         let mut all = vec![Support::default(); topology.nodes.len()];
         self.each.iter().for_each(|(&node, &it)| all[usize::from(node)] = it);
         Support {
-            agreed: indispensable(topology, |node| all[usize::from(node)].agreed),
-            saved: indispensable(topology, |node| all[usize::from(node)].saved),
+            agreed: indispensable(topology, established, |node| all[usize::from(node)].agreed),
+            saved: indispensable(topology, established, |node| all[usize::from(node)].saved),
         }
     }
 }
 
 /// Whether these nodes may begin a line by themselves, which is so if the others are no support.
 pub fn is_quorum(topology: &Topology, is_member: impl Fn(NodeId) -> bool) -> bool {
-    !indispensable(topology, |node| !is_member(node))
+    !is_support(topology, topology.epoch, |node| !is_member(node))
 }
 
-/// The highest value that has been reached by nodes which share one with every quorum.
-fn indispensable<T: Copy + Default + Ord>(topology: &Topology, of: impl Fn(NodeId) -> T) -> T {
+/// Whether these nodes share one with every quorum, by any file from `epoch` on.
+pub fn is_support(topology: &Topology, epoch: u32, is_member: impl Fn(NodeId) -> bool) -> bool {
+    indispensable(topology, epoch, is_member)
+}
+
+pub fn are_two_machines(mut machines: impl Iterator<Item = u32>) -> bool {
+    machines.next().is_some_and(|first| machines.any(|it| it != first))
+}
+
+/// The highest value that has been reached by nodes which are support.
+fn indispensable<T: Copy + Default + Ord>(
+    topology: &Topology,
+    epoch: u32,
+    of: impl Fn(NodeId) -> T,
+) -> T {
     // A group may work on with less than half of its wanted nodes, through stand-ins. So regions count too.
     let mut regions = BTreeMap::<_, Vec<T>>::new();
-    for (node, info) in (0..).zip(&topology.nodes).filter(|it| !it.1.retired) {
+    let of = |node: NodeId| {
+        let info = &topology.nodes[usize::from(node)];
+        if info.retired || info.joined > epoch { T::default() } else { of(node) }
+    };
+    // By an older file the retired may still be among them.
+    for (node, info) in
+        (0..).zip(&topology.nodes).filter(|it| !it.1.retired || epoch < topology.epoch)
+    {
         regions.entry(info.region).or_default().push(of(node));
     }
     let mut scratch = vec![];
@@ -108,12 +170,8 @@ fn indispensable<T: Copy + Default + Ord>(topology: &Topology, of: impl Fn(NodeI
     let regions: Vec<T> = regions.into_values().map(|it| by_half(&mut it.into_iter())).collect();
     let by_regions = by_half(&mut regions.into_iter());
     // Nodes that have missed a change still count by the places from before it.
-    let places =
-        topology.placement.iter().flat_map(|it| it.wanted_before.iter().chain([&it.wanted]));
-    let of = |&node: &NodeId| {
-        if topology.nodes[usize::from(node)].retired { T::default() } else { of(node) }
-    };
-    places.map(|it| by_half(&mut it.iter().map(of))).fold(by_regions, T::max)
+    let places = topology.placement.iter().flat_map(|it| it.places_up_to(epoch));
+    places.map(|it| by_half(&mut it.iter().copied().map(of))).fold(by_regions, T::max)
 }
 
 /// Whom a lane asks first: the replicas of a group of its own, with which it speaks anyway.

@@ -264,6 +264,8 @@ pub struct ClockAnswer {
     /// None in the sender's pause, or below its bar.
     pub reading: Option<Interval>,
     pub has_joined: bool,
+    /// It has joined without doubt in its present run, though it may have lost support since.
+    pub has_kept_line: bool,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,
@@ -272,6 +274,8 @@ pub struct ClockAnswer {
     pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
+    /// No line can begin by a file that is older than this.
+    pub established: u32,
     /// The proof that is on its node's disk.
     pub saved: Timestamp,
 }

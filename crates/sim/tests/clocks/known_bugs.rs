@@ -5,27 +5,21 @@ use meridian_sim::{Fault, Loss};
 
 use crate::bank::{Bank, ms};
 
-/// A newer file moves the group to node 3, which is then support together with node 2. The other three
-/// never hear of it, and by their file they are a quorum.
+/// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other
+/// three are all the nodes that there are.
 #[test]
 #[should_panic(expected = "time goes back")]
-fn known_bug_a_quorum_that_missed_a_new_cluster_file_forgets_a_time() {
+fn known_bug_draining_two_missing_machines_that_held_half_a_group_forgets_a_time() {
     let mut bank = Bank::with_two_spare_nodes(None).unwrap();
-    let others = [0, 1, 4];
-    bank.kill(others);
-    for node in others {
-        bank.world.inject(Fault::StaleFile { node, length: ms(600_000) });
-    }
-    bank.world.inject(Fault::Pin { group: 0, node: 3 });
-    assert!(bank.world.topology().placement[0].wanted.contains(&2));
+    bank.kill(2..5);
     bank.world.run_for(ms(80_000)).unwrap();
-    let said = bank.try_for(ms(1_000), 3, &Request::Now).unwrap();
-    bank.kill([2, 3]);
+    let said = bank.insist(0, &Request::Now).unwrap();
+    bank.kill(0..2);
     bank.step(ms(-70_000));
-    for node in others {
-        bank.world.inject(Fault::Start { node, loss: Loss::Unsynced });
-    }
+    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     bank.world.run_for(ms(10)).unwrap();
-    let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
-    assert!(told.is_none() || told > said, "time goes back");
+    assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now).unwrap(), None);
+    (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    let told = bank.try_for(ms(5_000), 2, &Request::Now).unwrap();
+    assert!(told.is_none_or(|it| it > said), "time goes back");
 }

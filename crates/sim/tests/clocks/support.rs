@@ -209,3 +209,64 @@ fn clocks_that_have_kept_to_their_line_need_not_wait_again_after_a_long_cut()
     assert!(bank.insist(1, &read(1))? > paid);
     bank.world.judge_timing()
 }
+
+/// Nodes 0, 1 and 4 keep their old file, by which they are a quorum. The newer one moves the group to
+/// nodes 2 and 3.
+fn move_the_group_unheard(bank: &mut Bank, length: Span) {
+    [0, 1, 4].into_iter().for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
+    bank.world.inject(Fault::Pin { group: 0, node: 3 });
+    assert!(bank.world.topology().placement[0].wanted.contains(&2));
+}
+
+#[test]
+fn a_quorum_that_missed_a_new_cluster_file_forgets_no_time() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.kill([0, 1, 4]);
+    move_the_group_unheard(&mut bank, ms(600_000));
+    let said = last_time_told(&mut bank, 3, ms(80_000))?;
+    bank.kill([2, 3]);
+    bank.step(ms(-70_000));
+    for node in [0, 1, 4] {
+        bank.world.inject(Fault::Start { node, loss: Loss::Unsynced });
+    }
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(65_000), 1, &Request::Now)?;
+    assert!(said.is_some() && told > said, "{told:?} after {said:?}");
+    Ok(())
+}
+
+/// Once the old place has the file, the new one is support by itself, also for a node that has restarted.
+#[test]
+fn a_new_place_is_support_once_the_old_one_has_the_file() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    move_the_group_unheard(&mut bank, ms(1));
+    bank.world.run_for(ms(10_000))?;
+    for node in [2, 3] {
+        bank.restart([node])?;
+        bank.world.run_for(ms(5_000))?;
+    }
+    bank.kill([0, 1, 4]);
+    bank.world.run_for(ms(30_000))?;
+    bank.insist(3, &bank.payment(1, 2))?;
+    assert_eq!(bank.world.coverage()["support_lost"], 0);
+    Ok(())
+}
+
+/// Nodes 3 and 4 are dead, and were most of some group. So the other three are no quorum.
+#[test]
+fn a_long_cut_beside_a_lost_majority_does_not_stop_the_other_groups_for_good()
+-> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 5, groups: 5, ..Shape::default() }, None)?;
+    let lost = |it: &GroupPlacement| it.wanted.iter().filter(|&&node| node > 2).count();
+    let placement = &bank.world.topology().placement;
+    assert!(placement.iter().any(|it| lost(it) == 2));
+    let group = placement.iter().position(|it| lost(it) < 2).unwrap() as GroupId;
+    bank.kill(3..5);
+    let paid = bank.insist(0, &bank.payment_in(group))?;
+    bank.part(&[0], &[1, 2], ms(15_000));
+    bank.part(&[1], &[2], ms(15_000));
+    bank.world.run_for(ms(15_000))?;
+    assert!(bank.world.coverage()["support_lost"] >= 3);
+    assert!(bank.try_for(ms(2_000), 0, &bank.payment_in(group))? > Some(paid), "it stays stopped");
+    bank.world.judge_timing()
+}
