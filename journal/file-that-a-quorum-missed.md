@@ -11,10 +11,10 @@ A clock needs [support](time-told-by-two.md) from nodes without which no new lin
 The three cannot know of the file, so the two must not rely on it. The nodes and places that a file adds count as support only once it is *established*. That is when nodes which are support
 by the older file have said that they have the new one. An answer from a newer file counts for no quorum, so no line can then begin by the older.
 
-Each answer of a clock passes on what its sender knows to be established. Nothing is saved: after a restart of all, the nodes that may begin a line are also enough to establish their file.
+A lane asks at once when its file changes, and each answer passes on what its sender knows to be established. Nothing is saved: after a restart of all, the nodes that may begin a line are also enough to establish their file.
 
 ## What it costs
-A clock's answer is 4 bytes longer. Nodes that are support only by a change which half of no earlier group has heard of refuse after 13 s. No group can have moved to them.
+A clock's answer is 4 bytes longer, and each change of the file costs a round of questions. Nodes that are support only by a change which half of no earlier group has heard of refuse after 13 s. No group can have moved to them.
 
 ## The tests
 `a_quorum_that_missed_a_new_cluster_file_forgets_no_time` and `a_new_place_is_support_once_the_old_one_has_the_file`, in `sim/tests/clocks/support.rs`.

@@ -215,9 +215,13 @@ impl Lane {
     /// Sends the questions that are due. Returns how long the lane may sleep.
     #[inline]
     pub fn ask_to_join(&mut self) -> Span {
-        let Joining { supporters, doubt, .. } = &self.joining;
-        let has_need =
-            self.is_held_up() || supporters.are_due(self.counter()) || *doubt > Span::ZERO;
+        let Joining { supporters, epochs, doubt, .. } = &self.joining;
+        // The nodes that can establish a new file may be stopped as soon as their groups have moved.
+        let is_file_new = epochs.established() < self.config.topology.epoch;
+        let has_need = self.is_held_up()
+            || supporters.are_due(self.counter())
+            || *doubt > Span::ZERO
+            || is_file_new;
         if !has_need || !self.needs_joining() {
             self.joining.asking_since = None;
             return Span::MAX;
@@ -334,7 +338,7 @@ impl Lane {
         if let Some(machine) = self.other_machine(from).filter(|_| !self.is_retired(from)) {
             self.hear_saved(machine, answer.saved);
         }
-        self.joining.epochs.hear(from, answer.epoch, answer.established);
+        self.joining.epochs.hear(&self.config.topology, self.config.me.node, from, answer);
         let Some(own) = self.settled_reading() else { return };
         self.hear_support(from, own, answer);
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
@@ -382,7 +386,6 @@ impl Lane {
     fn count_support(&mut self, own: Interval) -> bool {
         let counter = self.counter();
         let Joining { supporters, epochs, saved, .. } = &mut self.joining;
-        epochs.count(&self.config.topology, self.config.me.node);
         let ours = Support { agreed: own.earliest, saved: *saved };
         supporters.hear(self.config.me.node, ours.up_to(own.earliest));
         let support = supporters.count(&self.config.topology, epochs.established());

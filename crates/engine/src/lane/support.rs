@@ -20,7 +20,7 @@ use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{Interval, Monotonic, Timestamp};
 
 use crate::timing;
-use crate::wire::Support;
+use crate::wire::{ClockAnswer, Support};
 
 impl Support {
     fn higher(self, other: Self) -> Self {
@@ -49,17 +49,19 @@ impl Epochs {
         self.established
     }
 
-    pub fn hear(&mut self, node: NodeId, epoch: u32, established: u32) {
-        self.each.insert(node, epoch);
-        self.established = self.established.max(established);
+    pub fn hear(&mut self, topology: &Topology, me: NodeId, from: NodeId, answer: &ClockAnswer) {
+        let mut is_news = answer.established > self.established;
+        self.established = self.established.max(answer.established);
+        for (node, epoch) in [(from, answer.epoch), (me, topology.epoch)] {
+            is_news |= self.each.insert(node, epoch) != Some(epoch);
+        }
+        if is_news && self.established < topology.epoch {
+            self.count(topology);
+        }
     }
 
     /// Nothing of this is saved. Whoever may begin a line after a restart is enough to find it again.
-    pub fn count(&mut self, topology: &Topology, me: NodeId) {
-        if self.established >= topology.epoch {
-            return;
-        }
-        self.each.insert(me, topology.epoch);
+    fn count(&mut self, topology: &Topology) {
         let of = |node| self.each.get(&node).map_or(0, |&it| it.min(topology.epoch));
         for epoch in BTreeSet::from_iter(self.each.keys().map(|&node| of(node))) {
             let has_it = |node| of(node) >= epoch;

@@ -570,7 +570,7 @@ impl World {
         }
     }
 
-    pub(super) fn give_newest_file(&mut self, node: NodeId) {
+    pub fn give_newest_file(&mut self, node: NodeId) {
         self.nodes[usize::from(node)].own_file = None;
         self.tell_of_file(node, self.topology.clone(), self.now);
     }

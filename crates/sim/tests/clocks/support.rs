@@ -212,17 +212,15 @@ fn clocks_that_have_kept_to_their_line_need_not_wait_again_after_a_long_cut()
 
 /// Nodes 0, 1 and 4 keep their old file, by which they are a quorum. The newer one moves the group to
 /// nodes 2 and 3.
-fn move_the_group_unheard(bank: &mut Bank, length: Span) {
-    [0, 1, 4].into_iter().for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
-    bank.world.inject(Fault::Pin { group: 0, node: 3 });
-    assert!(bank.world.topology().placement[0].wanted.contains(&2));
-}
-
 #[test]
 fn a_quorum_that_missed_a_new_cluster_file_forgets_no_time() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.kill([0, 1, 4]);
-    move_the_group_unheard(&mut bank, ms(600_000));
+    for node in [0, 1, 4] {
+        bank.world.inject(Fault::StaleFile { node, length: ms(600_000) });
+    }
+    bank.world.inject(Fault::Pin { group: 0, node: 3 });
+    assert!(bank.world.topology().placement[0].wanted.contains(&2));
     let said = last_time_told(&mut bank, 3, ms(80_000))?;
     bank.kill([2, 3]);
     bank.step(ms(-70_000));
@@ -235,20 +233,24 @@ fn a_quorum_that_missed_a_new_cluster_file_forgets_no_time() -> Result<(), Viola
     Ok(())
 }
 
-/// Once the old place has the file, the new one is support by itself, also for a node that has restarted.
+/// Once the old place has the file, the new one is support by itself. It does not matter when support was last
+/// renewed, nor whether the two have restarted since.
 #[test]
 fn a_new_place_is_support_once_the_old_one_has_the_file() -> Result<(), Violation> {
-    let mut bank = Bank::with_two_spare_nodes(None)?;
-    move_the_group_unheard(&mut bank, ms(1));
-    bank.world.run_for(ms(10_000))?;
-    for node in [2, 3] {
-        bank.restart([node])?;
-        bank.world.run_for(ms(5_000))?;
+    for (before, restarted) in [(0, 0..0), (1_300, 0..0), (2_600, 0..0), (0, 2..4)] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        bank.world.run_for(ms(before))?;
+        bank.world.inject(Fault::Pin { group: 0, node: 3 });
+        (0..5).for_each(|node| bank.world.give_newest_file(node));
+        bank.world.run_for(ms(1_000))?;
+        for node in restarted {
+            bank.restart([node])?;
+            bank.world.run_for(ms(5_000))?;
+        }
+        bank.kill([0, 1, 4]);
+        bank.world.run_for(ms(20_000))?;
+        assert!(bank.tells_the_time(3)?, "{before}");
     }
-    bank.kill([0, 1, 4]);
-    bank.world.run_for(ms(30_000))?;
-    bank.insist(3, &bank.payment(1, 2))?;
-    assert_eq!(bank.world.coverage()["support_lost"], 0);
     Ok(())
 }
 
