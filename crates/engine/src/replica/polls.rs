@@ -98,6 +98,9 @@ impl Replica {
     }
 
     pub(super) fn poll(&mut self, lane: &mut Lane) {
+        if lane.awaits_book(self.group) {
+            return;
+        }
         self.forget_uncounted(lane);
         let mut nodes: Vec<NodeId> =
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
