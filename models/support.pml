@@ -17,6 +17,9 @@
 #ifndef SUPPORT
 #define SUPPORT 1  /* It then lapses at every tick. With 2 it can be renewed in time. */
 #endif
+#ifndef RESUMES
+#define RESUMES 0  /* The last rule triples the states, so it has runs of its own. */
+#endif
 #define HIGH (SUPPORT + 1)
 #ifdef SHORT_WAIT
 #define WAIT (SUPPORT - 1)
@@ -28,7 +31,7 @@ byte clock[N] = HIGH, bar[N], highest;
 byte support[N] = SUPPORT;  /* The ticks that it has left. */
 byte settled[N] = WAIT + 1; /* One more than the ticks for which it has been above its bar in this run. */
 bool has_joined[N] = true;
-bool had_joined[N] = true;  /* In this run, although its support may have lapsed since. */
+bool had_joined[N] = RESUMES;  /* In this run, although its support may have lapsed since. */
 hidden byte i, j;
 
 #define max(a, b) ((a) > (b) -> (a) : (b))
@@ -78,7 +81,7 @@ inline supported(a, m, n) {
 #define kept(n, a) (agrees(n, a) && had_joined[n])
 #endif
 #define may_resume(a) (had_joined[a] && kept(0, a) + kept(1, a) + kept(2, a) + kept(SPARES, a) >= 2)
-#define JOIN(a, rule) :: d_step { !has_joined[a] && support[a] > 0 && rule -> has_joined[a] = true; had_joined[a] = true; answer() }
+#define JOIN(a, rule) :: d_step { !has_joined[a] && support[a] > 0 && rule -> has_joined[a] = true; had_joined[a] = RESUMES; answer() }
 #define MACHINE(a, b, c, d) RUN(a, LOW) RUN(a, HIGH) PAIR(a, 0, 1) PAIR(a, 0, 2) PAIR(a, 1, 2) \
     PAIR(a, 0, SPARES) PAIR(a, 1, SPARES) PAIR(a, 2, SPARES) ADOPT(a, b) ADOPT(a, c) ADOPT(a, d) \
     JOIN(a, settled[a] > WAIT && is_quorum(a)) JOIN(a, vouches(b, a) + vouches(c, a) + vouches(d, a) >= 2) JOIN(a, may_resume(a))
