@@ -50,7 +50,7 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
             if epoch == 0 {
                 group.founders = group.wanted.clone();
             } else if before.iter().any(|node| !group.wanted.contains(node)) {
-                group.wanted_before.push(before.clone());
+                group.wanted_before.push((before.clone(), epoch));
             }
             group.former.splice(0..0, before);
             group.former.retain(|node| !group.wanted.contains(node));
