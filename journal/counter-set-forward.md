@@ -11,10 +11,14 @@ A master remembers the highest, and tells it back. If more masters than may lie 
 It must not vote before they have answered. So after a gap of over 300 ms in its counter, and so after a restart too, its lanes take no turn until enough masters say that nothing is missing.
 After 100 ms all but as many as may fail will do, if none contradicts them, or a pause beside a dead machine could stop a group. With fewer the replicas recover, but keep their proofs, and come back by themselves when the masters answer.
 
+A referee that has rebooted has forgotten the undone time. Three such masters once passed a restore off as a pause, and a confirmed transfer was lost.
+But its counter has then fallen back against the node's. So after a gap its answer counts against the node, as a higher tally does, however slow the answer or old the lead.
+
 Stock NTP servers remember nothing, so there the node's peers keep the tally. Its lanes must run to ask them. So until half of them have answered, or after 250 ms any one with none against it,
 its replicas take nothing from any frame. After a second without that they recover, as above.
 
 **What it costs.** A pause ends one round trip to the masters later, or 100 ms if some are silent. Under stock servers it is a round trip to the peers, or 250 ms if half are down. A node that is paused while most of its masters are silent needs them, a leader's word, or every voter before it votes again.
+So does a node whose pause or restart spans a reboot of most of its referees, but their answers do not end that wait.
 A master keeps up to 131,072 tallies, in some megabytes.
 
 ## What cannot be told
@@ -22,8 +26,14 @@ A master keeps up to 131,072 tallies, in some megabytes.
 A and B confirm a transfer that C misses, and A goes down. B is put back, with its counter set forward. In the other run B is paused for as long, and there is no transfer.
 If no machine that B can ask has heard from it in the undone time, all that are up read the same in both runs. Waiting for A would stop the group after every pause beside a dead node. That is so:
 
-- if most of its referees did not hear it in the undone time, or have restarted since. Of three machines under stock servers, that is C alone;
+- if most of its referees did not hear it in the undone time. Of three machines under stock servers, that is C alone;
 - if less than about 300 ms was undone.
 
-**Tests.** `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
-with `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`. `models/era.pml` finds the loss with `NO_TALLY` or `IGNORES_GAPS`.
+## What is open
+
+Masters whose *processes* have restarted have forgotten the undone time too, and their counters do not show it. If most have, the restore is missed, although the others may remember it.
+That could be told. To count their answers against the node would stop a group beside a dead voter whenever a node and its masters restart together.
+It would be better for a master to keep its tallies in shared memory, as a node keeps its mark. `known_bug_masters_whose_processes_have_restarted_hide_a_counter_set_forward` shows the loss.
+
+**Tests.** `masters_that_have_rebooted_do_not_hide_a_counter_set_forward`, `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
+with `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`. `models/era.pml` finds the loss with `NO_TALLY`, `IGNORES_GAPS` or `REBOOTED_REFEREES_COUNT`.

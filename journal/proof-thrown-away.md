@@ -46,6 +46,9 @@ Under stock servers a step still costs each group an election.
   In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
 - A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
+- **Nor is it held back by a peer that has missed the step**, since that peer has no old line to tell. If the step back and the undone time agree to within 100 ms, the machine votes with its old log until its referees answer.
+  `known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_machine` loses a transfer so. The model leaves this out: its peer has followed every line.
+  A cure would be to give no vote until the referees have answered a question that left after the request came. No group could then elect while its masters are silent.
 
 ## Tests
 

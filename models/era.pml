@@ -4,9 +4,10 @@
  *
  * Our machine can be put back to a snapshot, which sets its counter back by one unit, unless its host sets it
  * forward again. The sources can step either way, at any moment. Of the referees, fewer than `NEEDED` may have
- * been frozen for as long as we were put back, or lie. The others have heard our tally in the undone time.
+ * been frozen for as long as we were put back, or lie. The others have heard our tally in the undone time,
+ * but may have rebooted since.
  *
- * A peer that has the right time asks for our vote. Its frame says when it left, on the highest line that it has
+ * A peer that has the right time, and has missed no step, asks for our vote. Its frame says when it left, on the highest line that it has
  * followed. The model is of offsets: what the time is less the counter, and a referee's counter less ours.
  */
 
@@ -21,10 +22,11 @@
 #define ALIKE 1
 #define BEHIND 2
 #define UNDONE 3
+#define AHEAD 4
 
 short sources, highest;  /* The line of the sources, and the highest that they have been on. */
 short lost;              /* By our counter. */
-bool is_restored, has_gap;
+bool is_restored, has_gap, have_rebooted;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
@@ -38,7 +40,7 @@ short told[REFEREES];    /* The line that came with each finding. */
 #define is_alike(r) finding[r] == ALIKE
 #define is_against(r) finding[r] >= BEHIND
 #define is_undone(r) finding[r] == UNDONE
-#define is_not_undone(r) finding[r] != NONE && finding[r] != UNDONE
+#define is_not_undone(r) finding[r] != NONE && finding[r] < UNDONE
 #define shows_step(r) finding[r] == ALIKE && told[r] == sources + lost
 #define ask_anew finding[0] = NONE; finding[1] = NONE; finding[2] = NONE; finding[3] = NONE; finding[4] = NONE
 
@@ -47,6 +49,11 @@ inline hear(r) {
     finding[r] = (r < WRONG || !is_restored -> ALIKE : (lost -> BEHIND : ALIKE));
 #ifndef NO_TALLY
     finding[r] = (r >= WRONG && is_restored && !lost -> UNDONE : finding[r]);
+#endif
+#ifdef REBOOTED_REFEREES_COUNT
+    finding[r] = (r >= WRONG && have_rebooted -> ALIKE : finding[r]);
+#else
+    finding[r] = (r >= WRONG && have_rebooted -> AHEAD : finding[r]);
 #endif
     told[r] = sources + lost;
     if
@@ -72,6 +79,7 @@ end:
     /* The snapshot may be from before any of the steps, and has the findings of its time. */
     :: d_step { !is_restored -> is_restored = true; lost = 1 }
     :: d_step { !is_restored -> is_restored = true; has_gap = true }
+    :: d_step { !is_restored -> is_restored = true; has_gap = true; have_rebooted = true }
     :: d_step { !is_restored && line == 0 && sources == 0 && steps == 0 -> is_restored = true; lost = 1; sources--; steps++ }
     od
 }

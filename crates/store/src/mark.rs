@@ -179,27 +179,30 @@ impl Mark {
         if by.ids.contains(&referee) {
             let is_on_our_line =
                 self.moment.is_some_and(|it| it.holds(answer.time, answer.question.asked_at, at));
-            let keeps_leads = self.former.is_some_and(|it| it.has_stepped && !it.is_borne_out);
+            let keeps_leads = self.awaits_referees || self.open_doubt().is_some();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
             self.weigh(at, by, fresh);
         }
     }
 
     fn weigh(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
-        self.comparisons.prune(by, now, Self::LIFE);
-        self.old_line.take_if(|it| now - it.1 > Self::LIFE);
-        let found = &self.comparisons;
         let open = self.open_doubt();
         let has_stepped = open.is_some_and(|it| it.has_stepped);
+        let is_after_gap = !has_stepped && (self.awaits_referees || open.is_some());
+        // However old a lead is, it shows whether its referee has rebooted.
+        self.comparisons.prune(by, now, if is_after_gap { Span::MAX } else { Self::LIFE });
+        self.old_line.take_if(|it| now - it.1 > Self::LIFE);
+        let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
-        if undone >= by.needed || hidden >= by.needed && !has_stepped {
+        let against = if is_after_gap { found.count(|it| !it.misses_nothing()) } else { undone };
+        if against >= by.needed || hidden >= by.needed && !has_stepped {
             return self.end_era(now, fresh);
         }
         let has_waited = |span| !(Span::ZERO..span).contains(&(now - found.since()));
         let (for_more, for_any) = by.patience();
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
-        let others = found.count(|it| it != Finding::Undone);
+        let others = found.count(Finding::misses_nothing);
         let is_nothing_undone =
             others >= by.needed || has_waited(for_more) && others >= by.fewest && undone == 0;
         let differ = found.count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead));

@@ -88,14 +88,20 @@ pub(crate) enum Finding {
     /// It has run on as the referee's has.
     Alike,
     /// It has lost time. If the referee tells the time as we do, our clock will never show that.
-    Behind {
-        is_hidden: bool,
-    },
+    Behind { is_hidden: bool },
+    /// If it is the referee's counter that has lost time, as in a reboot, its memory of us may be gone too.
     Ahead,
     /// The answer was slow, or there is nothing to compare it with.
     Unsure,
     /// The referee remembers a count that we do not.
     Undone,
+}
+
+impl Finding {
+    /// The referee would remember a higher count than ours, and does not.
+    pub fn misses_nothing(self) -> bool {
+        !matches!(self, Self::Undone | Self::Ahead)
+    }
 }
 
 /// How far a referee's counter was ahead of ours, give or take `error`.
@@ -123,7 +129,7 @@ pub(crate) struct Arrival {
     pub at: Monotonic,
     /// The referee tells the time as we do, so we have lost none that our clock is yet to show.
     pub is_on_our_line: bool,
-    /// The leads are from before a break that they are yet to explain.
+    /// The leads are from before a break or a gap that they are yet to explain.
     pub keeps_leads: bool,
 }
 
@@ -211,26 +217,27 @@ impl Comparisons {
         let (took, borne_out_at) = (arrival.at - asked_at, self.borne_out_at(referees));
         let error = took.as_nanos() / 2;
         let by = answer.counter.as_nanos().saturating_sub(asked_at.as_nanos() + error);
-        let lead = (took <= referees.round_trip_max()).then_some(Lead { by, error, at: asked_at });
+        let (lead, is_prompt) =
+            (Lead { by, error, at: asked_at }, took <= referees.round_trip_max());
         let is_undone = tally.count > self.tally.count;
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
             return;
         }
-        let finding = match record.lead.zip(lead) {
+        let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
-            Some((then, now)) => compare(then, now, arrival.is_on_our_line),
-            None => Finding::Unsure,
+            Some(finding) if is_prompt || finding == Finding::Ahead => finding,
+            _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
         if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
-            record.lead = lead.or(record.lead);
+            record.lead = is_prompt.then_some(lead).or(record.lead);
         }
-        let is_news = |it: &(_, _)| it.0 != Finding::Undone && it.1 > self.raised_at;
+        let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
         if self.findings().filter(is_news).count() >= referees.needed {
             (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
         }

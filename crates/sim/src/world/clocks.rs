@@ -56,6 +56,8 @@ pub struct TimeMaster {
     step: (Span, Timestamp, Span),
     pub faulty_until: Timestamp,
     pub dead: bool,
+    /// What [`raw`] read when its machine was started.
+    booted_at: Monotonic,
 }
 
 impl TimeMaster {
@@ -70,12 +72,24 @@ impl TimeMaster {
             step: Default::default(),
             faulty_until: Timestamp::ZERO,
             dead: false,
+            booted_at: Monotonic::ZERO,
         };
         (0..2 * shape.liars + 1).map(master).collect()
     }
 
+    pub fn counter(&self, now: Timestamp) -> Monotonic {
+        Monotonic::ZERO + (raw(now) - self.booted_at)
+    }
+
+    pub fn restart(&mut self, now: Timestamp, reboots: bool) {
+        self.logic = Master::new(None);
+        if reboots {
+            self.booted_at = raw(now);
+        }
+    }
+
     fn answer(&mut self, request: &[u8], client: NodeId, arrival: Timestamp) -> Option<Datagram> {
-        let now = raw(arrival);
+        let now = self.counter(arrival);
         if arrival >= self.faulty_until {
             self.dead = false;
             self.logic.inject(meridian_clock::Fault::Heal, now);

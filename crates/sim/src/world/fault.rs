@@ -231,6 +231,12 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
+    /// It forgets the nodes' tallies, and if it `reboots` its counter begins anew.
+    RestartMaster {
+        region: usize,
+        master: usize,
+        reboots: bool,
+    },
     /// Every master's time is this far from true time, from some moment `within` this until the next
     /// such fault. Each clock is wrong meanwhile.
     StepSources {
@@ -403,7 +409,11 @@ impl World {
             Fault::Master { region, master, fault, length } => {
                 let master = &mut self.masters[region][master];
                 (master.dead, master.faulty_until) = (fault.is_none(), now + length);
-                master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), raw(now));
+                let counter = master.counter(now);
+                master.logic.inject(fault.unwrap_or(meridian_clock::Fault::Heal), counter);
+            }
+            Fault::RestartMaster { region, master, reboots } => {
+                self.masters[region][master].restart(now, reboots);
             }
             Fault::StepSources { offset, within } => self.step_sources(offset, within),
             Fault::StepMasters { region, masters, offset } => {

@@ -259,3 +259,103 @@ fn known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forw
     let has_waited = put_at_stake(story, set_forward);
     assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
 }
+
+/// The undone time was spent under another mark, so the snapshot's own tally has not risen, or is not the newest.
+/// But it was also spent in another incarnation, which the third voter knows.
+#[test]
+fn a_reboot_in_the_undone_time_does_not_hide_a_restore() {
+    let outcomes = [(3, false, 0), (3, false, 500), (6, true, 0), (6, true, 500)].map(|case| {
+        let (nodes, stock_masters, after) = case;
+        let mut story = begin(nodes, 1, stock_masters).unwrap();
+        let [_, node, _] = story.nodes();
+        let reboot = Fault::Crash { node, loss: Loss::Unsynced, length: millis(10) };
+        story.then(Fault::Later { after: millis(after), fault: Box::new(reboot) });
+        put_at_stake(story, |story, node| {
+            revert_and_set_forward(story, node);
+            story.wait(secs(3))
+        })
+    });
+    assert_eq!(outcomes, [const { Ok(true) }; 4]);
+}
+
+fn restart_masters(story: &mut Story, count: usize, reboots: bool) {
+    (0..count).for_each(|master| story.then(Fault::RestartMaster { region: 0, master, reboots }));
+}
+
+/// They have forgotten the undone time. Their answers may be slow, and the snapshot older than any lead.
+#[test]
+fn masters_that_have_rebooted_do_not_hide_a_counter_set_forward() {
+    for (rebooted, dead_for, lag, age) in
+        [(3, 0, 0, 0), (5, 0, 0, 0), (2, 5, 0, 0), (5, 0, 70, 0), (5, 0, 0, 510)]
+    {
+        let has_waited = with_the_only_copy_at_stake(None, |story, node| {
+            story.wait(secs(age))?;
+            restart_masters(story, rebooted, true);
+            for master in 2..4 {
+                story.then(Fault::Master {
+                    region: 0,
+                    master,
+                    fault: None,
+                    length: secs(dead_for),
+                });
+            }
+            // With the fifth, which has forgotten too, those two would be enough.
+            story.then(Fault::RestartMaster { region: 0, master: 4, reboots: rebooted == 5 });
+            story.then(Fault::SlowTime { node, lag: millis(lag), length: secs(2) });
+            revert_and_set_forward(story, node);
+            Ok(())
+        });
+        assert_eq!(has_waited, Ok(true), "{rebooted} masters, {lag} ms late, after {age} s");
+    }
+}
+
+/// Those that reboot during the pause must be too few to speak for the rest.
+#[test]
+fn a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted() -> Ending {
+    for (before, during) in [(5, 0), (0, 2), (5, 2)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, paused, absent] = story.nodes();
+        story.stop(absent);
+        restart_masters(&mut story, before, true);
+        story.wait(secs(1))?;
+        story.then(Fault::Pause { node: paused, length: secs(2) });
+        story.wait(secs(1))?;
+        restart_masters(&mut story, during, true);
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// A master keeps its tallies in the memory of its process, and its counter does not show a restart.
+#[test]
+#[should_panic(expected = "masters that have restarted hide the restore")]
+fn known_bug_masters_whose_processes_have_restarted_hide_a_counter_set_forward() {
+    let has_waited = with_the_only_copy_at_stake(None, |story, node| {
+        restart_masters(story, 3, false);
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    });
+    assert_eq!(has_waited, Ok(true), "masters that have restarted hide the restore");
+}
+
+/// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
+/// master in that time, and so has no old line to tell.
+#[test]
+#[should_panic(expected = "a step that its peer has missed hides the restore")]
+fn known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_machine() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    story.then(Fault::SlowTime { node: laggard, lag: secs(100), length: secs(12) });
+    step(&mut story, secs(4));
+    story.wait(secs(8)).unwrap();
+    let revert_at = story.world.now() + secs(4);
+    let has_waited = put_at_stake(story, |story, node| {
+        step(story, Span::ZERO);
+        story.wait(revert_at - story.world.now())?;
+        story.then(Fault::SlowTime { node, lag: secs(100), length: secs(5) });
+        story.then(Fault::Revert { node });
+        Ok(())
+    });
+    assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
+}
