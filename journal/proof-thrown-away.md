@@ -43,7 +43,7 @@ Under stock servers a step still costs each group an election.
 - A machine that is restored while enough of its referees are restored or frozen by the same amount takes that for a step. So do not put most of a region's masters on one host.
 - A replica that was still catching up when its era fell into doubt starts its recovery again, and needs a leader or every voter.
 - A freeze or a jump of a node's own counter still makes it recover, so beside a dead voter its group waits for that voter or for `meridian release`. The [tally](counter-set-forward.md) cannot spare it that.
-  In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both.
+  In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both. So they do if A comes back with an empty disk: `known_bug_a_freeze_beside_a_lost_disk_stops_the_group`.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
 - A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
 - **Nor is it held back by a peer that has missed the step**, since that peer has no old line to tell. If the step back and the undone time agree to within 100 ms, the machine votes with its old log until its referees answer.

@@ -359,3 +359,42 @@ fn known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_ma
     });
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }
+
+/// Its peers are its referees, and they are 60 ms away.
+#[test]
+fn under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions() -> Ending {
+    for (nodes, absent, restarted) in
+        [3, 6].into_iter().flat_map(|it| [(it, 0, 1), (it, 1, 0), (it, 1, 2)])
+    {
+        let mut story = begin(nodes, 3, true)?;
+        let group: [_; 3] = story.nodes();
+        story.stop(group[absent]);
+        story.wait(secs(3))?;
+        story.then(Fault::Kill { node: group[restarted], loss: Loss::Unsynced, length: Span::MAX });
+        story.wait(millis(500))?;
+        story.start(group[restarted]);
+        let (began, other) = (story.world.now(), group[3 - absent - restarted]);
+        // The other refuses while it has no witness.
+        let limit = secs(2) + millis(180);
+        while !story.pay(other, 2, limit)? && story.world.now() - began < limit {
+            story.wait(millis(10))?;
+        }
+        assert!(story.world.now() - began < limit, "{nodes} nodes, {absent} and {restarted}");
+        story.start(group[absent]);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// No machine has rebooted or was restored. But the frozen one could have been, and could have confirmed a
+/// transfer with the other before that lost its disk.
+#[test]
+#[should_panic(expected = "a freeze has stopped the group")]
+fn known_bug_a_freeze_beside_a_lost_disk_stops_the_group() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [emptied, frozen, other] = story.nodes();
+    story.then(Fault::Freeze { node: frozen, length: secs(1) });
+    story.restart(emptied, Loss::Everything);
+    story.wait(secs(20)).unwrap();
+    assert!(story.pay(other, 2, secs(5)).unwrap(), "a freeze has stopped the group");
+}
