@@ -42,21 +42,22 @@ fn decode<T: BorshDeserialize>(kind: [u8; 4], datagram: &[u8], key: Option<&Key>
     T::deserialize(&mut body).ok().filter(|_| is_signed)
 }
 
-/// The highest count that has been heard under each id. A replayed question changes nothing.
+/// The highest and the first count that have been heard under each id. A replayed question changes nothing.
 #[derive(Debug, Default)]
 pub(crate) struct Tallies {
-    recent: BTreeMap<u64, u64>,
-    older: BTreeMap<u64, u64>,
+    recent: BTreeMap<u64, (u64, u32)>,
+    older: BTreeMap<u64, (u64, u32)>,
 }
 
 impl Tallies {
-    pub(crate) fn raise(&mut self, Tally { id, count }: Tally) -> Tally {
+    pub(crate) fn raise(&mut self, tally @ Tally { id, count }: Tally) -> (Tally, u32) {
         if self.recent.len() >= TALLIES_KEPT {
             self.older = std::mem::take(&mut self.recent);
         }
-        let highest = self.recent.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or(0));
+        let recall = || self.older.remove(&id).unwrap_or((0, tally.short_count()));
+        let (highest, first) = self.recent.entry(id).or_insert_with(recall);
         *highest = count.max(*highest);
-        Tally { id, count: *highest }
+        (Tally { id, count: *highest }, *first)
     }
 }
 
@@ -82,7 +83,10 @@ mod tests {
         for id in 1..4 * TALLIES_KEPT as u64 {
             tallies.raise(Tally { id, count: 1 });
             if id % 1_000 == 0 {
-                assert_eq!(tallies.raise(Tally { id: 0, count: 1 }).count, 9);
+                assert_eq!(
+                    tallies.raise(Tally { id: 0, count: 1 }),
+                    (Tally { id: 0, count: 9 }, 9)
+                );
             }
         }
         assert!(tallies.recent.len() + tallies.older.len() <= 2 * TALLIES_KEPT);

@@ -103,8 +103,10 @@ impl Master {
 
     fn tell_counter(&mut self, question: CounterQuestion, client: u64, moment: Moment) -> Datagram {
         let stamped = self.stamp(Packet::default(), client, moment);
+        let (tally, first_count) = self.tallies.raise(question.tally);
         let answer = CounterAnswer {
-            question: CounterQuestion { tally: self.tallies.raise(question.tally), ..question },
+            question: CounterQuestion { tally, ..question },
+            first_count,
             counter: moment.received,
             time: stamped.map_or(Timestamp::ZERO, |it| it.receive.to_timestamp()),
         };

@@ -196,6 +196,8 @@ impl Mark {
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
         let against = if is_after_gap { found.count(|it| !it.misses_nothing()) } else { undone };
+        // Those that have forgotten us cannot outvote one that remembers more than we do.
+        let against = against + if undone > 0 { found.newcomers() } else { 0 };
         if against >= by.needed || hidden >= by.needed && !has_stepped {
             return self.end_era(now, fresh);
         }
@@ -203,8 +205,8 @@ impl Mark {
         let (for_more, for_any) = by.patience();
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         let others = found.count(Finding::misses_nothing);
-        let is_nothing_undone =
-            others >= by.needed || has_waited(for_more) && others >= by.fewest && undone == 0;
+        let is_nothing_undone = others - found.newcomers() >= by.needed
+            || has_waited(for_more) && others >= by.fewest && undone == 0;
         let differ = found.count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead));
         if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {
             (self.former, self.old_line, self.absence) = (None, None, None);

@@ -120,6 +120,8 @@ struct Record {
     finding: Option<(Finding, Monotonic)>,
     /// The time that the referee told in that answer.
     time: Timestamp,
+    /// By that answer it has known our tally only since a gap or a break, as after a restart of its process.
+    is_new_to_us: bool,
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -154,7 +156,7 @@ impl Comparisons {
     /// Whatever the referees have said so far, something may have happened since.
     pub fn ask_anew(&mut self, now: Monotonic) {
         (self.since, self.raised_at, self.asked_at) = (now, now, None);
-        self.records.iter_mut().for_each(|it| it.finding = None);
+        self.records.iter_mut().for_each(|it| (it.finding, it.is_new_to_us) = (None, false));
     }
 
     pub fn since(&self) -> Monotonic {
@@ -186,6 +188,11 @@ impl Comparisons {
 
     pub fn count(&self, is_it: impl Fn(Finding) -> bool) -> usize {
         self.findings().filter(|it| is_it(it.0)).count()
+    }
+
+    /// Those that miss nothing, but would not remember if they did.
+    pub fn newcomers(&self) -> usize {
+        self.records.iter().filter(|it| it.is_new_to_us).count()
     }
 
     fn findings(&self) -> impl Iterator<Item = (Finding, Monotonic)> {
@@ -220,6 +227,7 @@ impl Comparisons {
         let (lead, is_prompt) =
             (Lead { by, error, at: asked_at }, took <= referees.round_trip_max());
         let is_undone = tally.count > self.tally.count;
+        let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
@@ -231,6 +239,7 @@ impl Comparisons {
             _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
+        record.is_new_to_us = is_new_to_us && finding.misses_nothing();
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
@@ -238,7 +247,8 @@ impl Comparisons {
             record.lead = is_prompt.then_some(lead).or(record.lead);
         }
         let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
-        if self.findings().filter(is_news).count() >= referees.needed {
+        let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
+        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= referees.needed {
             (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
         }
     }
@@ -251,6 +261,7 @@ impl Comparisons {
                 lead: None,
                 finding: None,
                 time: Timestamp::ZERO,
+                is_new_to_us: false,
             }),
         }
     }

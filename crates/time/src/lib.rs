@@ -201,6 +201,13 @@ pub struct Tally {
     pub count: u64,
 }
 
+impl Tally {
+    /// For [`CounterAnswer::first_count`], which has room for thirteen years.
+    pub fn short_count(self) -> u32 {
+        self.count.try_into().unwrap_or(u32::MAX)
+    }
+}
+
 /// Asks another machine what its counter reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CounterQuestion {
@@ -213,6 +220,8 @@ pub struct CounterQuestion {
 pub struct CounterAnswer {
     /// It comes back with the highest count that has been heard under its id.
     pub question: CounterQuestion,
+    /// The first count that was heard under that id. Nothing is remembered from before it.
+    pub first_count: u32,
     pub counter: Monotonic,
     /// About what the time is there. Zero if that is not known.
     pub time: Timestamp,

@@ -36,8 +36,8 @@ pub struct Referees {
     recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
     pub answers: Vec<(NodeId, CounterAnswer)>,
-    /// The highest that each peer has told us under its newest id.
-    tallies: BTreeMap<NodeId, Tally>,
+    /// The highest that each peer has told us under its newest id, and the first.
+    tallies: BTreeMap<NodeId, (Tally, u32)>,
 }
 
 /// The lane may have missed some of the mark's changes, and then keeps less.
@@ -109,12 +109,14 @@ impl Lane {
     }
 
     pub fn tell_counter(&mut self, from: Endpoint, question: CounterQuestion) {
-        let tally = self.referees.tallies.entry(from.node).or_default();
-        if tally.id != question.tally.id || tally.count < question.tally.count {
-            *tally = question.tally;
+        let (tally, first_count) = self.referees.tallies.entry(from.node).or_default();
+        if tally.id != question.tally.id {
+            (*tally, *first_count) = (question.tally, question.tally.short_count());
         }
+        tally.count = tally.count.max(question.tally.count);
         let answer = CounterAnswer {
             question: CounterQuestion { tally: *tally, ..question },
+            first_count: *first_count,
             counter: self.counter(),
             time: self.reckoning.at(self.counter()).map_or(Timestamp::ZERO, |it| it.earliest),
         };

@@ -326,16 +326,36 @@ fn a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted() -> E
     Ok(())
 }
 
-/// A master keeps its tallies in the memory of its process, and its counter does not show a restart.
-#[test]
-#[should_panic(expected = "masters that have restarted hide the restore")]
-fn known_bug_masters_whose_processes_have_restarted_hide_a_counter_set_forward() {
-    let has_waited = with_the_only_copy_at_stake(None, |story, node| {
-        restart_masters(story, 3, false);
+/// Their counters do not show that they have forgotten the undone time.
+fn with_masters_restarted(count: usize) -> Result<bool, Violation> {
+    with_the_only_copy_at_stake(None, |story, node| {
+        restart_masters(story, count, false);
         revert_and_set_forward(story, node);
         story.wait(secs(3))
-    });
-    assert_eq!(has_waited, Ok(true), "masters that have restarted hide the restore");
+    })
+}
+
+#[test]
+fn masters_whose_processes_have_restarted_do_not_outvote_those_that_remember() {
+    for count in [3, 4] {
+        assert_eq!(with_masters_restarted(count), Ok(true));
+    }
+}
+
+#[test]
+#[should_panic(expected = "masters that have restarted hide the restore")]
+fn known_bug_a_restart_of_every_master_hides_a_counter_set_forward() {
+    assert_eq!(with_masters_restarted(5), Ok(true), "masters that have restarted hide the restore");
+}
+
+#[test]
+fn a_node_may_restart_with_all_its_masters_beside_a_dead_node() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [_, restarted, absent] = story.nodes();
+    story.stop(absent);
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
+    restart_masters(&mut story, 5, false);
+    goes_on_without(story, &[absent])
 }
 
 /// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
