@@ -12,7 +12,7 @@ It must not vote before they have answered. So after a gap of over 300 ms in its
 After 100 ms all but as many as may fail will do, if none contradicts them, or a pause beside a dead machine could stop a group. With fewer the replicas recover, but keep their proofs, and come back by themselves when the masters answer.
 
 A referee that has rebooted has forgotten the undone time. Three such masters once passed a restore off as a pause, and a confirmed transfer was lost.
-But its counter has then fallen back against the node's. So after a gap its answer counts against the node, as a higher tally does, however slow the answer or old the lead.
+But its counter has then fallen back against the node's, and the tally is new to it. So after a gap its answer counts against the node, as a higher tally does, however slow the answer or old the lead.
 A referee whose process alone has restarted forgets too. So each tells the first count that it heard. If that is the node's present one, its answer counts only after the wait for the slower ones, and counts against the node if any other remembers more.
 
 Stock NTP servers remember nothing, so there the node's peers keep the tally. Its lanes must run to ask them. So until half of them have answered, or after 250 ms any one with none against it,

@@ -22,7 +22,7 @@
 #define ALIKE 1
 #define BEHIND 2
 #define UNDONE 3
-#define AHEAD 4
+#define REBOOTED 4
 #define NEW_TO_US 5
 
 short sources, highest;  /* The line of the sources, and the highest that they have been on. */
@@ -54,7 +54,7 @@ inline hear(r) {
 #ifdef REBOOTED_REFEREES_COUNT
     finding[r] = (r >= WRONG && have_rebooted -> ALIKE : finding[r]);
 #else
-    finding[r] = (r >= WRONG && have_rebooted -> AHEAD : finding[r]);
+    finding[r] = (r >= WRONG && have_rebooted -> REBOOTED : finding[r]);
 #endif
 #ifdef RESTARTED_REFEREES_COUNT
     finding[r] = (r >= WRONG && r < REFEREES - 1 && have_restarted -> ALIKE : finding[r]);

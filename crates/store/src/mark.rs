@@ -207,7 +207,8 @@ impl Mark {
         let others = found.count(Finding::misses_nothing);
         let is_nothing_undone = others - found.newcomers() >= by.needed
             || has_waited(for_more) && others >= by.fewest && undone == 0;
-        let differ = found.count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead));
+        let differ = found
+            .count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead | Finding::Rebooted));
         if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {
             (self.former, self.old_line, self.absence) = (None, None, None);
             self.awaits_referees = false;

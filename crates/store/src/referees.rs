@@ -88,9 +88,12 @@ pub(crate) enum Finding {
     /// It has run on as the referee's has.
     Alike,
     /// It has lost time. If the referee tells the time as we do, our clock will never show that.
-    Behind { is_hidden: bool },
-    /// If it is the referee's counter that has lost time, as in a reboot, its memory of us may be gone too.
+    Behind {
+        is_hidden: bool,
+    },
     Ahead,
+    /// It is ahead, and the referee has forgotten us.
+    Rebooted,
     /// The answer was slow, or there is nothing to compare it with.
     Unsure,
     /// The referee remembers a count that we do not.
@@ -100,7 +103,7 @@ pub(crate) enum Finding {
 impl Finding {
     /// The referee would remember a higher count than ours, and does not.
     pub fn misses_nothing(self) -> bool {
-        !matches!(self, Self::Undone | Self::Ahead)
+        !matches!(self, Self::Undone | Self::Rebooted)
     }
 }
 
@@ -235,7 +238,8 @@ impl Comparisons {
         }
         let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
-            Some(finding) if is_prompt || finding == Finding::Ahead => finding,
+            Some(Finding::Ahead) if is_new_to_us => Finding::Rebooted,
+            Some(finding) if is_prompt => finding,
             _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
