@@ -30,6 +30,7 @@ When the counter and the time part, there are three cases.
 
 **A step back can hide a restore** from the restored machine's clock, and its peers no longer wait for every voter. Two rules cover that. Referees that tell the node's own time, but find that its counter has lost some, end its era.
 And for 500 s after a step back, frames also say when they left on the old line. A lane that is behind that line takes nothing from them for its replicas, until its referees have borne it out. If they have not after a second, the replicas recover.
+That verdict stands for the rest of the era. In seed 77580 a later answer that said nothing took it back, and a group with a voter down stopped. `a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause` plays that.
 
 **One peer is not enough.** It may have been frozen for as long as the node was put back, as can happen on one host. `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` plays that.
 

@@ -173,11 +173,13 @@ impl<D: Disk> Engine<D> {
     #[inline]
     pub fn stand(&mut self, standing: Standing) {
         let Lane { config, absence, referees, reckoning, .. } = &mut self.lane;
+        // A slow answer or a pause takes back no verdict on the old lines that were heard before it.
+        let earlier = referees.borne_out_at.filter(|_| config.era == standing.era);
         if (config.era, config.former) != (standing.era, standing.former) {
             self.last_eras.get_or_insert((config.era, config.former));
             (config.era, config.former) = (standing.era, standing.former);
         }
-        (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at);
+        (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
         reckoning.recall(standing.moment);
     }

@@ -418,3 +418,17 @@ fn known_bug_a_freeze_beside_a_lost_disk_stops_the_group() {
     story.wait(secs(20)).unwrap();
     assert!(story.pay(other, 2, secs(5)).unwrap(), "a freeze has stopped the group");
 }
+
+/// It has rebooted since the step, so its peers' old line is ahead of any that it knows.
+#[test]
+fn a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause() -> Ending {
+    let mut story = begin(4, 1, true)?;
+    let [_, node, absent] = story.nodes();
+    step(&mut story, secs(-1));
+    story.wait(secs(5))?;
+    story.restart(node, Loss::Unsynced);
+    story.wait(secs(5))?;
+    story.stop(absent);
+    story.then(Fault::Pause { node, length: secs(1) });
+    goes_on_without(story, &[absent])
+}
