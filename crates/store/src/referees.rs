@@ -92,10 +92,19 @@ pub(crate) enum Finding {
         is_hidden: bool,
     },
     Ahead,
+    /// It is ahead, and the referee has forgotten us.
+    Rebooted,
     /// The answer was slow, or there is nothing to compare it with.
     Unsure,
     /// The referee remembers a count that we do not.
     Undone,
+}
+
+impl Finding {
+    /// The referee would remember a higher count than ours, and does not.
+    pub fn misses_nothing(self) -> bool {
+        !matches!(self, Self::Undone | Self::Rebooted)
+    }
 }
 
 /// How far a referee's counter was ahead of ours, give or take `error`.
@@ -114,6 +123,8 @@ struct Record {
     finding: Option<(Finding, Monotonic)>,
     /// The time that the referee told in that answer.
     time: Timestamp,
+    /// By that answer it has known our tally only since a gap or a break, as after a restart of its process.
+    is_new_to_us: bool,
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -123,7 +134,7 @@ pub(crate) struct Arrival {
     pub at: Monotonic,
     /// The referee tells the time as we do, so we have lost none that our clock is yet to show.
     pub is_on_our_line: bool,
-    /// The leads are from before a break that they are yet to explain.
+    /// The leads are from before a break or a gap that they are yet to explain.
     pub keeps_leads: bool,
 }
 
@@ -148,7 +159,7 @@ impl Comparisons {
     /// Whatever the referees have said so far, something may have happened since.
     pub fn ask_anew(&mut self, now: Monotonic) {
         (self.since, self.raised_at, self.asked_at) = (now, now, None);
-        self.records.iter_mut().for_each(|it| it.finding = None);
+        self.records.iter_mut().for_each(|it| (it.finding, it.is_new_to_us) = (None, false));
     }
 
     pub fn since(&self) -> Monotonic {
@@ -182,6 +193,11 @@ impl Comparisons {
         self.findings().filter(|it| is_it(it.0)).count()
     }
 
+    /// Those that miss nothing, but would not remember if they did.
+    pub fn newcomers(&self) -> usize {
+        self.records.iter().filter(|it| it.is_new_to_us).count()
+    }
+
     fn findings(&self) -> impl Iterator<Item = (Finding, Monotonic)> {
         self.records.iter().filter_map(|it| it.finding)
     }
@@ -211,27 +227,32 @@ impl Comparisons {
         let (took, borne_out_at) = (arrival.at - asked_at, self.borne_out_at(referees));
         let error = took.as_nanos() / 2;
         let by = answer.counter.as_nanos().saturating_sub(asked_at.as_nanos() + error);
-        let lead = (took <= referees.round_trip_max()).then_some(Lead { by, error, at: asked_at });
+        let (lead, is_prompt) =
+            (Lead { by, error, at: asked_at }, took <= referees.round_trip_max());
         let is_undone = tally.count > self.tally.count;
+        let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
             return;
         }
-        let finding = match record.lead.zip(lead) {
+        let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
-            Some((then, now)) => compare(then, now, arrival.is_on_our_line),
-            None => Finding::Unsure,
+            Some(Finding::Ahead) if is_new_to_us => Finding::Rebooted,
+            Some(finding) if is_prompt => finding,
+            _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
+        record.is_new_to_us = is_new_to_us && finding.misses_nothing();
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
         if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
-            record.lead = lead.or(record.lead);
+            record.lead = is_prompt.then_some(lead).or(record.lead);
         }
-        let is_news = |it: &(_, _)| it.0 != Finding::Undone && it.1 > self.raised_at;
-        if self.findings().filter(is_news).count() >= referees.needed {
+        let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
+        let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
+        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= referees.needed {
             (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
         }
     }
@@ -244,6 +265,7 @@ impl Comparisons {
                 lead: None,
                 finding: None,
                 time: Timestamp::ZERO,
+                is_new_to_us: false,
             }),
         }
     }
