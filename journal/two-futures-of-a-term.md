@@ -15,7 +15,7 @@ But it is the *receiver* that judges, by its own clock, and a wrong clock there 
 ## The fix
 
 **A late frame is held** (`lane/links/presence.rs`). A restored machine dates its frames by a clock that has lost the undone time, so all of them seem over 100 ms late.
-No message between replicas, no Prepare, no result and no answer to a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
+No message between replicas, no transfer, no Prepare, no result and no answer to a call is taken from such a frame until a later one shows that its sender had lost no time. That one is on time, or says that the sender's masters have since borne out its clock.
 A lane that finds that it has lost time declares a *break*, and its peers drop what they hold from before. So neither a second entry nor a second vote reaches anyone.
 
 **A leader's own log is checked** (`replica/tail.rs`). The second entries are now only there, in its uncommitted *tail*. It lets no later leader build on that until a peer has taken a frame that left after it.
@@ -31,7 +31,7 @@ The [serial of an attempt](reused-attempt-serials.md) goes with a digest of its 
 - On a link that stays over 100 ms slow one way, or from a clock that is so far behind, each frame waits for the sender's next poll of its masters. If those are silent too, the link carries nothing.
   With 110 ms one way between three simulated regions, a transfer took 431 ms instead of 223, a failover 3.5 s instead of 1.5, and a handover 2.0 s instead of 0.9. With every master silent for 30 s no transfer was confirmed, where all had been before. At 90 ms those figures did not change.
 - A starved node's frames are all late, and the frames that bear them out took CPU that it lacked. So a slow link that is doubted carries ten frames a second besides those of replicas, and the hold counts in its lag.
-  In `a_few_starved_payers_do_not_block_the_merchants_reads` only 81% of the reads were served without that. The first second or two of such starving can still be worse than before.
+  A frame that only bears others out needs none itself, so that cost is bounded. But each hop of such a node takes about twice as long, and so [a busy wallet refuses its Prepares](starved-payers-test.md).
 - A lane holds up to 32 MiB for each such peer and [128 MiB in all](held-frames-of-many-peers.md), for up to 10 s.
 - Eight more bytes go with each frame while the sender's clock refuses, and a replica's saved state has the last term that it led.
 
@@ -40,6 +40,8 @@ None of this was measured on real processes.
 ## What is left
 
 A follower can still take the second entry if the counter is [set forward and no machine remembers](second-entry-on-time.md), or in one case of an [equal step back](second-entry-after-a-step.md).
+So can a follower that was frozen, with its counter, for just the time that was undone: to it the frames are on time. A confirmed transfer is then in only one log of three.
+The two read the same bytes as if both had been paused while the third replica is down, so only a master's word before every commit could help (`known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry`).
 An operator who [releases the restored replica](release-of-a-restored-leader.md) excuses the comparison with the voters that are away.
 
 ## Tests

@@ -264,6 +264,8 @@ pub struct ClockAnswer {
     /// None in the sender's pause, or below its bar.
     pub reading: Option<Interval>,
     pub has_joined: bool,
+    /// It has joined without doubt in its present run, though it may have lost support since.
+    pub has_kept_line: bool,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,
@@ -272,6 +274,8 @@ pub struct ClockAnswer {
     pub settled_for: Span,
     /// Of its cluster file.
     pub epoch: u32,
+    /// No line can begin by a file that is older than this.
+    pub established: u32,
     /// The proof that is on its node's disk.
     pub saved: Timestamp,
 }
@@ -475,9 +479,11 @@ impl Message {
 
     /// Whether it could do harm if its sender had been restored from a snapshot. A question could as well
     /// be a late copy, and a vote binds no one or is in a committed entry, of which that sender gets no more.
+    /// But a transfer takes its place in the order from its stamp, and the witness may have lost time too.
     pub fn needs_presence(&self) -> bool {
-        use LedgerMessage::{Prepare, Resolve};
+        use LedgerMessage::{Ask, Prepare, Resolve};
         match self {
+            Self::Ledger { message: Ask { query: Query::Transfer(_), .. }, .. } => true,
             Self::Ledger { message, .. } => matches!(message, Prepare(_) | Resolve { .. }),
             _ => self.needs_true_past(),
         }

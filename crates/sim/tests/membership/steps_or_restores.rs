@@ -259,3 +259,176 @@ fn known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forw
     let has_waited = put_at_stake(story, set_forward);
     assert_eq!(has_waited, Ok(true), "a counter that is set forward hides the restore");
 }
+
+/// The undone time was spent under another mark, so the snapshot's own tally has not risen, or is not the newest.
+/// But it was also spent in another incarnation, which the third voter knows.
+#[test]
+fn a_reboot_in_the_undone_time_does_not_hide_a_restore() {
+    let outcomes = [(3, false, 0), (3, false, 500), (6, true, 0), (6, true, 500)].map(|case| {
+        let (nodes, stock_masters, after) = case;
+        let mut story = begin(nodes, 1, stock_masters).unwrap();
+        let [_, node, _] = story.nodes();
+        let reboot = Fault::Crash { node, loss: Loss::Unsynced, length: millis(10) };
+        story.then(Fault::Later { after: millis(after), fault: Box::new(reboot) });
+        put_at_stake(story, |story, node| {
+            revert_and_set_forward(story, node);
+            story.wait(secs(3))
+        })
+    });
+    assert_eq!(outcomes, [const { Ok(true) }; 4]);
+}
+
+fn restart_masters(story: &mut Story, count: usize, reboots: bool) {
+    (0..count).for_each(|master| story.then(Fault::RestartMaster { region: 0, master, reboots }));
+}
+
+/// They have forgotten the undone time. Their answers may be slow, and the snapshot older than any lead.
+#[test]
+fn masters_that_have_rebooted_do_not_hide_a_counter_set_forward() {
+    for (rebooted, dead_for, lag, age) in
+        [(3, 0, 0, 0), (5, 0, 0, 0), (2, 5, 0, 0), (5, 0, 70, 0), (5, 0, 0, 510)]
+    {
+        let has_waited = with_the_only_copy_at_stake(None, |story, node| {
+            story.wait(secs(age))?;
+            restart_masters(story, rebooted, true);
+            for master in 2..4 {
+                story.then(Fault::Master {
+                    region: 0,
+                    master,
+                    fault: None,
+                    length: secs(dead_for),
+                });
+            }
+            // With the fifth, which has forgotten too, those two would be enough.
+            story.then(Fault::RestartMaster { region: 0, master: 4, reboots: rebooted == 5 });
+            story.then(Fault::SlowTime { node, lag: millis(lag), length: secs(2) });
+            revert_and_set_forward(story, node);
+            Ok(())
+        });
+        assert_eq!(has_waited, Ok(true), "{rebooted} masters, {lag} ms late, after {age} s");
+    }
+}
+
+/// Those that reboot during the pause must be too few to speak for the rest.
+#[test]
+fn a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted() -> Ending {
+    for (before, during) in [(5, 0), (0, 2), (5, 2)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, paused, absent] = story.nodes();
+        story.stop(absent);
+        restart_masters(&mut story, before, true);
+        story.wait(secs(1))?;
+        story.then(Fault::Pause { node: paused, length: secs(2) });
+        story.wait(secs(1))?;
+        restart_masters(&mut story, during, true);
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// Their counters do not show that they have forgotten the undone time.
+fn with_masters_restarted(count: usize) -> Result<bool, Violation> {
+    with_the_only_copy_at_stake(None, |story, node| {
+        restart_masters(story, count, false);
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    })
+}
+
+#[test]
+fn masters_whose_processes_have_restarted_do_not_outvote_those_that_remember() {
+    for count in [3, 4] {
+        assert_eq!(with_masters_restarted(count), Ok(true));
+    }
+}
+
+#[test]
+#[should_panic(expected = "masters that have restarted hide the restore")]
+fn known_bug_a_restart_of_every_master_hides_a_counter_set_forward() {
+    assert_eq!(with_masters_restarted(5), Ok(true), "masters that have restarted hide the restore");
+}
+
+#[test]
+fn a_node_may_restart_with_all_its_masters_beside_a_dead_node() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [_, restarted, absent] = story.nodes();
+    story.stop(absent);
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
+    restart_masters(&mut story, 5, false);
+    goes_on_without(story, &[absent])
+}
+
+/// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
+/// master in that time, and so has no old line to tell.
+#[test]
+#[should_panic(expected = "a step that its peer has missed hides the restore")]
+fn known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_machine() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    story.then(Fault::SlowTime { node: laggard, lag: secs(100), length: secs(12) });
+    step(&mut story, secs(4));
+    story.wait(secs(8)).unwrap();
+    let revert_at = story.world.now() + secs(4);
+    let has_waited = put_at_stake(story, |story, node| {
+        step(story, Span::ZERO);
+        story.wait(revert_at - story.world.now())?;
+        story.then(Fault::SlowTime { node, lag: secs(100), length: secs(5) });
+        story.then(Fault::Revert { node });
+        Ok(())
+    });
+    assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
+}
+
+/// Its peers are its referees, and they are 60 ms away.
+#[test]
+fn under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions() -> Ending {
+    for (nodes, absent, restarted) in
+        [3, 6].into_iter().flat_map(|it| [(it, 0, 1), (it, 1, 0), (it, 1, 2)])
+    {
+        let mut story = begin(nodes, 3, true)?;
+        let group: [_; 3] = story.nodes();
+        story.stop(group[absent]);
+        story.wait(secs(3))?;
+        story.then(Fault::Kill { node: group[restarted], loss: Loss::Unsynced, length: Span::MAX });
+        story.wait(millis(500))?;
+        story.start(group[restarted]);
+        let (began, other) = (story.world.now(), group[3 - absent - restarted]);
+        // The other refuses while it has no witness.
+        let limit = secs(2) + millis(180);
+        while !story.pay(other, 2, limit)? && story.world.now() - began < limit {
+            story.wait(millis(10))?;
+        }
+        assert!(story.world.now() - began < limit, "{nodes} nodes, {absent} and {restarted}");
+        story.start(group[absent]);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// No machine has rebooted or was restored. But the frozen one could have been, and could have confirmed a
+/// transfer with the other before that lost its disk.
+#[test]
+#[should_panic(expected = "a freeze has stopped the group")]
+fn known_bug_a_freeze_beside_a_lost_disk_stops_the_group() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [emptied, frozen, other] = story.nodes();
+    story.then(Fault::Freeze { node: frozen, length: secs(1) });
+    story.restart(emptied, Loss::Everything);
+    story.wait(secs(20)).unwrap();
+    assert!(story.pay(other, 2, secs(5)).unwrap(), "a freeze has stopped the group");
+}
+
+/// It has rebooted since the step, so its peers' old line is ahead of any that it knows.
+#[test]
+fn a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause() -> Ending {
+    let mut story = begin(4, 1, true)?;
+    let [_, node, absent] = story.nodes();
+    step(&mut story, secs(-1));
+    story.wait(secs(5))?;
+    story.restart(node, Loss::Unsynced);
+    story.wait(secs(5))?;
+    story.stop(absent);
+    story.then(Fault::Pause { node, length: secs(1) });
+    goes_on_without(story, &[absent])
+}

@@ -223,6 +223,11 @@ impl Links {
         self.own.checked_at = Some(checked_at);
     }
 
+    /// Whether masters that were asked after that reading of the counter have shown that no time was lost.
+    pub fn is_checked_after(&self, counter: Monotonic) -> bool {
+        self.own.checked_at > Some(counter)
+    }
+
     #[inline]
     pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool) {
         self.links.entry(from).or_default().trail.is_ahead = is_ahead;
