@@ -10,6 +10,6 @@ A leader's machine that is put back to a snapshot of its memory logs a [second e
 The two nodes that are up read the same in both. To drop the entry loses a transfer in the second run, and to refuse leaves the group down when a voter is gone for good. A release is the operator's word that this is the second run.
 Even without the entry, a release of an old disk loses the transfer that only the absent voter has.
 
-**So** never release a node that was restored, as the [promises](../docs/promises.md#what-is-assumed) assume. Start the voter, or write it off: it is then filled anew if it returns.
+**So** never release a node that was restored, as the [promises](../docs/promises.md#what-is-assumed) assume. Start the voter. If it must be given up, see that it never returns with its data.
 
 **The test** is `known_bug_a_release_of_a_restored_leader_keeps_its_second_entry` in `sim/tests/membership/second_entries.rs`.
