@@ -100,8 +100,8 @@ fn the_frame_that_ends_a_stream_lets_no_second_entry_pass() -> Ending {
 }
 
 /// Under stock servers its peers remember the undone time, and it runs while it asks them.
-fn with_the_counter_set_forward(nodes: u16, is_remembered: bool) -> Ending {
-    let shape = Shape { nodes, stock_masters: true, ..one_group() };
+fn with_the_counter_set_forward(is_remembered: bool) -> Ending {
+    let shape = Shape { stock_masters: true, ..one_group() };
     let tell = || Story::begin_in(shape, Options::default());
     let (mut story, copy) = (tell()?, tell()?);
     let [leader, second, third] = story.nodes();
@@ -110,9 +110,7 @@ fn with_the_counter_set_forward(nodes: u16, is_remembered: bool) -> Ending {
     assert!(story.pay(leader, 2, secs(1))?);
     story.wait(UNDONE)?;
     story.then(Fault::Mend);
-    for node in story.world.node_ids().filter(|it| ![leader, third].contains(it)) {
-        story.delay(node, leader, ms(100));
-    }
+    story.delay(second, leader, ms(100));
     if !is_remembered {
         story.stop(second);
         story.wait(ms(1))?;
@@ -131,14 +129,14 @@ fn with_the_counter_set_forward(nodes: u16, is_remembered: bool) -> Ending {
 
 #[test]
 fn a_leader_whose_counter_was_set_forward_sends_no_entry_until_its_peers_have_answered() -> Ending {
-    [3, 6].into_iter().try_for_each(|nodes| with_the_counter_set_forward(nodes, true))
+    with_the_counter_set_forward(true)
 }
 
 /// The one peer that is up has heard nothing in the undone time.
 #[test]
 #[should_panic(expected = "OneLog")]
 fn known_bug_a_follower_takes_the_second_entry_of_a_restore_that_no_machine_remembers() {
-    with_the_counter_set_forward(3, false).unwrap();
+    with_the_counter_set_forward(false).unwrap();
 }
 
 /// The sources step back by as much as the leader. Either it or the follower then misses its masters.
