@@ -152,12 +152,12 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        self.lane.past.proof()
+        self.lane.proof_to_save()
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
-        self.lane.past.recall(saved, counter);
+        self.lane.recall_past(saved, counter);
     }
 
     /// Before each turn: the time of the newest proof that is on the node's disk. One that is

@@ -16,6 +16,8 @@
 //! 4. It has only lost its support, and two machines agree that are support and have kept their line since
 //!    they joined. Any other line would have taken one of them away.
 //!
+//! A [newcomer](super::newcomers) also needs a sponsor.
+//!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
 //! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
 //! that much longer before each stamp and each reply, until it would also join on answers that hide nothing.
@@ -33,10 +35,11 @@ use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 
 use super::Lane;
+use super::newcomers::{Newcomers, Report, last_founding_epoch};
 use super::support::{
     Epochs, Supporters, are_two_machines, is_quorum, is_support, usual_supporters,
 };
-use crate::ports::{Reading, Safeguard};
+use crate::ports::{Proof, Reading, Safeguard};
 use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
 use crate::wire::{ClockAnswer, ClockQuestion, Message, Support};
@@ -52,6 +55,7 @@ struct Heard {
     hidden: Option<Span>,
     has_joined: bool,
     has_kept_line: bool,
+    is_sponsor: bool,
     doubt: Span,
     support: Support,
     settled_for: Span,
@@ -84,6 +88,7 @@ pub struct Joining {
     doubt: Span,
     supporters: Supporters,
     epochs: Epochs,
+    newcomers: Newcomers,
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
@@ -135,6 +140,7 @@ impl Lane {
         if reading.run.number != joining.run.number {
             (joining.run_began, joining.settled_at) = (self.now, None);
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
+            joining.newcomers.forget_reports();
             joining.leave();
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
@@ -194,6 +200,40 @@ impl Lane {
         self.counter() < self.joining.run.fresh_until
     }
 
+    fn is_newcomer(&self) -> bool {
+        !self.joining.newcomers.has_past
+            && !self.is_sponsor(self.config.me.node, self.joining.saved)
+            && self.needs_joining()
+    }
+
+    fn is_sponsor(&self, node: NodeId, saved: Timestamp) -> bool {
+        let topology = &self.config.topology;
+        saved > Timestamp::ZERO
+            || topology.nodes[usize::from(node)].joined <= last_founding_epoch(topology)
+    }
+
+    /// Whether we need no sponsor, or one agrees that has been above its bar for so long.
+    fn is_let_in(&self, wait: Span) -> bool {
+        let mut recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
+        !self.is_newcomer()
+            || self.config.me.lane == 0
+                && recent.any(|(_, it)| it.counts() && it.is_sponsor && it.settled_for >= wait)
+    }
+
+    /// A newcomer saves none, since a proof on its disk says that it has been let in.
+    pub fn proof_to_save(&self) -> Proof {
+        let proof = self.past.proof();
+        if self.is_newcomer() { Proof { time: Timestamp::ZERO, ..proof } } else { proof }
+    }
+
+    pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
+        self.past.recall(saved, counter);
+        if self.is_sponsor(self.config.me.node, saved.time) {
+            self.joining.newcomers.has_past = true;
+            self.joining.newcomers.known_before = self.config.topology.nodes.len();
+        }
+    }
+
     #[inline]
     pub fn note_saved_past(&mut self, saved: Timestamp) {
         self.joining.saved = saved;
@@ -250,8 +290,11 @@ impl Lane {
     #[inline]
     fn is_held_up(&self) -> bool {
         let Joining { has_joined, remembered, supporters, .. } = &self.joining;
+        // An idle retired lane may hear no proofs, since its witnesses may be yet to start.
+        let clock = self.joining.clock.filter(|_| self.is_retired(self.config.me.node));
         !has_joined
-            || self.past.proved() > *remembered + timing::SAVING_LATE
+            || clock.map_or(self.past.proved(), |it| it.earliest)
+                > *remembered + timing::SAVING_LATE
             || !supporters.cover_stamps(self.counter())
     }
 
@@ -269,9 +312,12 @@ impl Lane {
                 (false, true) => timing::ASKING_GAP_MAX,
             };
 
+        // Only first lanes can tell a retired node of newcomers, and that includes its own.
+        let is_retired = self.is_retired(me.node);
         let mut asked = BTreeMap::new();
         if is_held_up || self.joining.doubt > Span::ZERO || lasted >= timing::ASKING_GAP_MAX {
-            let lane_of = |node: NodeId| me.lane % topology.nodes[usize::from(node)].lanes;
+            let lane = if is_retired { 0 } else { me.lane };
+            let lane_of = |node: NodeId| lane % topology.nodes[usize::from(node)].lanes;
             let nodes = self.whom_to_ask(is_large, lasted).into_iter();
             asked.extend(nodes.map(|node| (node, Endpoint { node, lane: lane_of(node) })));
         }
@@ -281,9 +327,10 @@ impl Lane {
             }
         }
         let (run, asked_at) = (self.run_id(), self.counter());
-        for to in asked.into_values().filter(|to| to.node != me.node) {
+        for to in asked.into_values().filter(|to| to.node != me.node || is_retired) {
             // An urgent frame makes its link a direct one for seconds, which costs packets.
-            let is_urgent = is_held_up && self.joining.witnesses.contains(&to);
+            let is_urgent =
+                is_held_up && self.joining.witnesses.iter().any(|it| it.node == to.node);
             let question = ClockQuestion { run, asked_at, asker: own, is_urgent };
             self.send(to, Message::ClockQuestion(question));
         }
@@ -310,6 +357,11 @@ impl Lane {
 
     pub fn answer_clock_question(&mut self, from: Endpoint, question: ClockQuestion) {
         let reading = self.settled_reading();
+        let is_first = self.config.me.lane == 0;
+        if is_first && reading.is_some() {
+            self.joining.newcomers.meet(from.node);
+        }
+        let tells_unmet = is_first && self.is_retired(from.node);
         let answer = ClockAnswer {
             question,
             reading,
@@ -321,6 +373,7 @@ impl Lane {
             settled_for: self.settled_for(),
             epoch: self.config.topology.epoch,
             established: self.joining.epochs.established(),
+            unmet: tells_unmet.then(|| self.joining.newcomers.unmet(&self.config.topology)),
             saved: self.joining.saved,
         };
         if reading.is_some() && self.is_other_machine(from.node) {
@@ -342,7 +395,7 @@ impl Lane {
         let Some(own) = self.settled_reading() else { return };
         self.hear_support(from, own, answer);
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
-        if self.joining.is_sure() || is_overtaken {
+        if self.joining.is_sure() || is_overtaken || from == self.config.me.node {
             return;
         }
         let heard = Heard {
@@ -350,6 +403,7 @@ impl Lane {
             hidden: self.hidden_by(own, answer),
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
+            is_sponsor: self.is_sponsor(from, answer.saved),
             doubt: answer.doubt,
             support: answer.support,
             settled_for: answer.settled_for,
@@ -360,6 +414,7 @@ impl Lane {
         if self.joining.has_joined {
             self.joining.doubt = self.joining.doubt.min(doubt);
         } else if self.count_support(own) {
+            self.joining.newcomers.has_past = true;
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
             self.joining.asking_since = None;
             self.past.end_wait();
@@ -373,12 +428,32 @@ impl Lane {
         let theirs = answer.reading_if_alike(own).filter(|_| !is_slow || self.is_fresh());
         let Some(theirs) = theirs else { return };
         let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
+        let support = Support { agreed, saved: answer.saved }.up_to(agreed);
+        if let Some(unmet) = &answer.unmet {
+            let unmet = unmet.iter().copied().collect();
+            self.hear_of_newcomers(from, Report { epoch: answer.epoch, unmet, support });
+        }
         let supporters = &mut self.joining.supporters;
-        supporters.hear(from, Support { agreed, saved: answer.saved }.up_to(agreed));
+        supporters.hear(from, support);
         let was_due = supporters.are_due(counter);
         supporters.adopt(answer.support.up_to(agreed), own, counter);
         if was_due && self.joining.has_joined {
             self.count_support(own);
+        }
+    }
+
+    fn hear_of_newcomers(&mut self, from: NodeId, report: Report) {
+        let topology = &self.config.topology;
+        let Some((unmet, support)) = self.joining.newcomers.hear(topology, from, report) else {
+            return;
+        };
+        // Every sponsor has our file.
+        self.joining.epochs.establish(topology.epoch);
+        for node in unmet {
+            self.joining.supporters.hear(node, support);
+            if let Some(machine) = self.other_machine(node).filter(|_| !self.is_retired(node)) {
+                self.hear_saved(machine, support.saved);
+            }
         }
     }
 
@@ -426,6 +501,9 @@ impl Lane {
 
     /// The least doubt that any of the rules leaves, if one is met.
     fn borne_out_within(&mut self, own: Interval) -> Option<Span> {
+        if !self.is_let_in(Span::ZERO) {
+            return None;
+        }
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let serving: Vec<_> = recent
             .filter(|it| it.1.has_joined && it.1.support.keeps_joined(own))
@@ -491,6 +569,7 @@ impl Lane {
         let is_member = |node| node == self.config.me.node || waited.contains(&node);
         waited.iter().any(|&node| self.is_other_machine(node))
             && is_quorum(&self.config.topology, is_member)
+            && self.is_let_in(wait)
     }
 
     /// They must be two machines that are not retired, or the second rule could have done without them.

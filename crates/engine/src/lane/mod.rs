@@ -9,6 +9,7 @@ mod health;
 mod joining;
 mod lag;
 mod links;
+mod newcomers;
 mod past;
 mod reckoning;
 mod roll;

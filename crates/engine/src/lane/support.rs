@@ -27,6 +27,10 @@ impl Support {
         Self { agreed: self.agreed.max(other.agreed), saved: self.saved.max(other.saved) }
     }
 
+    pub fn lower(self, other: Self) -> Self {
+        Self { agreed: self.agreed.min(other.agreed), saved: self.saved.min(other.saved) }
+    }
+
     pub fn up_to(self, time: Timestamp) -> Self {
         Self { agreed: self.agreed.min(time), saved: self.saved.min(time) }
     }
@@ -49,9 +53,13 @@ impl Epochs {
         self.established
     }
 
+    pub fn establish(&mut self, epoch: u32) {
+        self.established = self.established.max(epoch);
+    }
+
     pub fn hear(&mut self, topology: &Topology, me: NodeId, from: NodeId, answer: &ClockAnswer) {
         let mut is_news = answer.established > self.established;
-        self.established = self.established.max(answer.established);
+        self.establish(answer.established);
         for (node, epoch) in [(from, answer.epoch), (me, topology.epoch)] {
             is_news |= self.each.insert(node, epoch) != Some(epoch);
         }

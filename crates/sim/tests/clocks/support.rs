@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Shape, Violation};
+use meridian_sim::{Cut, Fault, Loss, Shape, Violation};
 use meridian_time::{Span, Timestamp};
 
 use crate::bank::{Bank, ms, read};
@@ -179,11 +179,12 @@ fn a_time_that_two_machines_told_by_an_old_cluster_file_is_not_forgotten() -> Re
     Ok(())
 }
 
-/// The successors could begin a line by themselves.
+/// The successors have joined, so they could begin a line by themselves.
 #[test]
 fn retired_nodes_wait_for_successors_that_they_cannot_reach() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape::default(), None)?;
     (0..4).for_each(|_| bank.world.inject(Fault::AddNode { region: 0 }));
+    bank.world.run_for(ms(5_000))?;
     bank.part(&[0, 1, 2], &[3, 4, 5, 6], ms(600_000));
     (0..3).for_each(|node| bank.world.inject(Fault::Retire { node }));
     let said = last_time_told(&mut bank, 0, ms(15_000))?;
@@ -191,6 +192,64 @@ fn retired_nodes_wait_for_successors_that_they_cannot_reach() -> Result<(), Viol
     assert_eq!(bank.world.lanes_of(0).next().unwrap().clock_waits_for, Some(vec![3, 4, 5, 6]));
     bank.world.inject(Fault::Mend);
     assert!(Some(bank.insist(3, &bank.payment(1, 2))?) > said);
+    Ok(())
+}
+
+/// Three nodes of two lanes are retired, and three successors have yet to be heard of.
+fn before_the_successors(regions: u16) -> Result<Bank, Violation> {
+    let mut bank = Bank::open(Shape { regions, lanes: 2, ..Shape::default() }, None)?;
+    for node in 3..6 {
+        bank.world.inject(Fault::AddNode { region: node % regions });
+        let cut = Cut { from: vec![node], to: vec![0, 1, 2], delays: false };
+        bank.world.inject(Fault::Cut { cut, length: ms(600_000) });
+    }
+    (0..3).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    bank.world.run_for(ms(5_000))?;
+    Ok(bank)
+}
+
+#[test]
+fn retired_nodes_go_on_while_their_successors_are_started_one_by_one() -> Result<(), Violation> {
+    for regions in [1, 3] {
+        let mut bank = before_the_successors(regions)?;
+        bank.kill(3..6);
+        bank.world.inject(Fault::Mend);
+        for next in 3..6 {
+            bank.world.run_for(ms(15_000))?;
+            for (node, lane) in (0..next).flat_map(|node| [(node, 0), (node, 1)]) {
+                let call = bank.world.ask(Endpoint { node, lane }, bank.payment(1, 2)).unwrap();
+                bank.world.run_for(ms(1_000))?;
+                let reply = bank.world.calls()[call].reply();
+                assert!(
+                    matches!(reply, Some(Reply::Transfer(_))),
+                    "{regions}, {next}, {node}.{lane}: {reply:?}"
+                );
+            }
+            bank.world.inject(Fault::Start { node: next, loss: Loss::Unsynced });
+        }
+        bank.world.run_for(ms(30_000))?;
+        bank.kill(0..3);
+        bank.insist(5, &bank.payment(1, 2))?;
+        assert_eq!(bank.world.coverage()["support_lost"], 0);
+        bank.world.judge_timing()?;
+    }
+    Ok(())
+}
+
+/// They are all the active nodes, and have heard the proofs of the old ones before they restart.
+#[test]
+fn successors_that_have_never_joined_begin_no_line_by_themselves() -> Result<(), Violation> {
+    let mut bank = before_the_successors(1)?;
+    bank.restart(3..6)?;
+    bank.part(&[0, 1, 2], &[3, 4, 5], ms(600_000));
+    let said = last_time_told(&mut bank, 0, ms(80_000))?;
+    bank.kill(0..3);
+    bank.step(ms(-70_000));
+    assert_eq!(bank.try_for(ms(65_000), 3, &Request::Now)?, None, "{said:?}");
+    bank.world.inject(Fault::Mend);
+    bank.world.inject(Fault::Start { node: 0, loss: Loss::Unsynced });
+    bank.world.run_for(ms(10))?;
+    assert!(said.is_some() && Some(bank.insist(3, &Request::Now)?) > said);
     Ok(())
 }
 
