@@ -19,7 +19,7 @@ Two machines may go on by an old cluster file, so a quorum needs most of every s
 
 ## What it costs
 - Each lane asks one group's replicas every 4 s. A clock's answer is 32 bytes longer. A request costs nothing more.
-- Nodes that reach less than half of every group, and less than half of the cluster, refuse after 9 to 13 s. They could commit nothing, unless the groups are still on retired nodes. So a cluster that has retired most of its nodes stops until their successors are started. With fewer than two other machines left it does so within two seconds.
+- Nodes that reach less than half of every group, and less than half of the cluster, refuse after 9 to 13 s. They could commit nothing, unless the groups are still on retired nodes. So a cluster that has retired most of its nodes stops while it cannot reach their successors, [unless those were never started](successors-not-started.md). With fewer than two other machines left it does so within two seconds.
 - A retired node that runs asks its peers about twice a second for what they have saved.
 - Nodes that have lost support [go on once it is back](stopped-after-a-long-cut.md). If two machines are still missing and a needed node has just started, they must join anew, which takes 18 s, or a minute under real servers, and a quorum.
 - A step or a restart of all, with half the nodes missing in half the regions, or half of a group's earlier nodes, now waits for them or for an operator.
