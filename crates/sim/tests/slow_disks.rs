@@ -1,5 +1,6 @@
 //! Disks that are slow, and stay so, cost only time: progress is judged while the fault lasts.
 
+use meridian_engine::Limits;
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -21,7 +22,12 @@ fn payment(caller: u64, round: u64) -> Request {
 
 /// Each caller sends three transfers in turn, each again and again until it is confirmed.
 fn payments_go_on(seed: u64, faults: &[Fault]) -> Result<(), Violation> {
-    let mut world = World::new(Shape { groups: 6, ..Shape::default() }, seed, Options::default());
+    payments_go_on_within(Limits::default(), seed, faults)
+}
+
+fn payments_go_on_within(limits: Limits, seed: u64, faults: &[Fault]) -> Result<(), Violation> {
+    let shape = Shape { groups: 6, limits, ..Shape::default() };
+    let mut world = World::new(shape, seed, Options::default());
     let front = Endpoint { node: 2, lane: 0 };
     world.run_for(SECOND * 8)?;
     let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
@@ -58,6 +64,15 @@ fn payments_go_on(seed: u64, faults: &[Fault]) -> Result<(), Violation> {
 fn payments_go_on_while_all_disks_stay_slow() -> Result<(), Violation> {
     for (seed, millis) in (1..).zip([300, 600, 800, 1_000]) {
         payments_go_on(seed, &[0, 1, 2].map(|node| slow(node, millis)))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn also_if_two_syncs_hold_more_than_a_stalled_disk_may() -> Result<(), Violation> {
+    let limits = Limits { unsaved_bytes: 500, ..Limits::default() };
+    for (seed, millis) in (1..).zip([300, 600, 800]) {
+        payments_go_on_within(limits, seed, &[0, 1, 2].map(|node| slow(node, millis)))?;
     }
     Ok(())
 }
@@ -128,6 +143,28 @@ fn a_quiet_group_keeps_its_leader_on_slow_disks() -> Result<(), Violation> {
         }
         assert_eq!(world.coverage()["quorum_lost"], 0, "{millis} ms");
         assert_eq!(world.replicas_on(leader)[0].wallets, 10, "{millis} ms");
+    }
+    Ok(())
+}
+
+/// Disks that write nothing but votes do not show how slow they are, so the one quick candidate
+/// stands again and again before they come.
+#[test]
+fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Violation> {
+    for seed in 1..=5 {
+        let shape =
+            Shape { nodes: 5, replicas: 5, groups: 1, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(SECOND * 10)?;
+        let leader = world.leader_of(0).expect("it has a leader");
+        let quick = world.topology().placement[0].wanted[2];
+        (0..5).filter(|&it| it != quick).for_each(|node| world.inject(slow(node, 2_000)));
+        world.inject(Fault::Crash { node: leader, loss: Loss::Unsynced, length: FOR_GOOD });
+        let began = world.now();
+        while world.leader_of(0).is_none() {
+            assert!(world.now() - began < SECOND * 45, "seed {seed}: nobody is elected");
+            world.run_for(Span::from_millis(100))?;
+        }
     }
     Ok(())
 }

@@ -19,6 +19,8 @@ pub struct Unsynced {
     batches: VecDeque<(u64, Monotonic, u64)>,
     bytes: u64,
     confirmed_at: Monotonic,
+    /// How long the oldest of the writes had waited that were confirmed then.
+    took: Span,
     /// The groups whose books have been swapped or put in quarantine, each with the batch that makes that durable.
     books: VecDeque<(u64, GroupId)>,
 }
@@ -35,6 +37,9 @@ impl Unsynced {
     }
 
     pub fn confirm(&mut self, number: u64, now: Monotonic) {
+        if let Some(&(_, at, _)) = self.batches.front().filter(|it| it.0 <= number) {
+            self.took = now - at;
+        }
         while let Some((.., bytes)) = self.batches.pop_front_if(|it| it.0 <= number) {
             self.bytes -= bytes;
             self.confirmed_at = now;
@@ -86,9 +91,12 @@ impl super::Lane {
     }
 
     /// Whether the lane must add nothing to its log that it can do without. Until the disk has
-    /// stalled, the leaders' limits on unfinished work bound what can come.
+    /// stalled, the leaders' limits on unfinished work bound what can come. A slow disk that keeps up
+    /// always holds the writes of two syncs, and if all are like that, to refuse those would stop every commit.
     pub fn is_log_full(&self) -> bool {
-        self.is_disk_stalled() && self.unsynced.bytes > self.config.limits.unsaved_bytes
+        let usual = (self.unsynced.took * 2).min(timing::LAG_MAX);
+        self.disk_wait() > timing::DISK_STALLED.max(usual)
+            && self.unsynced.bytes > self.config.limits.unsaved_bytes
     }
 
     /// A lane gives leads only to a peer that has been fit for a while, and is itself unfit well before
