@@ -11,7 +11,7 @@
 //! Both are zero in a healthy cluster. A peer that has died tells of neither, so it is found out as
 //! quickly as ever.
 
-use meridian_model::Endpoint;
+use meridian_model::{Endpoint, NodeId};
 use meridian_time::{Monotonic, Span};
 
 use crate::timing;
@@ -82,6 +82,8 @@ pub struct Lags {
     healthy: Span,
     /// It stands in for peers that are seldom heard, and shows the lane's own slowness.
     usual_round_trip: Span,
+    /// The newest round trips of the last two nodes that showed one, and when.
+    newest: [Option<(NodeId, Span, Monotonic)>; 2],
     own_backlog: Span,
     /// After this nobody's delay is unbearable, unless there is news.
     laggard_until: Monotonic,
@@ -90,12 +92,14 @@ pub struct Lags {
 impl Lags {
     pub fn new(healthy: Span) -> Self {
         let (usual_round_trip, own_backlog) = (Span::ZERO, Span::ZERO);
-        Self { healthy, usual_round_trip, own_backlog, laggard_until: Monotonic::ZERO }
+        let laggard_until = Monotonic::ZERO;
+        Self { healthy, usual_round_trip, newest: [None; 2], own_backlog, laggard_until }
     }
 
     /// Returns the round trip that the frame shows, if any.
     pub fn hear(
         &mut self,
+        from: NodeId,
         round_trips: &mut RoundTrips,
         header: &Header,
         now: Monotonic,
@@ -108,7 +112,7 @@ impl Lags {
             round_trips.round_trip = round_trips.round_trip.max(with_hold);
         }
         if let Some(sample) = sample {
-            self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
+            self.add_to_usual(from, sample, now);
         }
         if self.excess(round_trips.round_trip) > timing::YOUNG {
             round_trips.slow_at = Some(now);
@@ -116,6 +120,19 @@ impl Lags {
         round_trips.backlog = Span::from_millis(header.backlog_ms.into()).min(timing::LAG_MAX);
         self.note(round_trips.round_trip + round_trips.backlog, now);
         sample
+    }
+
+    /// In a small cluster one starved node sends half of the frames. It must not make all seem slow,
+    /// so a round trip counts only as far as another node's bears it out.
+    #[inline]
+    fn add_to_usual(&mut self, from: NodeId, sample: Span, now: Monotonic) {
+        if self.newest[0].is_some_and(|it| it.0 != from) {
+            self.newest.swap(0, 1);
+        }
+        self.newest[0] = Some((from, sample, now));
+        let other = self.newest[1].filter(|it| now - it.2 < timing::LAG_MAX);
+        let sample = other.map_or(sample, |it| sample.min(it.1 * 2 + timing::DELAY_BEARABLE));
+        self.usual_round_trip = towards(self.usual_round_trip, sample, SMOOTHING);
     }
 
     /// `age` is that of the oldest entry which the lane has proposed and not yet committed.

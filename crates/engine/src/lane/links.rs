@@ -220,7 +220,8 @@ impl Links {
             self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
-        link.trips.hear(self.lags.hear(&mut link.round_trips, header, now), header.vitals);
+        link.trips
+            .hear(self.lags.hear(from.node, &mut link.round_trips, header, now), header.vitals);
         let current = header.from_boot == link.boot && is_for_this_boot;
         let fresh = current && header.sequence > link.newest_sequence;
         if fresh {

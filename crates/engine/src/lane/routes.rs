@@ -31,6 +31,22 @@ struct Route {
     probes: u32,
     /// Until then the leader is an heir that may not have heard of that yet.
     early_until: Monotonic,
+    /// When the other replicas may next be asked whether a sick leader still leads.
+    check_after: Monotonic,
+}
+
+impl Route {
+    fn to(leader: Endpoint, version: u32) -> Self {
+        Self {
+            leader: Some(leader),
+            silent: None,
+            version,
+            probe_after: Monotonic::ZERO,
+            probes: 0,
+            early_until: Monotonic::ZERO,
+            check_after: Monotonic::ZERO,
+        }
+    }
 }
 
 pub struct Routes {
@@ -59,13 +75,8 @@ impl Sent {
 
 impl Routes {
     pub fn new(topology: &Topology) -> Self {
-        let route = |group| Route {
-            leader: Some(topology.endpoint(topology.placement[group as usize].wanted[0], group)),
-            silent: None,
-            version: 0,
-            probe_after: Monotonic::ZERO,
-            probes: 0,
-            early_until: Monotonic::ZERO,
+        let route = |group| {
+            Route::to(topology.endpoint(topology.placement[group as usize].wanted[0], group), 0)
         };
         let routes = (0..topology.sharding.groups).map(route).collect();
         let announced = vec![None; topology.sharding.groups as usize];
@@ -89,9 +100,7 @@ impl Routes {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {
             let version = route.version.wrapping_add(u32::from(route.silent != Some(leader)));
-            let (leader, probe_after) = (Some(leader), Monotonic::ZERO);
-            let early_until = Monotonic::ZERO;
-            *route = Route { leader, silent: None, version, probe_after, probes: 0, early_until };
+            *route = Route::to(leader, version);
             self.found = true;
         }
     }
@@ -148,6 +157,9 @@ impl Lane {
             self.doubt(group, leader);
             self.routes.routes[group as usize].silent = Some(leader);
         }
+        if age > timing::DELAY_BEARABLE {
+            self.check_route(group);
+        }
         let version = self.routes.routes[group as usize].version;
         self.route(group).is_some_and(|leader| {
             let may_be_lost = age > self.links.patience()
@@ -159,6 +171,21 @@ impl Lane {
             sent.is_some_and(|sent| sent.version != version)
                 || age > patience && age > patience + self.delay_at(leader) * delays
         })
+    }
+
+    /// For work that is refused or waits because of the group's leader. One whose frames are seconds late
+    /// may have lost the group since it last claimed it. It is not silent, and will not tell us in time.
+    pub fn check_route(&mut self, group: GroupId) {
+        let Route { leader, check_after, .. } = self.routes.routes[group as usize];
+        if let Some(leader) = leader.filter(|it| self.is_sick(it.node))
+            && self.now >= check_after
+            && self.links.lag(leader, self.now) > timing::DELAY_BEARABLE
+        {
+            self.routes.routes[group as usize].check_after = self.now + timing::PROBE_MAX;
+            for to in self.possible_replicas(group, true).into_iter().filter(|&it| it != leader) {
+                self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
+            }
+        }
     }
 
     /// `peer` turned out not to lead the group.
@@ -191,7 +218,12 @@ impl Lane {
     }
 
     pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
+        let current = self.routes.leader(group).map(|it| it.node);
         let known = &mut self.routes.announced[group as usize];
+        // A leader that has called off a handover claims the group again, though its heir may have won.
+        if known.is_some_and(|(node, newest)| term < newest && current == Some(node)) {
+            return;
+        }
         if known.is_none_or(|(_, newest)| term > newest) {
             *known = Some((leader.node, term));
             self.links.forget_round_trips(leader);

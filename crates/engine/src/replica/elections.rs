@@ -90,7 +90,17 @@ impl Replica {
 
     /// How much longer the leader's lane may stay silent.
     fn patience_left(&self, lane: &Lane) -> Option<Span> {
-        self.patience_left_with(lane, self.awaited()?)
+        let awaited = self.awaited()?;
+        let left = self.patience_left_with(lane, awaited)?;
+        Some(if self.is_hopeless(lane, awaited) { left.min(Span::ZERO) } else { left })
+    }
+
+    /// Fronts send such a leader nothing, and its word to an heir expires on the way. So it counts as
+    /// silent. Sickness is judged against the peers, so none is hopeless where all are slow alike.
+    fn is_hopeless(&self, lane: &Lane, leader: ReplicaId) -> bool {
+        lane.is_sick(leader.node())
+            && !lane.is_sick(self.id.node())
+            && self.lag_of(lane, leader) > timing::DELAY_HOPELESS
     }
 
     pub(super) fn patience_left_with(&self, lane: &Lane, peer: ReplicaId) -> Option<Span> {

@@ -107,7 +107,12 @@ impl Replica {
         let ahead = line.iter().copied().take_while(|&node| node != me);
         let mut ahead = ahead.filter(|&node| is_better(node) && self.may_return_to(lane, node));
         let wait = timing::STEADY + turn_in_spread(self.group);
-        relief.or_else(|| ahead.find_map(|node| self.ready(lane, node, Fitness::Fit, wait)))
+        // A node whose frames are ever later still seems fit, since its word of sickness is late too.
+        let is_prompt = |&it: &ReplicaId| {
+            self.lag_of(lane, it) - lane.links.lags.usual() <= timing::DELAY_BEARABLE
+        };
+        let ready = |node| self.ready(lane, node, Fitness::Fit, wait).filter(is_prompt);
+        relief.or_else(|| ahead.find_map(ready))
     }
 
     /// A sick node is better only than one in the wrong region. It must be better by far, since it

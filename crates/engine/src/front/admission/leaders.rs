@@ -46,9 +46,10 @@ pub fn are_too_slow(lane: &mut Lane, request: &Request, is_full: impl FnOnce() -
 
 #[cold]
 fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
-    let delay_of = |wallet: WalletId| {
-        let leader = lane.routes.leader(lane.config.topology.sharding.group_of(wallet));
-        leader.map_or(Span::ZERO, |leader| lane.delay_at(leader))
+    let mut delay_of = |wallet: WalletId| {
+        let group = lane.config.topology.sharding.group_of(wallet);
+        lane.check_route(group);
+        lane.routes.leader(group).map_or(Span::ZERO, |leader| lane.delay_at(leader))
     };
     let worst = match request {
         Request::Transfer(transfer) => transfer.legs.iter().map(|leg| delay_of(leg.wallet)).max(),

@@ -1,0 +1,116 @@
+//! A node passes fewer bytes than its heartbeats take, so its frames are ever later and it is never
+//! silent. The others must serve without it, and progress is judged while the fault lasts.
+
+use meridian_model::*;
+use meridian_sim::{Cut, Fault, Options, Shape, Violation, World};
+use meridian_time::Span;
+
+const SECOND: Span = Span::from_secs(1);
+const WALLETS: WalletId = 12;
+
+/// The first leader of group 0 is starved under a light load. Returns the seconds since then in which
+/// a transfer was sent to another node and was not confirmed.
+fn unserved_seconds(
+    shape: Shape,
+    micros: i64,
+    seed: u64,
+    faults: &[Fault],
+) -> Result<Vec<i64>, Violation> {
+    let mut world = World::new(Shape { real_store: false, ..shape }, seed, Options::default());
+    world.run_for(SECOND * 8)?;
+    let node = world.leader_of(0).expect("it has a leader");
+    let fronts = Vec::from_iter(world.node_ids().filter(|&it| it != node));
+    let front = |turn: u64| Endpoint { node: fronts[turn as usize % fronts.len()], lane: 0 };
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 999, overdraft_limit: 0 };
+    for wallet in 0..WALLETS {
+        world.ask(front(wallet), Request::Open { terms, wallets: vec![wallet] });
+    }
+    world.run_for(SECOND * 2)?;
+    let (began, first) = (world.now(), world.calls().len());
+    world.inject(Fault::Starve { node, per_byte: Span::from_micros(micros), length: SECOND * 60 });
+    faults.iter().for_each(|fault| world.inject(fault.clone()));
+    for turn in 0..100 {
+        let (payer, payee) = (turn * 5 % WALLETS, (turn * 5 + 1) % WALLETS);
+        let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payee, change: 1 }];
+        let transfer =
+            Transfer::new((1 + turn).into(), None, legs.into_iter().collect(), None, "".into());
+        world.ask(front(turn), Request::Transfer(transfer.unwrap()));
+        world.run_for(Span::from_millis(250))?;
+    }
+    world.run_for(SECOND * 2)?;
+    let calls = world.calls()[first..].iter();
+    let unserved = calls.filter(|it| !matches!(it.reply(), Some(Reply::Transfer(_))));
+    let mut seconds =
+        Vec::from_iter(unserved.map(|it| (it.start - began).as_nanos() / SECOND.as_nanos()));
+    seconds.dedup();
+    Ok(seconds)
+}
+
+fn shape(regions: u16, nodes: u16, groups: u32) -> Shape {
+    Shape { regions, nodes, groups, ..Shape::default() }
+}
+
+fn all_is_served_from(second: i64, shape: Shape, micros: i64, faults: &[Fault]) {
+    for seed in 1..=4 {
+        let unserved = unserved_seconds(shape, micros, seed, faults).unwrap();
+        assert!(
+            unserved.last() < Some(&second),
+            "transfers fail for too long: in seconds {unserved:?}, at {micros} us, seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn followers_desert_a_sick_leader_whose_word_to_its_heir_comes_too_late() {
+    all_is_served_from(5, shape(3, 3, 3), 100, &[]);
+    all_is_served_from(10, shape(3, 3, 6), 62, &[]);
+}
+
+#[test]
+fn its_late_claim_to_lead_misleads_no_front() {
+    all_is_served_from(3, shape(1, 3, 2), 400, &[]);
+    all_is_served_from(3, Shape { replicas: 5, ..shape(1, 6, 3) }, 400, &[]);
+}
+
+/// Node 3 has no replica, and misses the new leader's announcement.
+#[test]
+fn a_front_that_still_takes_it_for_the_leader_asks_the_others() {
+    let cut = Cut { from: vec![1, 2], to: vec![3], delays: false };
+    for micros in [100, 240] {
+        let cut = Fault::Cut { cut: cut.clone(), length: SECOND * 2 };
+        all_is_served_from(6, shape(1, 4, 1), micros, &[cut]);
+    }
+}
+
+#[test]
+fn as_a_follower_it_does_not_make_the_others_seem_slow() {
+    all_is_served_from(3, shape(1, 3, 2), 75, &[]);
+    all_is_served_from(3, shape(3, 3, 3), 50, &[]);
+}
+
+#[test]
+fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
+    for (seed, micros) in (1..).zip([190, 210, 230, 250]) {
+        let shape = Shape { lanes: 2, real_store: false, ..shape(1, 3, 2) };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(SECOND * 8)?;
+        let (node, per_byte) = (world.leader_of(0).unwrap(), Span::from_micros(micros));
+        world.inject(Fault::Starve { node, per_byte, length: SECOND * 60 });
+        world.run_for(SECOND * 3)?;
+        for second in 3..20 {
+            let leader = world.leader_of(0);
+            assert!(leader.is_some_and(|it| it != node), "{leader:?} in second {second}");
+            world.run_for(SECOND)?;
+        }
+    }
+    Ok(())
+}
+
+/// Its followers go by its own word that it is sick, which waits in the same queue.
+#[test]
+#[should_panic(expected = "transfers fail for too long")]
+fn known_bug_a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds() {
+    for micros in [150, 180, 240] {
+        all_is_served_from(5, shape(3, 5, 3), micros, &[]);
+    }
+}
