@@ -3,7 +3,7 @@
 
 use meridian_engine::Limits;
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Cut, Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 const WALLETS: u64 = 60;
@@ -193,4 +193,38 @@ fn what_an_heir_kept_is_served_elsewhere_if_it_dies() -> Result<(), Violation> {
     stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: Span::from_secs(3) });
     assert!(stage.longest_wait()? < Span::from_secs(1));
     stage.judge()
+}
+
+/// The leader ceases to hear its heir, and then everyone, at each step of a handover. It calls that off
+/// and leads on in its own eyes, while the heir may have won. Both are asked throughout.
+#[test]
+fn a_leader_that_calls_off_a_handover_serves_nothing_beside_its_heir() -> Result<(), Violation> {
+    let mut rivalries = 0;
+    for step in 0..24 {
+        let shape = Shape { nodes: 3, groups: 1, real_store: false, ..quick() };
+        let mut stage = Stage::new(shape, step as u64)?;
+        let heir = stage.world.leader_of(0).unwrap();
+        stage.world.inject(Fault::Pause { node: heir, length: Span::from_secs(1) });
+        stage.world.run_for(Span::from_millis(2_900))?;
+        let leader = stage.world.leader_of(0).unwrap();
+        while stage.world.leader_of(0).is_some() {
+            stage.world.run_for(Span::from_micros(50))?;
+        }
+        stage.world.run_for(Span::from_micros(100) * (step / 2))?;
+        let from = if step % 2 == 0 { vec![heir] } else { vec![heir, 3 - heir - leader] };
+        let cut = Cut { from, to: vec![leader], delays: step % 4 < 2 };
+        stage.world.inject(Fault::Cut { cut, length: Span::from_secs(1) });
+        let mut are_rivals = false;
+        for _ in 0..60 {
+            stage.load(Span::from_millis(20))?;
+            let read = Request::Balances { wallets: (1..=WALLETS).collect(), at: ReadAt::Strong };
+            stage.world.ask(Endpoint { node: leader, lane: 0 }, read);
+            let leads = |node| stage.world.replicas_on(node)[0].leader == Some(node);
+            are_rivals |= leads(leader) && leads(heir) && stage.count("handovers_abandoned") > 0;
+        }
+        rivalries += u32::from(are_rivals);
+        stage.judge()?;
+    }
+    assert!(rivalries > 0, "the heir never won against a leader that had called it off");
+    Ok(())
 }
