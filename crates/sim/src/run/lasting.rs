@@ -16,12 +16,6 @@ const ROUNDS: usize = 3;
 /// For the requests of one round. Where all disks are slow, rivals for a wallet take seconds each.
 const ROUND_MAX: Span = secs(30);
 const STEP: Span = millis(200);
-/// At a higher price a node may not get through even its heartbeats, which is a known fault:
-/// journal/ever-later-leader.md.
-const PER_BYTE_MAX: Span = micros(30);
-/// A lane with a stalled disk may have this much unsynced. The smaller limits of some seeds do not
-/// hold one round's entries, so every leader steps down and nothing commits.
-const UNSAVED_BYTES_MIN: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug)]
 enum Lasting {
@@ -36,18 +30,17 @@ impl Run {
     pub(super) fn outlast_a_fault(&mut self, mut dice: Dice) -> Result<(), Violation> {
         let Some(node) = dice.some(&self.spare_nodes(), 1).pop() else { return Ok(()) };
         let has_own_host = self.world.shape.hardware.is_some_and(|it| it.nodes_per_host == 1);
-        let has_room = self.world.shape.limits.unsaved_bytes >= UNSAVED_BYTES_MIN;
         let by = millis(100) + dice.up_to(millis(700));
         let (name, fault) = match dice.below(5) {
             0 | 1 if has_own_host => {
                 ("lasting: busy loops", Lasting::Crowded { loops: dice.between(2, 100) })
             }
             0 | 1 => {
-                let per_byte = dice.scaled(micros(5), PER_BYTE_MAX);
+                let per_byte = dice.scaled(micros(20), millis(1));
                 ("lasting: starved node", Lasting::Starved { per_byte })
             }
-            3 if has_room => ("lasting: all disks slow", Lasting::SlowDisks { by }),
-            2 | 3 => ("lasting: one slow disk", Lasting::SlowDisk { by }),
+            3 => ("lasting: all disks slow", Lasting::SlowDisks { by }),
+            2 => ("lasting: one slow disk", Lasting::SlowDisk { by }),
             _ => ("lasting: failing writes", Lasting::FailingWrites),
         };
         self.world.count(name);

@@ -278,15 +278,14 @@ impl Run {
         let Some(dice) = &mut self.slowing else { return };
         let node = dice.below(self.world.node_ids().len()) as NodeId;
         let (by, length) = (dice.scaled(millis(10), millis(100)), dice.up_to(FAULT_LENGTH_MAX));
-        let per_byte = dice.scaled(micros(20), millis(1));
-        let (name, fault) = match dice.percent(50) {
-            true => ("fault: starved node", Fault::Starve { node, per_byte, length }),
-            false => {
-                ("fault: late frames", Fault::Sick { node, sickness: Sickness::Late(by), length })
-            }
-        };
-        self.world.count(name);
-        self.world.inject(fault);
+        self.world.count("fault: late frames");
+        self.world.inject(Fault::Sick { node, sickness: Sickness::Late(by), length });
+        if dice.percent(50) {
+            let node = dice.below(self.world.node_ids().len()) as NodeId;
+            let per_byte = dice.scaled(micros(20), millis(1));
+            self.world.count("fault: starved node");
+            self.world.inject(Fault::Starve { node, per_byte, length });
+        }
     }
 
     /// Returns the time over which the requests are spread.
