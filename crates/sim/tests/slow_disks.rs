@@ -168,3 +168,25 @@ fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Viol
     }
     Ok(())
 }
+
+/// A rejection is not kept, so each copy of the request has a try of its own, which takes three syncs.
+#[test]
+fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried()
+-> Result<(), Violation> {
+    let mut world = World::new(Shape { groups: 6, ..Shape::default() }, 1, Options::default());
+    world.run_for(SECOND * 8)?;
+    let sharding = world.topology().sharding;
+    let caller = (0..).find(|it| sharding.group_of(2 * it) != sharding.group_of(2 * it + 1));
+    let (caller, front) = (caller.unwrap(), Endpoint { node: 2, lane: 0 });
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+    world.ask(front, Request::Open { terms, wallets: vec![2 * caller] });
+    world.run_for(SECOND * 2)?;
+    (0..3).for_each(|node| world.inject(slow(node, 660)));
+    for _ in 0..30 {
+        world.ask(front, payment(caller, 0));
+        world.run_for(SECOND)?;
+    }
+    let mut replies = world.calls()[15..].iter().map(|it| it.reply());
+    assert!(replies.any(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))));
+    Ok(())
+}

@@ -371,10 +371,14 @@ impl<B: Book> Leader<'_, B> {
         if matches!(answer, Answer::Again) {
             self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
         }
+        let mut joiners = std::mem::take(&mut underway.joiners);
+        // Each is likely to need a whole try, and the callers of the oldest to have left before its end.
+        if matches!(answer, Answer::Invalid(_)) {
+            joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
+        }
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
-        let joiners = std::mem::take(&mut underway.joiners);
         self.tenure.spare_transfers.give_back(underway);
         for (caller, stamp, transfer) in joiners {
             self.transfer(caller, stamp, &transfer);
