@@ -1,16 +1,23 @@
-# A leader whose frames are ever later keeps its groups
+# A node whose frames were ever later stopped the others
 
-**This is open.** It has been seen only in the simulator. No answer is wrong.
+**How it showed.** In the simulator, a node could pass only a few kilobytes a second, which is less than its heartbeats take, so its frames queued without limit. It was never silent.
+Transfers then failed for 30 s and more, also at the healthy nodes and also after it had lost its groups. No answer was wrong.
+A node beside busy loops is not like this: it falls silent between its turns, and loses its groups by election.
 
-**How it shows.** A node can pass only a few kilobytes a second, which is less than its heartbeats take, and its frames queue without limit. Its groups then serve nobody for 30 s and more.
-At 16 kB a second, in a cluster of three, the two healthy nodes also refused transfers for a `slow_leader` for 30 s. The cause of that is not known.
+**There were five causes.** The tests are in `crates/sim/tests/late_leader.rs`, one for each.
 
-**The cause**, from traces. The node finds itself sick and hands over, but its word to the heir has expired when it arrives, since no timeout stretches beyond a lag of 2 s.
-Its old heartbeats still trickle in, so its followers never miss it. Stepping down would not help, as the queue holds many seconds of them.
-A node beside busy loops is not like this: its turns become rare, it falls silent between them, and it loses its groups by election.
+| Cause | Fix |
+|---|---|
+| It found itself sick and handed over, but its word to the heir expired on the way, and its old heartbeats kept its followers loyal. | A follower that is well takes a sick leader with a lag of over 1.5 s for silent (`is_hopeless` in `replica/elections.rs`). Fronts send it nothing by then. |
+| Its old frames still said that it was fit, so the new leader handed the group back, and nobody served for 4.5 s. | No group goes back to a node whose lag is 400 ms above the usual one (`replica/handover.rs`). |
+| It called off a handover that had worked, and announced itself again in its old term. Fronts believed that. | A front keeps a leader of a newer term until it has cause to doubt that one (`lane/routes.rs`). |
+| A front that took it for the leader refused every request for a `slow_leader`, and so never learnt better. | While a sick leader's lag is over 400 ms, such a front asks the other replicas who leads, every 800 ms (`check_route`). |
+| Among three nodes it sent half of all frames. Its round trips so became the *usual* one, which stands in for a lane's own slowness, and healthy nodes refused each other's work. | A round trip counts towards the usual one only up to twice another node's, plus 400 ms (`lane/lag.rs`). |
 
-**What might mend it.** Followers could cease to count a leader's frames once its round trips are far longer than those to the other voters. That has not been tried, and it must not unseat leaders when all are overloaded alike.
+**What it costs.** A sick leader that is 1.5 s late loses its groups by election, even to another region. A lane that has work for a sick and late leader sends each other replica a question every 800 ms.
 
-**The test** is `known_bug_a_leader_whose_frames_are_ever_later_loses_its_group` in `crates/sim/tests/long_waits.rs`.
-It tries 13 prices with 8 seeds each, since those that show it move with the size of the frames. Most runs do lose the lead within seconds, but in many the group is without a healthy leader again 7 to 21 s into the fault.
-Seeds found it, in one of nine lasting starvations at 20 to 1,000 µs a byte. Until it is mended, those stop at 30 µs (`PER_BYTE_MAX` in `crates/sim/src/run/lasting.rs`). The storm's short ones have the whole range.
+**What is still open.** Followers go by the leader's own word that it is sick, and that can come late. At 4 kB a second across regions, a group has stood still for 17 s, where 5 are promised.
+`known_bug_a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds` shows it.
+To go by the lag alone was not tried, since it would also unseat a leader that is only overloaded by a busy group, and then each of its successors.
+
+The seeds' lasting starvations have the whole range, 20 to 1,000 µs a byte, and allow 30 s.

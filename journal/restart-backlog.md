@@ -15,6 +15,7 @@
   Until 2 s after the last sign, the backlog is not held back, no refusal makes the excess final, and each retry that succeeds pays for two more. The budget still bounds the retries that fail.
 
 **What it costs.** New requests share the nodes with the backlog for those seconds, and are slower than they were. A real overload that comes with a fault is shed later: by up to one deadline, since no outage counts for longer.
+A node that fails again and again, over 2 s apart, begins a new outage each time. Paused every 3 s under three times the load that the simulated cluster could carry, one cost 22% of the confirmations, and 17% before this fix.
 
 **What is left.** The promise rests on the other nodes having room. A backlog still takes as long as their spare capacity needs for it, and a retry queues at its node behind newer requests.
 The restart itself takes 1.8 of the 2.18 s, so little is left for that. Real processes have not yet been seen to keep the promise reliably at this rate, and were tried only on a host with five times as much work as cores.

@@ -8,4 +8,5 @@
 
 **What it costs.** A replica that has won its pre-votes and then no election, four times in a row, waits that long before it stands again. Others may stand meanwhile.
 
-**The test** is `seeds_come_to_the_rare_paths_and_keep_every_promise`, whose lasting faults include slow disks. It has no story of its own.
+**The test** is `a_candidate_comes_to_wait_for_votes_that_take_slow_syncs` in `crates/sim/tests/slow_disks.rs`. One voter of five has a quick disk, and the others' syncs take 2 s.
+With two doublings nobody is elected in a minute in two seeds of five. With four that takes up to 27 s.

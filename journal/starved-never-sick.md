@@ -15,8 +15,8 @@ Meanwhile the Rust client sent it reads again each time that it spoke. Two more 
 - A node that hardly runs cannot say anything in time. So the client puts a node on probation after a silence of 500 ms: it gets only pings for 400 ms, and for 2 s each time that it falls silent again (`client/src/pipeline/link.rs`).
   That costs an extra hop meanwhile, if the node still leads something. Calls that go one by one, and the Python client, have no probation.
 
-**The checks had lost the fault.** The seeds and the audit had come to delay a sick node's frames, which makes it sick whether or not starving would. Half of the seeds' slow nodes are now merely starved.
+**The checks had lost the fault.** The seeds and the audit had come to delay a sick node's frames, which makes it sick whether or not starving would. The seeds now starve nodes as well.
 One seed in eight also ends with a fault that stays, and wants its requests answered before that is over (`crates/sim/src/run/lasting.rs`): a starved node, one slow disk, all disks slow, or a disk whose writes fail.
-That found [a fault that is open](ever-later-leader.md). The audit has the episodes `starved`, `starved-badly` and `starved-struck`, which have no delay.
+That found [more faults](ever-later-leader.md). The audit has the episodes `starved`, `starved-badly` and `starved-struck`, which have no delay.
 
 **The tests** are in `crates/sim/tests/sick_node.rs`: `a_node_that_is_too_starved_to_catch_up_says_that_it_is_sick` and the two after it. The client's is `a_node_that_speaks_only_for_a_moment_now_and_then_gets_no_more_work`.

@@ -138,10 +138,9 @@ fn a_restart_beside_a_dead_node_costs_two_seconds() {
 }
 
 /// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
-/// heartbeats keep its followers loyal. The prices at which that shows move with the size of the frames.
+/// heartbeats still trickle in. The prices at which that shows move with the size of the frames.
 #[test]
-#[should_panic(expected = "a leader whose frames are ever later keeps its group")]
-fn known_bug_a_leader_whose_frames_are_ever_later_loses_its_group() {
+fn a_leader_whose_frames_are_ever_later_loses_its_group() {
     let prices = (150..=250).step_by(10).chain([400, 600]);
     for (seed, micros) in prices.flat_map(|micros| (1..=8).map(move |seed| (seed, micros))) {
         let shape = Shape { groups: 2, lanes: 2, real_store: false, ..Shape::default() };

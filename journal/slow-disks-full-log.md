@@ -1,0 +1,15 @@
+# Slow disks that kept up counted as full
+
+**How it showed.** In seeds in which every sync took 300 to 800 ms and a lane might hold only 500 unsynced bytes, leaders stepped down again and again, and nothing committed for 30 s. No answer was wrong.
+Real nodes have a far higher limit, and this has not been seen on them.
+
+**The cause.** A lane whose oldest write is 500 ms old, and that holds more than its limit, takes no entries and gives up its leads. That bounds its memory when a disk hangs or falls behind.
+But a slow disk that keeps up always holds the writes of two syncs. If all are like that, each leader steps down before its entries can commit.
+
+**The fix.** The oldest write must also be twice as old as the last ones were when they became durable, or 2 s (`is_log_full` in `crates/engine/src/lane/unsynced.rs`).
+
+**What it costs.** A lane whose disk was already slow may hold up to 2 s of writes beyond its limit, and not 500 ms. Nothing changes for a quick disk that hangs.
+
+**What is left.** With syncs of over a second, and more than the limit written in two of them, leaders still step down. The memory must be bounded somewhere.
+
+**The test** is `also_if_two_syncs_hold_more_than_a_stalled_disk_may` in `crates/sim/tests/slow_disks.rs`.
