@@ -169,7 +169,7 @@ fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Viol
     Ok(())
 }
 
-/// A rejection is not kept, so each copy of the request has a try of its own, which takes three syncs.
+/// A rejection is not kept, so each copy of the request has a try of its own, which takes several syncs.
 #[test]
 fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried()
 -> Result<(), Violation> {
@@ -182,11 +182,11 @@ fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than
     world.ask(front, Request::Open { terms, wallets: vec![2 * caller] });
     world.run_for(SECOND * 2)?;
     (0..3).for_each(|node| world.inject(slow(node, 660)));
-    for _ in 0..30 {
+    for _ in 0..60 {
         world.ask(front, payment(caller, 0));
-        world.run_for(SECOND)?;
+        world.run_for(Span::from_millis(500))?;
     }
-    let mut replies = world.calls()[15..].iter().map(|it| it.reply());
+    let mut replies = world.calls()[30..].iter().map(|it| it.reply());
     assert!(replies.any(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))));
     Ok(())
 }
