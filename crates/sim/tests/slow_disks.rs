@@ -170,9 +170,8 @@ fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Viol
 }
 
 /// A rejection is not kept, so each copy of the request has a try of its own, which takes several syncs.
-#[test]
-fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried()
--> Result<(), Violation> {
+/// Returns, for the later half of the copies, whether each was rejected.
+fn copies_rejected() -> Result<Vec<bool>, Violation> {
     let mut world = World::new(Shape { groups: 6, ..Shape::default() }, 1, Options::default());
     world.run_for(SECOND * 8)?;
     let sharding = world.topology().sharding;
@@ -186,7 +185,20 @@ fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than
         world.ask(front, payment(caller, 0));
         world.run_for(Span::from_millis(500))?;
     }
-    let mut replies = world.calls()[30..].iter().map(|it| it.reply());
-    assert!(replies.any(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))));
-    Ok(())
+    world.run_for(SECOND * 6)?;
+    let replies = world.calls()[30..].iter().map(|it| it.reply());
+    Ok(replies.map(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))).collect())
+}
+
+#[test]
+fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried() {
+    assert!(copies_rejected().unwrap().contains(&true));
+}
+
+/// A client that has one try without an answer must say `unknown`, whatever its others were told.
+#[test]
+#[should_panic(expected = "a copy was not rejected in time")]
+fn known_bug_every_copy_of_it_is_rejected() {
+    let rejected = copies_rejected().unwrap();
+    assert!(!rejected.contains(&false), "a copy was not rejected in time");
 }
