@@ -212,18 +212,18 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> St
     let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();
     let active = names(survey, lost.iter().copied().filter(is_active));
     let is_on_retired = |&group: &GroupId| survey.replicas(group).any(|it| !is_active(&it.0));
-    let first = match (groups.iter().any(is_on_retired), active.is_empty()) {
-        (true, false) => format!(
-            ". A copy on a retired node takes over only from retired nodes, so first \
-             run `meridian replace NODE --no-wait` for {active}"
-        ),
-        (true, true) => format!(
-            ". A copy on a retired node also needs a node that was in the cluster with it to be up, \
-             active and on the newest file. If none is left, first start {}: with their data if it \
-             exists anywhere, and otherwise with empty folders",
+    let replace = match active.is_empty() {
+        true => String::new(),
+        false => format!(" So first run `meridian replace NODE --no-wait` for {active}."),
+    };
+    let first = match groups.iter().any(is_on_retired) && !lost.is_empty() {
+        true => format!(
+            ". A copy on a retired node takes over only from retired nodes.{replace} It also needs one \
+             node of each cluster file since it was retired to be up and on the newest file. If a file has \
+             none left, start {}: with their data if it exists anywhere, and otherwise with empty folders",
             names(survey, lost.iter().copied())
         ),
-        (false, _) => String::new(),
+        false => String::new(),
     };
     let awaited =
         groups.iter().flat_map(|&it| survey.replicas(it)).flat_map(|it| &it.1.waiting_for);
@@ -318,10 +318,11 @@ fn check_all_have_answered(survey: &Survey, write_off: &[u32]) -> Result<()> {
     Ok(())
 }
 
-/// One machine alone cannot tell the time, so there a leader that is elected is all that can be had.
+/// One active machine alone cannot tell the time, so there a leader that is elected is all that can be had.
 fn is_led(survey: &Survey, group: GroupId) -> bool {
     let up = survey.topology.nodes.iter().zip(&survey.nodes).filter(|it| it.1.is_ok());
-    let is_alone = || BTreeSet::from_iter(up.map(|it| it.0.machine)).len() == 1;
+    let active = up.filter(|it| !it.0.retired);
+    let is_alone = || BTreeSet::from_iter(active.map(|it| it.0.machine)).len() <= 1;
     let is_up = |&node: &u32| survey.nodes.get(node as usize).is_some_and(Result::is_ok);
     survey.leader(group).is_some()
         || survey.elected(group).is_some_and(|it| it.1.voters.iter().all(is_up)) && is_alone()
