@@ -28,10 +28,10 @@ Such a survivor may have missed whole moves, and so may never have heard of the 
 The lost may be all the active nodes of their own file. They were then retired without a majority, and their census asks nobody. With no newer file in 2 s, they still formed a second group.
 They could wait for the retired node, but so would every group after every power cut, once a dead node had been replaced. So the retired node waits instead.
 
-It takes a census too, and takes over only once an *older* active node has the file that retires the lost: one that had joined by the epoch that dropped the survivor.
-By a file from before that epoch the lost ask the survivor itself, and by any later one they must count that node. It then gives them the newer file.
+It takes a census too, and takes over only once the file that retires the lost has reached, for each epoch since the survivor was dropped, [a node that was active in it](retired-tellers.md).
+By a file from before then the lost ask the survivor itself, and by any later one they must count such a node. It then gives them the newer file.
 
-If no such node is left, the write-off is refused until most of the lost have been started, with their data or on empty folders. The refusal says so. That is the cost: it falls on a cluster that has lost every node that the survivor was ever in it with.
+If no such node is left, the write-off is refused until most of the lost have been started, with their data or on empty folders. The refusal says so. That is the cost: it falls on a cluster that has lost every active node of one of its files.
 `a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach` plays both ends, and the model fails with `ONLY_NEW_NODES_ARE_TOLD`.
 
 ## Tests

@@ -29,6 +29,14 @@ pub struct NodeInfo {
     pub joined: u32,
     /// Drained or being drained: it is given no replicas and is not asked to witness.
     pub retired: bool,
+    /// The epoch that retired it.
+    pub retired_in: Option<u32>,
+}
+
+impl NodeInfo {
+    pub fn is_active_in(&self, epoch: u32) -> bool {
+        self.joined <= epoch && self.retired_in.is_none_or(|it| epoch < it)
+    }
 }
 
 /// How wallets map to groups. It is fixed when the cluster is created, and is all a client needs.

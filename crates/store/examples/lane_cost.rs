@@ -55,8 +55,14 @@ impl Cluster {
             let wanted: Vec<_> = (0..NODES).map(|n| (group as u16 + n) % NODES).collect();
             GroupPlacement { founders: wanted.clone(), wanted, ..Default::default() }
         };
-        let node =
-            |n: u16| NodeInfo { region: 0, machine: n.into(), lanes, joined: 0, retired: false };
+        let node = |n: u16| NodeInfo {
+            region: 0,
+            machine: n.into(),
+            lanes,
+            joined: 0,
+            retired: false,
+            retired_in: None,
+        };
         let (nodes, placement) = ((0..NODES).map(node).collect(), (0..groups).map(place).collect());
         let topology = Arc::new(Topology { epoch: 0, sharding, nodes, placement, stripe: 3 });
         let start = |node: u16| {

@@ -69,6 +69,29 @@ fn a_write_off_on_a_retired_host_does_not_pass_over_its_successor() {
     assert_eq!(hosts.balances("node2"), [90, 110]);
 }
 
+/// No node is left that would tell the lost of the newest file, so the operator does what the refusal says.
+#[test]
+fn a_retired_host_takes_over_once_the_lost_are_started_on_empty_folders() {
+    let mut hosts = Hosts::start(&layout(1));
+    hosts.cluster.open(2, 100);
+    hosts.pay(1);
+    hosts.wait_for(Goal::Whole);
+    hosts.power_off("node2");
+    hosts.replace("node2", "node3");
+    hosts.wait_for(Goal::Whole);
+    let lost = ["node0", "node1", "node3"];
+    lost.into_iter().for_each(|node| hosts.destroy(node));
+    hosts.give("node2", &hosts.file(OPERATOR));
+    hosts.boot("node2");
+
+    let write_off = "release --write-off node0,node1,node3 --accept-data-loss";
+    let refusal = || String::from_utf8(hosts.run(OPERATOR, write_off).0.stderr).unwrap();
+    eventually("the way out is named", || refusal().contains("with empty folders"));
+    lost.into_iter().for_each(|node| hosts.boot(node));
+    eventually("the write-off is taken", || hosts.run(OPERATOR, write_off).0.status.success());
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
+}
+
 #[test]
 fn a_successor_on_a_retired_nodes_address_does_not_answer_for_it() {
     let mut hosts = Hosts::start(&layout(1));

@@ -85,6 +85,7 @@ impl<'a> Placer<'a> {
                 lanes: node.lanes,
                 joined: node.joined,
                 retired,
+                retired_in: node.retired,
             }
         });
         let topology = Topology {

@@ -327,7 +327,14 @@ mod tests {
     /// Its usual witnesses are one lane of each node, and those may all be waiting too.
     #[test]
     fn a_lane_that_waits_for_time_calls_on_every_lane_of_its_witnesses() {
-        let node = |machine| NodeInfo { region: 0, machine, lanes: 4, joined: 0, retired: false };
+        let node = |machine| NodeInfo {
+            region: 0,
+            machine,
+            lanes: 4,
+            joined: 0,
+            retired: false,
+            retired_in: None,
+        };
         let topology = Arc::new(Topology {
             epoch: 1,
             sharding: Sharding { regions: 1, shards: 1, groups: 1 },

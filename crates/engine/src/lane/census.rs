@@ -26,29 +26,34 @@ impl Lane {
     /// The active nodes that have not answered, or whose files are newer than ours.
     pub fn uncounted(&self, group: GroupId) -> impl Iterator<Item = Endpoint> {
         let ours = self.config.topology.epoch;
-        self.epochs(group).filter(move |it| it.1.is_none_or(|epoch| epoch > ours)).map(|it| it.0)
+        let active = self.epochs(group).filter(|it| !self.is_retired(it.0.node));
+        active.filter(move |it| it.1.is_none_or(|epoch| epoch > ours)).map(|it| it.0)
     }
 
-    /// Whether an active node that had joined by `epoch` has our file. Every census that goes by a file
-    /// of that epoch or a later one asks that node.
+    /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.
+    /// It asks those that are active by that file, although they may have been retired since.
     pub fn has_spread_since(&self, group: GroupId, epoch: u32) -> bool {
         let topology = &self.config.topology;
-        let mut told = self.epochs(group).filter(|it| it.1 == Some(topology.epoch));
-        told.any(|it| topology.nodes[usize::from(it.0.node)].joined <= epoch)
+        let told = self.epochs(group).filter(|it| it.1 == Some(topology.epoch));
+        let told = Vec::from_iter(told.map(|it| it.0.node).chain([self.config.me.node]));
+        (epoch..=topology.epoch).all(|epoch| {
+            told.iter().any(|&node| topology.nodes[usize::from(node)].is_active_in(epoch))
+        })
     }
 
-    /// What each other active node has last said.
+    /// What each other node has last said.
     fn epochs(&self, group: GroupId) -> impl Iterator<Item = (Endpoint, Option<u32>)> {
         let topology = &self.config.topology;
-        let nodes = (0..).zip(&topology.nodes);
-        let others = nodes.filter(|(node, it)| !it.retired && *node != self.config.me.node);
-        let lanes = others.map(move |(node, _)| topology.endpoint(node, group));
+        let others = (0..topology.nodes.len() as NodeId).filter(|&it| it != self.config.me.node);
+        let lanes = others.map(move |node| topology.endpoint(node, group));
         lanes.map(|it| (it, self.census.epochs.get(&it).copied()))
     }
 
+    /// Only a retired node asks the retired too, for `has_spread_since`.
     pub fn take_census(&mut self, group: GroupId) {
+        let is_asked = |node| !self.is_retired(node) || self.is_retired(self.config.me.node);
         let differing = self.epochs(group).filter(|it| it.1 != Some(self.config.topology.epoch));
-        for peer in Vec::from_iter(differing.map(|it| it.0)) {
+        for peer in Vec::from_iter(differing.map(|it| it.0).filter(|it| is_asked(it.node))) {
             let ask_at = self.census.ask_at.entry(peer).or_default();
             if self.now >= *ask_at {
                 *ask_at = self.now + timing::ROLL_CALL;

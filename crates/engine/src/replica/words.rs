@@ -104,11 +104,12 @@ impl Replica {
         let answers = self.answers.to(rounds.clone());
         let is_lost = |it: &NodeId| pending.word.lost.contains(it) && !self.shows_a_copy(lane, *it);
         let mut silent = self.missing(lane, answers);
-        if self.knows_its_members() && silent.iter().all(is_lost) {
-            silent.retain(|&node| self.answers.to(rounds.clone()).all(|it| it.node != node));
+        let is_complete = self.knows_its_members() && silent.iter().all(is_lost);
+        silent.retain(|&node| self.answers.to(rounds.clone()).all(|it| it.node != node));
+        // A node that is named may be up on an empty disk, and its answer may be the last to come.
+        if is_complete && self.will_be_asked(lane, &silent) {
             let pending = self.words.pending.take().expect("it is pending");
-            let has_acted =
-                self.will_be_asked(lane, &silent) && self.write_off(lane, &pending, rounds);
+            let has_acted = self.write_off(lane, &pending, rounds);
             self.words.ruling = Some(Ruling { word: pending.word.id, has_acted });
         } else if lane.now >= pending.refused_at {
             self.words.refuse_pending();

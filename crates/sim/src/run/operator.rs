@@ -7,7 +7,7 @@
 use meridian_engine::{GroupStatus, Role};
 use meridian_model::{GroupId, NodeId};
 
-use crate::{Fault, World};
+use crate::{Fault, Loss, World};
 
 /// Whether a node's disk is old or empty, and the group has yet to make up for that.
 pub type IsDamaged<'a> = &'a dyn Fn(NodeId, GroupId) -> bool;
@@ -16,10 +16,27 @@ pub type IsDamaged<'a> = &'a dyn Fn(NodeId, GroupId) -> bool;
 pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
     for group in 0..world.shape.groups {
         if world.leader_of(group).is_none() && !has_a_fit_majority(world, is_damaged, group) {
+            for node in to_start_empty(world, group) {
+                world.inject(Fault::Start { node, loss: Loss::Everything });
+            }
             let words = words_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
             words.into_iter().for_each(|word| world.inject(word));
         }
     }
+}
+
+/// What the refusal of a retired node asks for, if every node of some cluster file is gone.
+fn to_start_empty(world: &World, group: GroupId) -> Vec<NodeId> {
+    let topology = world.topology();
+    let info = |node: NodeId| &topology.nodes[usize::from(node)];
+    let has_refused = |(node, it): &(NodeId, GroupStatus)| {
+        info(*node).retired && it.ruling.is_some_and(|it| !it.has_acted)
+    };
+    let is_extinct =
+        |epoch| world.node_ids().all(|it| !info(it).is_active_in(epoch) || world.is_gone(it));
+    let is_asked =
+        replicas(world, group).iter().any(has_refused) && (0..=topology.epoch).any(is_extinct);
+    world.node_ids().filter(|&it| is_asked && world.is_gone(it)).collect()
 }
 
 #[derive(Clone, Copy, PartialEq)]

@@ -245,6 +245,58 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
     Ok(())
 }
 
+/// The operator does what the refusal says, and starts them on empty folders.
+#[test]
+fn a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed() -> Ending {
+    let mut story = Story::begin(4, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    voters.into_iter().for_each(|node| _ = story.replace(node));
+    story.wait(secs(7))?;
+    assert!(!story.write_off(&[retired], &voters)?);
+    story.end(&voters)
+}
+
+/// They are named, so the round is complete without them. But only their answers show that they are not silent.
+#[test]
+fn a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, lost @ ..] = story.nodes::<3>();
+    assert!(story.pay(survivor, 2, secs(1))?);
+    lost.into_iter().for_each(|node| story.stop(node));
+    story.replace(survivor);
+    lost.into_iter().for_each(|node| story.then(Fault::Start { node, loss: Loss::Everything }));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &lost)?);
+    story.end(&[])
+}
+
+/// Every node of the voters' file is retired by now. One of them is still up, and their census asks it.
+#[test]
+fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, lost @ ..] = story.nodes::<3>();
+    assert!(story.pay(survivor, 2, secs(1))?);
+    lost.into_iter().for_each(|node| story.stop(node));
+    let teller = story.replace(survivor);
+    story.wait(secs(1))?;
+    story.stop(teller);
+    lost.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(60) }));
+    let successors = [lost[0], lost[1], teller].map(|node| story.replace(node));
+    story.wait(secs(7))?;
+    let named = [lost[0], lost[1], teller];
+    assert!(!story.write_off(&[survivor], &named)?, "nobody would tell the lost");
+
+    story.start(teller);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &lost)?);
+    await_voters(&mut story, &successors)?;
+    story.part(&lost, &[&successors[..], &[survivor]].concat());
+    lost.into_iter().for_each(|node| story.start(node));
+    hold(&mut story, &lost, survivor)?;
+    lost.into_iter().for_each(|node| story.stop(node));
+    story.end(&lost)
+}
+
 /// They are cut off from every node that could tell them that they were retired.
 #[test]
 fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {

@@ -40,7 +40,14 @@ impl Scene {
     }
 
     fn wanted_on(wanted: &[NodeId], voters: &[ReplicaId], learners: &[ReplicaId]) -> Self {
-        let node = |machine| NodeInfo { region: 0, machine, lanes: 1, joined: 0, retired: false };
+        let node = |machine| NodeInfo {
+            region: 0,
+            machine,
+            lanes: 1,
+            joined: 0,
+            retired: false,
+            retired_in: None,
+        };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
             epoch: 1,
