@@ -9,7 +9,7 @@ A node beside busy loops is not like this: it falls silent between its turns, an
 | Cause | Fix |
 |---|---|
 | It found itself sick and handed over, but its word to the heir expired on the way, and its old heartbeats kept its followers loyal. | A follower that is well takes a sick leader with a lag of over 1.5 s for silent (`is_hopeless` in `replica/elections.rs`). Fronts send it nothing by then. |
-| Its old frames still said that it was fit, so the new leader handed the group back, and nobody served for 4.5 s. | No group goes back to a node whose lag is 400 ms above the usual one (`replica/handover.rs`). |
+| Its old frames still said that it was fit, so the new leader handed the group back, and nobody served for 4.5 s. | No group goes back to a node whose lag is 400 ms above the usual one and twice its distance (`replica/handover.rs`). |
 | It called off a handover that had worked, and announced itself again in its old term. Fronts believed that. | A front keeps a leader of a newer term until it has cause to doubt that one (`lane/routes.rs`). |
 | A front that took it for the leader refused every request for a `slow_leader`, and so never learnt better. | While a sick leader's lag is over 400 ms, such a front asks the other replicas who leads, every 800 ms (`check_route`). |
 | Among three nodes it sent half of all frames. Its round trips so became the *usual* one, which stands in for a lane's own slowness, and healthy nodes refused each other's work. | A round trip counts towards the usual one only up to twice another node's, plus 400 ms (`lane/lag.rs`). |

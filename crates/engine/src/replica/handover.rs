@@ -109,7 +109,9 @@ impl Replica {
         let wait = timing::STEADY + turn_in_spread(self.group);
         // A node whose frames are ever later still seems fit, since its word of sickness is late too.
         let is_prompt = |&it: &ReplicaId| {
-            self.lag_of(lane, it) - lane.links.lags.usual() <= timing::DELAY_BEARABLE
+            let distance = self.trips(lane, it.node()).and_then(Trips::distance);
+            let excused = lane.links.lags.usual() + distance.unwrap_or(Span::ZERO) * 2;
+            self.lag_of(lane, it) <= excused + timing::DELAY_BEARABLE
         };
         let ready = |node| self.ready(lane, node, Fitness::Fit, wait).filter(is_prompt);
         relief.or_else(|| ahead.find_map(ready))
