@@ -30,6 +30,7 @@ When the counter and the time part, there are three cases.
 
 **A step back can hide a restore** from the restored machine's clock, and its peers no longer wait for every voter. Two rules cover that. Referees that tell the node's own time, but find that its counter has lost some, end its era.
 And for 500 s after a step back, frames also say when they left on the old line. A lane that is behind that line takes nothing from them for its replicas, until its referees have borne it out. If they have not after a second, the replicas recover.
+That verdict stands for the rest of the era. In seed 77580 a later answer that said nothing took it back, and a group with a voter down stopped. `a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause` plays that.
 
 **One peer is not enough.** It may have been frozen for as long as the node was put back, as can happen on one host. `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` plays that.
 
@@ -43,9 +44,12 @@ Under stock servers a step still costs each group an election.
 - A machine that is restored while enough of its referees are restored or frozen by the same amount takes that for a step. So do not put most of a region's masters on one host.
 - A replica that was still catching up when its era fell into doubt starts its recovery again, and needs a leader or every voter.
 - A freeze or a jump of a node's own counter still makes it recover, so beside a dead voter its group waits for that voter or for `meridian release`. The [tally](counter-set-forward.md) cannot spare it that.
-  In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both.
+  In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both. So they do if A comes back with an empty disk: `known_bug_a_freeze_beside_a_lost_disk_stops_the_group`.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
 - A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
+- **Nor is it held back by a peer that has missed the step**, since that peer has no old line to tell. If the step back and the undone time agree to within 100 ms, the machine votes with its old log until its referees answer.
+  `known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_machine` loses a transfer so. The model leaves this out: its peer has followed every line.
+  A cure would be to give no vote until the referees have answered a question that left after the request came. No group could then elect while its masters are silent.
 
 ## Tests
 

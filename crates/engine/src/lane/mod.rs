@@ -1,6 +1,7 @@
 //! What every part of an engine shares during a turn: the time, the ways out, and the gate.
 
 mod census;
+mod company;
 mod counters;
 mod eras;
 mod gate;
@@ -33,6 +34,7 @@ use crate::wire::{
     Answer, CallId, Fitness, Header, LedgerMessage, Message, Query, ReplicaMessage, Sequence, Time,
 };
 use census::Census;
+use company::Company;
 pub use counters::Counters;
 pub use eras::EraChange;
 use eras::Referees;
@@ -117,6 +119,7 @@ pub struct Lane {
     pub has_other_machines: bool,
     /// The last lane on another machine whose frame had a reading.
     pub last_told_time: Option<Endpoint>,
+    pub company: Company,
     pub batching: Batching,
     pub load: Load,
     pub health: Health,
@@ -172,6 +175,7 @@ impl Lane {
             is_behind: false,
             has_other_machines: true,
             last_told_time: None,
+            company: Company::default(),
             batching: Batching::default(),
             load: Load::default(),
             health: Health::default(),
@@ -235,6 +239,7 @@ impl Lane {
             earliest: self.passed_reading().map_or(Timestamp::ZERO, |own| own.earliest),
             proved: self.past.proved(),
         };
+        self.links.end_dry_streams(self.now);
         self.tell_old_line();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
@@ -306,6 +311,7 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
+        self.company.hear(machine, self.now);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }
@@ -398,7 +404,8 @@ impl Lane {
     pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
             self.inbox.push((to, message));
-        } else {
+        } else if !self.referees.are_awaited || !message.needs_presence() {
+            // A counter that was set forward dates our frames as on time, so no peer would hold them.
             self.links.send(to, &message);
         }
     }
