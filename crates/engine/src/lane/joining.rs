@@ -429,6 +429,10 @@ impl Lane {
         let Some(theirs) = theirs else { return };
         let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
         let support = Support { agreed, saved: answer.saved }.up_to(agreed);
+        if self.is_newcomer() {
+            // We may have counted as having saved that.
+            self.past.raise(support.saved);
+        }
         if let Some(unmet) = &answer.unmet {
             let unmet = unmet.iter().copied().collect();
             self.hear_of_newcomers(from, Report { epoch: answer.epoch, unmet, support });
