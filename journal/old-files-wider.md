@@ -23,4 +23,4 @@ Before, only the groups that had it as a voter or spare waited. A cluster's firs
 [The promises](../docs/promises.md#what-is-assumed) have the two runs, and `known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger` plays the bad one.
 
 **The tests** are in `crates/sim/tests/membership/ghosts.rs`: `restored_hosts_wait_for_a_node_that_is_not_listed_for_their_group`, `hosts_restored_from_before_their_first_start_listen_for_a_newer_file`,
-`machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed`, `a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed` and `a_release_ends_the_wait_for_a_node_that_is_not_listed`. `models/takeover.pml` fails with `NO_CENSUS`.
+`machines_that_are_reverted_in_turn_wait_for_a_node_that_is_not_listed`, `machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed`, `a_start_finds_a_replica_on_a_node_that_only_a_discarded_file_listed` and `a_release_ends_the_wait_for_a_node_that_is_not_listed`. `models/takeover.pml` fails with `NO_CENSUS`.

@@ -425,3 +425,46 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
     await_voters(&mut story, &[first, second, retire])?;
     story.end(&[])
 }
+
+/// The sources step back by just the undone time, so neither machine's mark sees the restore, and they reach
+/// too few referees. Each learns of it from the third founder's old line. Their census is from the first start.
+#[test]
+fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed() -> Ending {
+    let shape = Shape { nodes: 8, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [replaced, stays, absent] = story.nodes();
+    let reverted = [replaced, stays];
+    let listed: Vec<_> = story.world.topology().placement[0].listed().collect();
+    let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
+    let rest = Vec::from_iter((0..8).filter(|it| !listed.contains(it)));
+    let heir = rest[0];
+    story.part(&unaware, &[replaced, stays, heir]);
+    for node in reverted {
+        story.then(Fault::BackUp { node });
+        story.then(Fault::Snapshot { node });
+    }
+    story.wait(secs(10))?;
+    unaware.iter().for_each(|&node| story.then(Fault::StaleFile { node, length: secs(60) }));
+    story.then(Fault::Pin { group: 0, node: heir });
+    await_voters(&mut story, &[stays, absent, heir])?;
+    assert!(story.pay(stays, 2, secs(10))?);
+
+    let counter = story.world.counter(stays);
+    for node in reverted {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(45) });
+        story.then(Fault::Revert { node });
+    }
+    let offset = story.world.counter(stays) - counter;
+    story.then(Fault::StepSources { offset, within: Span::ZERO });
+    // The third's referees bear it out meanwhile. Then it meets the two, and then they meet each other.
+    for apart in [&listed[..], &reverted, &[]] {
+        story.then(Fault::Mend);
+        story.part(&reverted, &rest);
+        story.part(&[heir], &listed);
+        reverted.into_iter().for_each(|node| story.part(&[node], apart));
+        story.wait(secs(4))?;
+    }
+    hold(&mut story, &reverted, heir)?;
+    story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+    story.end(&[])
+}
