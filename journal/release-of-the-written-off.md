@@ -9,7 +9,7 @@ If every voter has reported, those are the members and the nodes that the group 
 The way out is `release --write-off` of the silent nodes, by which the operator says that they are switched off or empty. With most voters left, that removes nobody and gives up nothing. A refused release prints that command.
 
 If the node that is written off had in fact gone on alone, what only it had confirmed is lost, as after any write-off. Its own log says that the others count for nothing, so it could lead alone when it is started.
-It does not, since it takes no answer from a replica that it has written off and that has gone on since. It waits until its folder is emptied.
+It does not, since it takes no answer from a replica that it has written off and that has gone on since. It waits until its folder is emptied. [That had gaps](written-off-in-turn.md).
 
 **What it costs.** After a power cut, a group whose third voter does not return needs `release --write-off`, where `release` used to do. That takes 10 s, and must name every silent node, retired ones too.
 To the two that are up, that run looks just like the one above. A plain release is still enough beside a voter that ran on, beside one that is up with an empty disk, and for a missing spare that has never had a copy.

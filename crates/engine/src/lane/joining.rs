@@ -176,11 +176,6 @@ impl Lane {
         self.joining.has_joined || !self.needs_joining()
     }
 
-    /// For what needs a time that is roughly right, and orders no answer.
-    pub fn unjoined_clock(&self) -> Option<Interval> {
-        self.joining.clock
-    }
-
     /// Our reading if we are past our pause and above our bar.
     fn settled_reading(&self) -> Option<Interval> {
         self.joining.clock.filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))

@@ -75,6 +75,11 @@ impl Lane {
         self.reckoning.last.is_some()
     }
 
+    /// For what needs a time that is roughly right even while the clock refuses, and orders no answer.
+    pub fn rough_time(&self) -> Option<Interval> {
+        self.reckoning.at(self.counter())
+    }
+
     /// After a pause any frame may be, until the referees have answered.
     #[inline]
     pub fn is_frame_from_the_future(&self) -> bool {

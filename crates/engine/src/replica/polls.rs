@@ -246,9 +246,7 @@ impl Replica {
         if !self.is_known_to(lane, theirs) && !report.members.has_removed(self.id) {
             return;
         }
-        // We were written off in turn, so there are two groups unless we wait.
-        let mut written_off = self.members.written_off.iter();
-        if written_off.any(|it| it.0 == report.from && it.1.is_defied_by(&report)) {
+        if self.has_parted_from(&report) {
             return;
         }
         // Its log and its members are of a history that the group has given up.

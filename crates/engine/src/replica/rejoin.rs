@@ -286,7 +286,8 @@ impl Replica {
     }
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
-        if !self.forget_tail(lane, 0) {
+        // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
+        if entry.term < self.log_end().term || !self.forget_tail(lane, 0) {
             return;
         }
         lane.counters.vouches += 1;

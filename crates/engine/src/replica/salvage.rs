@@ -18,7 +18,7 @@ use super::Replica;
 use super::polls::Answer;
 use crate::lane::Lane;
 use crate::timing;
-use crate::wire::{LogEnd, ReplicaId, Takeover};
+use crate::wire::{LogEnd, Members, ReplicaId, Report, Takeover};
 
 /// The lost may have held elections that no survivor heard of, but not so many. Their terms are in
 /// other groups' logs, as the names of attempts, and must not be used again.
@@ -27,6 +27,23 @@ const TERMS_SKIPPED: u64 = 1 << 16;
 /// Whether the group may have given up committed entries between these terms. It skips terms whenever it does.
 pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {
     to_term.saturating_sub(from_term) >= TERMS_SKIPPED
+}
+
+/// The same for terms of two logs, of which one may have skipped from a little further back.
+fn is_a_skip(from_term: u64, to_term: u64) -> bool {
+    to_term.saturating_sub(from_term) > TERMS_SKIPPED / 2
+}
+
+/// Whether a replica that `members` went on without has been in `term` by a write-off that they know
+/// nothing of. That term may be below theirs, since the clocks that chose the two may have stepped.
+fn is_defied(members: &Members, replica: ReplicaId, log: LogEnd, term: u64) -> bool {
+    members.written_off.iter().any(|&(lost, takeover)| {
+        let has_skipped = |term| is_a_skip(takeover.kept.term, term);
+        match lost == replica {
+            true => has_skipped(term),
+            false => has_skipped(log.term) && takeover.gave_up(log),
+        }
+    })
 }
 
 /// None of this is saved, and all of it ends when another leads: the operator can say it again.
@@ -71,6 +88,31 @@ impl Replica {
 
     pub fn has_written_off(&self, replica: ReplicaId) -> bool {
         self.salvage.written_off.contains(&replica) || self.members.has_written_off(replica)
+    }
+
+    /// Whether the reporter and we have each gone on by a write-off that the other has missed. Neither log
+    /// shows which came later, so neither takes the other's word. But only the later side can have rejoined.
+    pub(super) fn has_parted_from(&self, report: &Report) -> bool {
+        // One that is recovering takes on any term that it hears of.
+        let reached =
+            |log: LogEnd, term: u64, has_rejoined| if has_rejoined { term } else { log.term };
+        let theirs = reached(report.log, report.term, report.has_rejoined);
+        let ours = reached(self.log_end(), self.term(), self.has_rejoined());
+        let gives_way = report.has_rejoined && !self.has_rejoined();
+        is_defied(&self.members, report.from, report.log, theirs)
+            || is_defied(&report.members, self.id, self.log_end(), ours) && !gives_way
+            || self.has_skipped_over(report.log)
+    }
+
+    /// The same where no change of members tells of our skip: that log ends in terms that ours has passed
+    /// over. We would win an election against it. A sole voter skips at every start, so that shows nothing.
+    fn has_skipped_over(&self, log: LogEnd) -> bool {
+        let ours = self.raft.raft.raft_log.term(log.index);
+        !self.has_rejoined()
+            && self.members.voters.len() > 1
+            && is_a_skip(self.members.changed_in, log.term)
+            && is_a_skip(log.term, self.log_end().term)
+            && ours != Ok(log.term)
     }
 
     /// Whether a peer could have written the node off: we have no leader, and it shows no copy.
@@ -167,11 +209,11 @@ impl Replica {
     }
 
     /// An earlier write-off may have skipped from the very same term, and left no trace here. Counting
-    /// from the time puts us above it, and if our clock is of no use, chance keeps the two apart.
+    /// from the time puts us above it, and if the sources have stepped back, chance keeps the two apart.
     pub(super) fn skip_lost_terms(&mut self, lane: &mut Lane) {
         let seen = self.answers.reports(lane.now).map(|it| it.term).fold(self.term(), u64::max);
         let micros =
-            lane.unjoined_clock().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
+            lane.rough_time().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
         let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..TERMS_SKIPPED);
         self.raft.raft.become_follower(term, INVALID_ID);
     }

@@ -65,11 +65,6 @@ impl Takeover {
     pub fn gave_up(&self, log: LogEnd) -> bool {
         log > self.kept && log.term < self.term
     }
-
-    /// Whether a replica that it left out has gone on since, as only another write-off can make it.
-    pub fn is_defied_by(&self, report: &Report) -> bool {
-        report.log.term > self.term || report.has_rejoined && report.term > self.term
-    }
 }
 
 impl Members {

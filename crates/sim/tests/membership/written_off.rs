@@ -291,3 +291,110 @@ fn a_sole_voter_is_not_released_while_its_learner_may_have_taken_over() -> Endin
     assert!(!story.pay(sole, 3, secs(2))?, "the money was spent twice");
     story.end(&[])
 }
+
+fn silence_the_masters(story: &mut Story, length: Span) {
+    (0..5).for_each(|master| story.then(Fault::Master { region: 0, master, fault: None, length }));
+}
+
+/// Their clocks have refused for a while, so they go by their last reading.
+#[test]
+fn a_write_off_without_a_clock_takes_a_higher_term_than_an_earlier_one() -> Ending {
+    let (mut story, survivor, gone) = written_off_and_cut_off()?;
+    let first = story.replica(survivor).unwrap().term;
+    story.stop(survivor);
+    silence_the_masters(&mut story, secs(100));
+    story.wait(secs(90))?;
+    assert!(story.write_off(&gone, &[survivor])?);
+    assert!(gone.iter().all(|&it| story.replica(it).unwrap().term > first));
+    Ok(())
+}
+
+/// The survivor is written off in turn after the sources have stepped, and the two confirm a transfer.
+fn written_off_in_turn(
+    step: Span,
+    led_for: Span,
+) -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, second, third] = story.nodes();
+    let gone = [second, third];
+    kill(&mut story, &gone);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.wait_for(survivor, Step::Elected, secs(3))?);
+    story.wait(led_for)?;
+    let first = story.replica(survivor).unwrap().term;
+    story.stop(survivor);
+    story.then(Fault::StepSources { offset: step, within: Span::ZERO });
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    assert!(story.write_off(&gone, &[survivor])?);
+    assert_eq!(story.replica(second).unwrap().term < first, step < Span::ZERO);
+    story.wait(secs(5))?;
+    story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+    story.wait(secs(90))?;
+    assert!(story.pay(second, 2, secs(5))?);
+    // Each is an entry, so that their log is the longer.
+    for to in 4..12 {
+        story.pay(second, to, secs(1))?;
+    }
+    Ok((story, survivor, gone))
+}
+
+/// The survivor must not lead, and the two must keep their copies, whichever of them restart beside it.
+fn meets_those_that_went_on(step: Span, led_for: Span, restarts: usize) -> Ending {
+    let (mut story, survivor, gone) = written_off_in_turn(step, led_for)?;
+    story.start(survivor);
+    gone[..restarts].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
+    story.wait(secs(15))?;
+    assert_no_leader_among(&story, &[survivor]);
+    for node in gone {
+        assert_eq!(story.replica(node).map(|it| it.wallets), Some(3), "it has given up its copy");
+    }
+    // Its folder is emptied. A voter that has restarted may then need a write-off again.
+    story.restart(survivor, Loss::Everything);
+    story.wait(secs(15))?;
+    if story.world.leader_of(0).is_none() {
+        assert!(story.write_off(&gone[..restarts], &[survivor])?);
+        story.wait(secs(15))?;
+    }
+    assert!(!story.pay(survivor, 3, secs(2))?, "the money was spent twice");
+    story.end(&[])
+}
+
+#[test]
+fn a_step_back_between_two_write_offs_does_not_let_the_first_survivor_lead() -> Ending {
+    (0..=2).try_for_each(|restarts| meets_those_that_went_on(secs(-30), secs(3), restarts))
+}
+
+/// Its log ends in the higher term, and does not yet say that anyone was written off.
+#[test]
+fn nor_a_survivor_that_went_down_in_the_middle_of_its_takeover() -> Ending {
+    let led_for = Span::from_millis(1);
+    (0..=2).try_for_each(|restarts| meets_those_that_went_on(secs(-30), led_for, restarts))
+}
+
+/// Its log says that they were removed, and is the only one with a change of members.
+#[test]
+fn those_that_went_on_do_not_give_way_to_a_survivor_that_they_wrote_off() -> Ending {
+    (1..=2).try_for_each(|restarts| meets_those_that_went_on(Span::ZERO, secs(3), restarts))
+}
+
+/// The group has since left every node that the survivor wrote off, by changes from a lower term than its own.
+#[test]
+fn nor_does_the_first_survivor_lead_beside_replicas_that_it_has_never_heard_of() -> Ending {
+    let (mut story, survivor, gone) = written_off_in_turn(secs(-30), secs(3))?;
+    let mut heirs = vec![];
+    for node in [survivor, gone[0], gone[1]] {
+        heirs.push(story.replace(node));
+        story.wait(secs(20))?;
+    }
+    assert!(gone.iter().all(|&it| story.replica(it).is_none()));
+    story.start(survivor);
+    story.wait(secs(15))?;
+    assert_no_leader_among(&story, &[survivor]);
+    heirs.into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    story.wait(secs(15))?;
+    assert_no_leader_among(&story, &[survivor]);
+    story.stop(survivor);
+    story.end(&[survivor])
+}
