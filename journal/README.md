@@ -110,13 +110,16 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **Bugs since `a56edbc`,** one entry each. Those that are still open are in [the README](../README.md#known-issues).
 - [abort-after-write-off](abort-after-write-off.md): an aborted transfer that a write-off confirmed.
 - [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
+- [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
+- [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
+- [counter-set-forward](counter-set-forward.md): a restore whose host sets the counter forward.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
@@ -124,81 +127,115 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
 - [false-overflow](false-overflow.md): payments that were called an overflow.
+- [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
-- [gaps-in-joining](gaps-in-joining.md): four ways past joining, all open.
+- [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
-- [hang-during-an-install](hang-during-an-install.md): a disk that hangs during an install pauses its node.
-- [health-without-a-witness](health-without-a-witness.md): the health check passes on a leader that has no witness.
+- [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
+- [health-without-a-witness](health-without-a-witness.md): the health check passed on a leader that had no witness.
+- [held-frames-of-many-peers](held-frames-of-many-peers.md): held frames had no limit but one for each peer.
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
-- [killed-again](killed-again.md): a kill soon after a pause costs more than promised.
+- [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [lending-stopped-early](lending-stopped-early.md): an overloaded lane stopped lending while it was still late.
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
+- [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
 - [missed-abort](missed-abort.md): a write-off posted a transfer twice.
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
-- [move-to-a-full-disk](move-to-a-full-disk.md): a move ends a node whose disk is full.
+- [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
-- [old-files-wider](old-files-wider.md): open: restored hosts form a second group in two cases where waiting would help.
+- [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
+- [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
-- [prepares-after-write-off](prepares-after-write-off.md): prepares that stayed open after a write-off.
+- [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
+- [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
+- [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
-- [restart-backlog](restart-backlog.md): a restart beside a dead node costs seconds more than promised.
+- [restart-backlog](restart-backlog.md): a restart beside a dead node cost seconds more than promised.
 - [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
+- [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
+- [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
+- [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
+- [reused-call-ids](reused-call-ids.md): a restored node gave a caller another's answer.
+- [reused-frame-numbers](reused-frame-numbers.md): an acknowledgement from an undone time committed a second entry.
+- [reused-incarnations](reused-incarnations.md): one snapshot that was restored twice took the same incarnation.
+- [reused-witness-rounds](reused-witness-rounds.md): a reading from an undone time passed for a second clock.
 - [reverted-past-a-spare](reverted-past-a-spare.md): machines that were put back to snapshots asked no spare.
+- [rich-payer-fills-a-wallet](rich-payer-fills-a-wallet.md): a rich payer's offers could hold up payments to a wallet.
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
 - [rider-circle](rider-circle.md): two riders that waited for each other.
-- [ring-across-regions](ring-across-regions.md): a ring across regions costs more than promised.
+- [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
+- [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
+- [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
+- [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
+- [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
+- [small-step-after-a-restart](small-step-after-a-restart.md): nodes that restarted did not see a small step.
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
+- [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
-- [starved-payers-test](starved-payers-test.md): a few starved payers blocked a tenth of a merchant's reads.
+- [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
 - [status-no-witness](status-no-witness.md): status counted no shard as stopped while none could commit.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [stopped-after-a-long-cut](stopped-after-a-long-cut.md): a long cut beside a lost majority stopped every group for good.
 - [stranger-log](stranger-log.md): a stranger could fill the log.
 - [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
-- [survivor-on-a-retired-node](survivor-on-a-retired-node.md): open: written-off voters do not wait for a survivor on a retired node.
+- [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
+- [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
+- [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
+- [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
+- [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
+- [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
 - [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
+- [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
 - [two-futures-of-a-term](two-futures-of-a-term.md): a restored leader logs a second entry for one place.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
+- [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
+- [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
@@ -207,7 +244,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [wide-lockout](wide-lockout.md): a burst of wide transfers locked its token out.
 - [wide-standby-followed-a-frozen-reference](wide-standby-followed-a-frozen-reference.md): a standby with a wide interval followed a frozen reference.
 - [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
-- [write-off-notice](write-off-notice.md): a write-off through the API gives no notice.
+- [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [write-off-omits](write-off-omits.md): a write-off that succeeded beside groups with no leader.
+- [write-off-on-a-lone-machine](write-off-on-a-lone-machine.md): a write-off on the last machine seemed to fail, and its peers could not be replaced.
 - [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
+- [written-off-in-turn](written-off-in-turn.md): a survivor that was written off in turn came back and led.
 - [written-off-restart](written-off-restart.md): written-off nodes that were started again.

@@ -5,27 +5,27 @@ The bugs that have been shown, and are not mended, are in [the README](../README
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- A front that is restored from a snapshot reuses its call ids, and one snapshot that is restored twice may repeat an incarnation.
-- A recovery after a step of the sources does not listen for a newer cluster file. After parted files are mended, a search may miss a node that only the discarded file listed.
-- Two relays in a row that both lack a new epoch can briefly join two nodes whose files contradict each other.
-- If the secret in the name of the newest log file is altered, a start deletes that file, and the node then counts as an old disk.
+- A learner that is away is never compared with a restored leader's tail, nor is a voter whose shorter log is empty after its checkpoint.
+- A master's answer about a counter does not name the master, so whoever is on the path might have one counted several times, and so void a mark.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
+- With 250 ms or more each way between regions, one simulated story confirmed nothing. The cause was not sought.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
-- A payer who really holds a large share of a wallet's room can delay payments to it.
+- One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
+- A repair needs an eighth of its book free on disk even if little is missing, and `status` does not name that wait. A lane asks for the free room itself, which could block on a network file system that hangs.
+- A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
+- One quiet window can make a lane with a hot group lend it.
 - `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
 ## Checks that are missing or weak
-- The audit's run `aimed` failed at `751e426`, in `sick-wrong-clock`. [A likely cause](starved-never-sick.md) is mended, but the run has not been repeated on a quiet machine.
-- The audit's `slow-masters` no longer asks that `status` shows every node serving. The seeds and the audit delay a sick node's frames, and do not merely starve it.
-- `.ci/run` plays none of the audit's `aimed`, `pauses`, `healing` and `crowded`. Eight planted faults of `step.pml` have their sound control only in `models/check --deep`.
-- Four syncs and a checksum of the store [can be deleted](store-in-the-simulator.md) with no seed failing.
+- `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
+- The simulator does a store's errands at once, so no seed crashes between an install and the batch behind it. [Stories](hang-during-an-install.md) check that nothing is said meanwhile.
+- No seed has been seen to reach a restored leader whose tail differs. [Stories](two-futures-of-a-term.md) do.
 
 ## Aims that are missed
 These were measured before `a56edbc`.
 
-- A design that shortens the waits for a killed node and a cut link is in `1a1663b`. It was [reverted](failover.md#a-design-that-is-built-and-not-kept) for a test that [now has room for it](starved-payers-test.md).
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
 - A node whose counter has lost time, and whose masters correct it after it has heard a proof, waits up to 1.4 s from that proof. That was not measured under load.

@@ -10,7 +10,7 @@ Copies came faster than that. Soon every try was for a caller that had left.
 **What it costs.** An older copy waits for as long as newer ones keep coming.
 
 **What is still open.** Those older copies end as `unknown`. The Rust client sends a second copy after 2 s, and while one is unanswered it cannot pass a rejection on. So with tries that slow its caller may still get only `unknown`.
-One seed in 1,000 with a lasting fault failed so. `known_bug_every_copy_of_it_is_rejected` shows it.
+One seed in 1,000 with a lasting fault failed so. `known_bug_every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks` shows it.
 One rejection might answer all copies with the same content and an earlier stamp. It would have to be logged for each, so that none takes effect later. That has not been tried.
 
 **The test** is `a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried` in `crates/sim/tests/slow_disks.rs`.

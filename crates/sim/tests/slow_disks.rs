@@ -198,7 +198,7 @@ fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than
 /// A client that has one try without an answer must say `unknown`, whatever its others were told.
 #[test]
 #[should_panic(expected = "a copy was not rejected in time")]
-fn known_bug_every_copy_of_it_is_rejected() {
+fn known_bug_every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks() {
     let rejected = copies_rejected().unwrap();
     assert!(!rejected.contains(&false), "a copy was not rejected in time");
 }
