@@ -176,11 +176,6 @@ impl Lane {
         self.joining.has_joined || !self.needs_joining()
     }
 
-    /// For what needs a time that is roughly right, and orders no answer.
-    pub fn unjoined_clock(&self) -> Option<Interval> {
-        self.joining.clock
-    }
-
     /// Our reading if we are past our pause and above our bar.
     fn settled_reading(&self) -> Option<Interval> {
         self.joining.clock.filter(|&own| self.may_witness && !self.is_used_time(own.latest, own))
@@ -429,6 +424,10 @@ impl Lane {
         let Some(theirs) = theirs else { return };
         let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
         let support = Support { agreed, saved: answer.saved }.up_to(agreed);
+        if self.is_newcomer() {
+            // We may have counted as having saved that.
+            self.past.raise(support.saved);
+        }
         if let Some(unmet) = &answer.unmet {
             let unmet = unmet.iter().copied().collect();
             self.hear_of_newcomers(from, Report { epoch: answer.epoch, unmet, support });
