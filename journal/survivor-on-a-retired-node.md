@@ -34,6 +34,12 @@ By a file from before then the lost ask the survivor itself, and by any later on
 If no such node is left, the write-off is refused until most of the lost have been started, with their data or on empty folders. The refusal says so. That is the cost: it falls on a cluster that has lost every active node of one of its files.
 `a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach` plays both ends, and the model fails with `ONLY_NEW_NODES_ARE_TOLD`.
 
+## If only one is silent
+
+A retired node used to take over unasked if fewer than half of the configured number were silent. But a write-off that it has missed may have left one voter, which then led alone when it was started.
+Now every silent node must be retired, however few they are. `a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted` shows it.
+A named node that is up on an empty disk is not silent, so the round [waits for such answers](write-off-before-the-answers.md).
+
 ## Tests
 
 They are in `crates/sim/tests/membership/ghosts.rs`, from `a_retired_node_does_not_take_over_from_voters_that_are_still_wanted` on. `models/takeover.pml` has the rules, but for the two about members that the survivor never knew. Those have tests in `replica/tests/starts.rs`.

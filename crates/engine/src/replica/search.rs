@@ -75,6 +75,7 @@ impl Replica {
     /// Whether these silent nodes would wait for us if they were started with their data. Their census finds
     /// any active node, but they cannot wait for every retired one. They do if a listed node tells them of our
     /// claim, or if their census is sure to find the file that shows that they have been retired themselves.
+    /// Even one may be a majority, after a write-off that we have missed.
     pub(super) fn will_be_asked(&self, lane: &Lane, silent: &[NodeId]) -> bool {
         let is_listed = |node| self.placement(lane).listed().any(|it| it == node);
         let voters = &self.known_members().voters;
@@ -84,7 +85,7 @@ impl Replica {
         let will_be_told = || lane.has_spread_since(self.group, dropped.map_or(0, |it| it.1));
         !lane.is_retired(self.id.node())
             || reports.any(|it| is_listed(it.from.node()) && voters.contains(&it.from))
-            || 2 * silent.len() < self.line(lane).len()
+            || silent.is_empty()
             || silent.iter().all(|&it| lane.is_retired(it)) && will_be_told()
             || !lane.keeps(Safeguard::Backers)
     }

@@ -297,6 +297,33 @@ fn a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost() -> En
     story.end(&lost)
 }
 
+/// An earlier write-off has left one voter, which needs no other to lead. The retired node cannot know that.
+#[test]
+fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, [sole, second, third]) = only_a_retired_node_is_left(&mut story)?;
+    story.stop(retired);
+    story.start(sole);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[sole], &[second, third, retired])?);
+    await_voters(&mut story, &[sole])?;
+    story.wait(secs(3))?;
+    story.stop(sole);
+    for node in [second, third] {
+        story.then(Fault::Start { node, loss: Loss::Everything });
+    }
+    story.start(retired);
+    story.wait(secs(7))?;
+    let has_taken_over = story.write_off(&[retired], &[sole, second, third])?;
+
+    story.part(&[retired], &Vec::from_iter((0..6).filter(|&it| it != retired)));
+    story.start(sole);
+    story.wait(secs(10))?;
+    assert!(story.pay(sole, 2, secs(2))?);
+    assert!(!has_taken_over, "there are two groups");
+    story.end(&[])
+}
+
 /// They are cut off from every node that could tell them that they were retired.
 #[test]
 fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
