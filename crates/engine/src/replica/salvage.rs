@@ -39,7 +39,10 @@ fn is_a_skip(from_term: u64, to_term: u64) -> bool {
 fn is_defied(members: &Members, replica: ReplicaId, log: LogEnd, term: u64) -> bool {
     members.written_off.iter().any(|&(lost, takeover)| {
         let has_skipped = |term| is_a_skip(takeover.kept.term, term);
+        // One that returns before its removal is committed may have caught up from the survivor.
+        let has_followed = log.term >= takeover.term && !is_a_skip(takeover.term, log.term);
         match lost == replica {
+            true if has_followed => is_a_skip(takeover.term, term),
             true => has_skipped(term),
             false => has_skipped(log.term) && takeover.gave_up(log),
         }

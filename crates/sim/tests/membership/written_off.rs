@@ -398,3 +398,21 @@ fn nor_does_the_first_survivor_lead_beside_replicas_that_it_has_never_heard_of()
     story.stop(survivor);
     story.end(&[survivor])
 }
+
+/// The survivors stop half way through the removals. So a written-off voter gets their log, with its
+/// skipped terms, before it is removed. That is no write-off of its own.
+#[test]
+fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [first, second, lost @ ..] = story.nodes::<5>();
+    lost.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    story.write_off(&[first, second], &lost)?;
+    let has_removed_one = |it: &Story| it.replica(first).is_some_and(|it| it.voters.len() == 4);
+    assert!(story.wait_until(secs(5), has_removed_one)?);
+    story.stop(second);
+    story.wait(secs(2))?;
+    story.stop(first);
+    story.nodes::<5>().into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
