@@ -13,3 +13,4 @@ If all the active nodes of some file are gone, the wait remains. The refusal the
 **What it costs.** A retired node whose group has no leader keeps calling the retired nodes that have not answered.
 
 **Tests.** `a_retired_node_takes_over_if_another_retired_node_would_tell_the_lost` in `crates/sim/tests/membership/ghosts.rs`. It is refused while that other node is down, and the lost wait when they return.
+`a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed` plays the wait that remains.

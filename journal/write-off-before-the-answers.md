@@ -10,5 +10,5 @@ and the named nodes counted as silent because their answers were still on their 
 
 **What it costs.** Such a refusal takes 2 s.
 
-**Tests.** `a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks` and `a_group_comes_back_from_a_retired_node_after_every_other_node_is_destroyed`, in `crates/sim/tests/membership/ghosts.rs`.
+**Tests.** `a_retired_node_takes_over_from_voters_that_are_up_on_empty_disks` in `crates/sim/tests/membership/ghosts.rs`.
 `a_retired_host_takes_over_once_the_lost_are_started_on_empty_folders` plays the refusal and its way out with real processes.
