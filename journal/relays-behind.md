@@ -8,3 +8,7 @@ It did not know that of a second relay that was behind too. Nor of a receiver th
 **What it costs.** When a node is added, a relay drops the frames of neighbours that got the file first, until it has it too. They are sent again, or take another way.
 
 **The test** is `a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file` in `crates/node/src/peers/tests/editions.rs`.
+
+**The test once failed on a busy machine**, by a fault of its own. When a receipt from the relay is 300 ms late, the sender calls the receiver itself. The receiver had just started, so it rightly
+took no frames until it had the caller's file, which the test never gives it. Holding the relay's receipts back for half a second showed that. Now the receiver is past its start and the sender's own link to it is cut,
+so only the relay can deliver, and the test passes with the receipts held back too.

@@ -70,6 +70,11 @@ impl Editions {
         self.known.lock().started_at = Instant::now();
     }
 
+    #[cfg(test)]
+    pub fn end_start(&self) {
+        self.known.lock().started_at -= STARTING;
+    }
+
     pub fn ours(&self) -> Edition {
         self.known.lock().ours.edition()
     }

@@ -91,18 +91,27 @@ fn a_relay_that_is_behind_passes_nothing_on_until_it_has_the_file() {
     let cluster = Cluster::new();
     let [a, b, c] = in_a_line(&cluster);
     [&a, &b, &c].into_iter().for_each(|end| end.follow(cluster.file.roster()));
-    [&a, &c].into_iter().for_each(|end| _ = end.reach(&b, "connected"));
+    // The receiver is never given the file. If it were still starting, any call would make it wait for that.
+    c.transport.editions.end_start();
+    // The sender would call it as soon as a receipt from the relay was late.
+    a.transport.set_faults(&[2], &[], Duration::ZERO);
+    a.reach(&b, "from the sender");
+    c.reach(&b, "from the receiver");
     let newer = cluster.grown();
     a.follow(newer.clone());
+    // Should a connection break, only the end that is behind can make the next. So that end keeps talking.
     until("the drop", || {
+        b.send(0, "alive");
         a.send_any_way(2, "too soon");
         assert!(c.received.try_recv().is_err(), "it was relayed");
-        b.transport.counters.frames_dropped.load(Relaxed) > 0
+        let counters = &b.transport.counters;
+        counters.frames_relayed.load(Relaxed) > 0 && counters.frames_dropped.load(Relaxed) > 0
     });
     assert!(b.transport.editions.take_suspects().contains(&0));
 
     b.follow(newer);
     until("it is relayed", || {
+        c.send(1, "alive");
         a.send_any_way(2, "relayed");
         c.received.try_iter().any(|frame| frame.2 == "relayed")
     });
