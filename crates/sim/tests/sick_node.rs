@@ -291,6 +291,28 @@ fn only_the_sick_node_is_named_and_each_relapse_keeps_it_out_for_longer() {
     assert_eq!(stage.0.coverage()["fell_sick"], 3);
 }
 
+/// A lane that has lost its lead by a stall is catching up, and by itself would take that for an excuse.
+#[test]
+fn lanes_that_share_stalling_connections_fall_sick_together() {
+    let millis_from_first_to_last = |seed| {
+        let shape = Shape { lanes: 3, groups: 18, ..shape(6, 1) };
+        let mut stage = Stage(World::new(shape, seed, Options::default()));
+        stage.run(10);
+        stage.0.inject(sick(0, Lossy(20), 100));
+        let mut millis_until_sick = |lanes| {
+            let are_sick = |_: &u64| {
+                stage.0.run_for(Span::from_millis(50)).unwrap();
+                stage.symptoms().iter().filter(|it| it.0 == 0).count() >= lanes
+            };
+            (0..30_000).step_by(50).find(are_sick).expect("they fall sick")
+        };
+        millis_until_sick(1);
+        millis_until_sick(3)
+    };
+    let mean = (1..=24).map(millis_from_first_to_last).sum::<u64>() / 24;
+    assert!(mean < 900, "the last lane is {mean} ms behind the first");
+}
+
 #[test]
 fn a_sick_nodes_groups_are_spread_and_every_lane_knows_where_they_are() {
     let mut stage = Stage::new(Shape { groups: 36, ..shape(6, 1) });

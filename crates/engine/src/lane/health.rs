@@ -228,6 +228,8 @@ pub struct Health {
     excused: u32,
     /// The same for the windows in which its peers were late too.
     shared: u32,
+    /// Whether another lane of the node is sick by stalls of the connections that they share.
+    has_stalling_sibling: bool,
     /// The lanes that it exchanges heartbeats with.
     fellows: Vec<Endpoint>,
     /// How late its answers were at the ends of the last windows: in all, and with no excuse.
@@ -364,6 +366,7 @@ impl Lane {
             self.send(other, Message::Ping);
             fellows.push(other);
         }
+        self.consult_siblings();
         let (topology, me) = (&self.config.topology, self.config.me.node);
         let region = |node: NodeId| topology.nodes.get(usize::from(node)).map(|it| it.region);
         self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
@@ -411,12 +414,35 @@ impl Lane {
         health.answers = [health.answers[1], health.answers[2], told];
         health.vitals.answers = health.answers.into_iter().fold(Span::ZERO, Span::max).into();
         // One that leads nothing sends fewer packets, and so stalls less often.
-        let occasions = if health.sickness.is_some() { 1 } else { 2 };
+        let occasions =
+            if health.sickness.is_some() || health.has_stalling_sibling { 1 } else { 2 };
         let unexcused = median(&|it| it.lateness(excused)).max(stalls.lateness(occasions, excused));
         health.unexcused = [health.unexcused[1], unexcused];
         health.newest.rotate_right(1);
         health.newest[0] = median(&|it| it.excess(it.newest()));
         health.fellows = fellows;
+    }
+
+    /// A stall can cost a lane its lead. It then catches up, which excuses the stalls so far, and sees few
+    /// more, so it would get the lead back. But the node's other lanes use the same connections.
+    fn consult_siblings(&mut self) {
+        let me = self.config.me;
+        let lanes = self.config.topology.nodes[usize::from(me.node)].lanes;
+        let siblings = (0..lanes).map(|lane| Endpoint { lane, ..me }).filter(|&it| it != me);
+        // A lane that has stood still itself says nothing of the connections.
+        let stalls = |it: Vitals| {
+            let has_paused = Span::from(it.turns) > STALL;
+            it.sick_by > Brief::ZERO && Span::from(it.answers) > STALL && !has_paused
+        };
+        let mut heard = siblings.clone().filter_map(|it| self.links.trips(it, self.now));
+        self.health.has_stalling_sibling = heard.any(|it| stalls(it.told));
+        if self.health.has_stalling_sibling {
+            self.health.excused = self.health.flat_out;
+        }
+        // Lanes that lead nothing have nothing else to say to each other.
+        if stalls(self.health.vitals) {
+            siblings.for_each(|it| self.send(it, Message::Ping));
+        }
     }
 
     pub fn examine(&mut self, examination: Examination) {
@@ -430,7 +456,7 @@ impl Lane {
         // It fades, since a disk that is as slow as ours may just have finished a write.
         let faded = Span::from(health.vitals.writes) - timing::TICK;
         health.vitals.writes = writes.max(faded).into();
-        if is_returning && health.sickness.is_none() {
+        if is_returning && health.sickness.is_none() && !health.has_stalling_sibling {
             (health.excused, health.unexcused, health.busiest) = (u32::MAX, [Span::ZERO; 2], None);
         }
         let heard = health.fellows.iter().filter_map(|&it| self.links.trips(it, self.now));
