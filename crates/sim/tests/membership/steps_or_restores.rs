@@ -69,6 +69,7 @@ fn a_proof_outlasts_a_step_of_the_sources() -> Ending {
     for (nodes, stock_masters) in [(3, false), (4, true)] {
         let mut story = begin(nodes, 1, stock_masters)?;
         let [emptied, restarted, _] = story.nodes();
+        assert!(story.pay_from(emptied, (3, 1), secs(5))?);
         story.stop(emptied);
         story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
         step(&mut story, millis(-200));

@@ -147,7 +147,16 @@ impl Story {
 
     /// Wallet 1 pays all that it was opened with. Returns whether that was confirmed in `limit`.
     pub fn pay(&mut self, node: NodeId, to: WalletId, limit: Span) -> Result<bool, Violation> {
-        let legs = [Leg { wallet: 1, change: -1_000 }, Leg { wallet: to, change: 1_000 }];
+        self.pay_from(node, (1, to), limit)
+    }
+
+    pub fn pay_from(
+        &mut self,
+        node: NodeId,
+        (from, to): (WalletId, WalletId),
+        limit: Span,
+    ) -> Result<bool, Violation> {
+        let legs = [Leg { wallet: from, change: -1_000 }, Leg { wallet: to, change: 1_000 }];
         let transfer = Transfer::new(to.into(), None, legs.into_iter().collect(), None, "".into());
         let call = self.ask(node, Request::Transfer(transfer.unwrap())).expect("the node is up");
         self.wait_until(limit, |story| story.world.calls()[call].end.is_some())?;
