@@ -166,20 +166,22 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
 /// to the right leader. After a freeze of over 100 ms that would not take it at all.
 #[test]
 fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
-    needs_the_round(|without| {
+    let tell = |without, frozen_for, failure| {
         let (mut bank, pair, [group, _]) = a_pair_that_is_a_majority(without)?;
         let sharding = bank.world.topology().sharding;
         let payee = (31..).find(|&it| sharding.group_of(it) == group).unwrap();
         let leader = bank.world.leader_of(group).unwrap();
-        freeze(&mut bank, pair, ms(90), ms(40));
+        freeze(&mut bank, pair, frozen_for, ms(40));
         bank.world.run_for(ms(20))?;
         bank.insist(leader, &Request::Open { terms: TERMS, wallets: vec![payee] })?;
         let payment = bank.payment(bank.wallets_in(group)[0], payee);
         let reply = bank.ask(pair[0], payment.clone())?;
         bank.world.judge_timing()?;
-        assert_eq!(reply, Reply::Failed(Refusal::Unavailable.into()));
+        assert_eq!(reply, Reply::Failed(failure));
         end(bank, pair[0], &payment, Timestamp::ZERO)
-    });
+    };
+    needs_the_round(|without| tell(without, ms(90), Refusal::Unavailable.into()));
+    assert_eq!(tell(None, ms(200), Failure::Unknown), Ok(()));
 }
 
 /// The last of eight nodes holds no replica. It is frozen with its witness, and they may wake `deaf` to the
