@@ -13,14 +13,17 @@ After 100 ms all but as many as may fail will do, if none contradicts them, or a
 
 A referee that has rebooted has forgotten the undone time. Three such masters once passed a restore off as a pause, and a confirmed transfer was lost.
 But its counter has then fallen back against the node's, and the tally is new to it. So after a gap its answer counts against the node, as a higher tally does, however slow the answer or old the lead.
-A referee whose process alone has restarted forgets too. So each tells the first count that it heard. If that is the node's present one, its answer counts only after the wait for the slower ones, and counts against the node if any other remembers more.
+A restart of the masters' processes once hid a restore too, and their counters show nothing of that. So each referee tells the first count that it heard. If that is the node's present one, a master's answer counts against the node as well.
+That alone would stop a group beside a dead voter whenever a node and its masters restart together. So a master keeps its tallies in a file of `/dev/shm`, written before each answer, and its next process takes them over.
+Two tallies may fall on one of its 65,536 places. One is then forgotten at a restart, which costs a wait and no more.
 
 Stock NTP servers remember nothing, so there the node's peers keep the tally. Its lanes must run to ask them. So until half of them have answered, or after 250 ms any one with none against it,
 its replicas take nothing from any frame. After a second without that they recover, as above.
+A peer that has restarted counts only after those 250 ms, and against the node if any other remembers more.
 
-**What it costs.** A pause ends one round trip to the masters later, or 100 ms if some are silent or most have restarted. Under stock servers it is a round trip to the peers, or 250 ms if half are down. A node that is paused while most of its masters are silent needs them, a leader's word, or every voter before it votes again.
-So does a node whose pause or restart spans a reboot of most of its referees, but their answers do not end that wait.
-A master keeps up to 131,072 tallies, in some megabytes.
+**What it costs.** A pause ends one round trip to the masters later, or 100 ms if some are silent. Under stock servers it is a round trip to the peers, or 250 ms if half are down. A node that is paused while most of its masters are silent needs them, a leader's word, or every voter before it votes again.
+So does a node whose pause or restart spans a reboot of most of its referees, or a restart of most of its masters without their files, but their answers do not end that wait.
+A master keeps up to 131,072 tallies, in some megabytes, and writes 32 bytes of shared memory for each question.
 
 ## What cannot be told
 
@@ -32,9 +35,9 @@ If no machine that B can ask has heard from it in the undone time, all that are 
 
 ## What is open
 
-If the process of every master that answers has restarted since the undone time, none remembers it, and the restore is missed.
-The node can see that they have forgotten. But to wait then would stop a group beside a dead voter whenever a node and its masters restart together.
-It would be better for a master to keep its tallies in shared memory, as a node keeps its mark. `known_bug_a_restart_of_every_master_hides_a_counter_set_forward` shows the loss.
+Under stock servers, if the process of every peer that answers has restarted since the undone time, none remembers it, and the restore is missed.
+The node can see that they have forgotten. But to wait then would stop a group beside a dead voter whenever the two others restart together.
+The peers would have to keep the tallies as masters do, which was not tried. `known_bug_a_restart_of_every_peer_hides_a_counter_set_forward` shows the loss.
 
-**Tests.** `masters_whose_processes_have_restarted_do_not_outvote_those_that_remember`, `masters_that_have_rebooted_do_not_hide_a_counter_set_forward`, `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
+**Tests.** `a_restart_of_every_master_does_not_hide_a_counter_set_forward`, `nor_does_the_word_of_one_that_missed_the_undone_time`, `masters_whose_processes_have_restarted_do_not_outvote_those_that_remember`, `masters_that_have_rebooted_do_not_hide_a_counter_set_forward`, `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
 with `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`. `models/era.pml` finds the loss with `NO_TALLY`, `IGNORES_GAPS`, `REBOOTED_REFEREES_COUNT` or `RESTARTED_REFEREES_COUNT`.

@@ -5,7 +5,7 @@
  * Our machine can be put back to a snapshot, which sets its counter back by one unit, unless its host sets it
  * forward again. The sources can step either way, at any moment. Of the referees, fewer than `NEEDED` may have
  * been frozen for as long as we were put back, or lie. The others have heard our tally in the undone time,
- * but may have rebooted since. Or all but one of them have restarted their processes, and that one answers in time.
+ * but may have rebooted since. Or they have all restarted without their tallies.
  *
  * A peer that has the right time, and has missed no step, asks for our vote. Its frame says when it left, on the highest line that it has
  * followed. The model is of offsets: what the time is less the counter, and a referee's counter less ours.
@@ -39,7 +39,7 @@ short told[REFEREES];    /* The line that came with each finding. */
 
 #define count(test) ((test(0)) + (test(1)) + (test(2)) + (test(3)) + (test(4)))
 #define is_alike(r) finding[r] == ALIKE
-#define is_against(r) (finding[r] >= BEHIND && finding[r] < NEW_TO_US || finding[r] == NEW_TO_US && finding[REFEREES - 1] == UNDONE)
+#define is_against(r) finding[r] >= BEHIND
 #define is_undone(r) finding[r] == UNDONE
 #define is_not_undone(r) finding[r] != NONE && finding[r] < UNDONE
 #define shows_step(r) finding[r] == ALIKE && told[r] == sources + lost
@@ -57,9 +57,9 @@ inline hear(r) {
     finding[r] = (r >= WRONG && have_rebooted -> REBOOTED : finding[r]);
 #endif
 #ifdef RESTARTED_REFEREES_COUNT
-    finding[r] = (r >= WRONG && r < REFEREES - 1 && have_restarted -> ALIKE : finding[r]);
+    finding[r] = (r >= WRONG && have_restarted -> ALIKE : finding[r]);
 #else
-    finding[r] = (r >= WRONG && r < REFEREES - 1 && have_restarted -> NEW_TO_US : finding[r]);
+    finding[r] = (r >= WRONG && have_restarted -> NEW_TO_US : finding[r]);
 #endif
     told[r] = sources + lost;
     if

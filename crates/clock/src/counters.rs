@@ -12,6 +12,23 @@ const QUESTION: [u8; 4] = *b" CT?";
 const ANSWER: [u8; 4] = *b" CT!";
 /// A master remembers at least this many tallies, and at most twice as many.
 const TALLIES_KEPT: usize = 1 << 16;
+/// A power of two, so that no record spans two pages and is written by halves.
+const RECORD_BYTES: usize = 32;
+const PLACE_BITS: u32 = 16;
+/// Of all records together.
+pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
+
+/// One tally as a master keeps it for its next process, and where. It may take another's place, which is
+/// then forgotten, as its node can tell.
+pub type Record = (usize, [u8; RECORD_BYTES]);
+
+pub(crate) fn record(tally: Tally, first_count: u32) -> Record {
+    let mut bytes = [0; RECORD_BYTES];
+    borsh::to_writer(&mut bytes[..], &Some((tally, first_count))).expect("it fits");
+    // Fibonacci hashing, so that every bit of the id counts.
+    let place = tally.id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - PLACE_BITS);
+    (place as usize * RECORD_BYTES, bytes)
+}
 
 pub fn encode_question(question: CounterQuestion, key: Option<&Key>) -> Datagram {
     encode(QUESTION, question, key)
@@ -50,6 +67,13 @@ pub(crate) struct Tallies {
 }
 
 impl Tallies {
+    pub(crate) fn recall(memory: &[u8]) -> Self {
+        let read = |mut bytes: &[u8]| Option::<(Tally, u32)>::deserialize(&mut bytes).ok()?;
+        let records = memory.chunks_exact(RECORD_BYTES).filter_map(read);
+        let older = records.map(|(tally, first)| (tally.id, (tally.count, first))).collect();
+        Self { recent: BTreeMap::new(), older }
+    }
+
     pub(crate) fn raise(&mut self, tally @ Tally { id, count }: Tally) -> (Tally, u32) {
         if self.recent.len() >= TALLIES_KEPT {
             self.older = std::mem::take(&mut self.recent);

@@ -33,6 +33,7 @@ pub struct Master {
     reference_id: Option<[u8; 4]>,
     faults: Faults,
     tallies: Tallies,
+    unsaved: Option<counters::Record>,
     answered: u64,
     dropped: Dropped,
 }
@@ -51,6 +52,16 @@ struct Faults {
 impl Master {
     pub fn new(key: Option<Key>) -> Self {
         Self { key, ..Self::default() }
+    }
+
+    /// At a start, with the records that the last process has left, each in its place.
+    pub fn recall(&mut self, memory: &[u8]) {
+        self.tallies = Tallies::recall(memory);
+    }
+
+    /// To be saved before the last answer leaves.
+    pub fn take_record(&mut self) -> Option<counters::Record> {
+        self.unsaved.take()
     }
 
     /// A reference takes a new name with each new time, so that two like answers with one name show
@@ -104,6 +115,7 @@ impl Master {
     fn tell_counter(&mut self, question: CounterQuestion, client: u64, moment: Moment) -> Datagram {
         let stamped = self.stamp(Packet::default(), client, moment);
         let (tally, first_count) = self.tallies.raise(question.tally);
+        self.unsaved = Some(counters::record(tally, first_count));
         let answer = CounterAnswer {
             question: CounterQuestion { tally, ..question },
             first_count,

@@ -246,6 +246,11 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{node}.mark", self.id).into()
     }
 
+    /// Where that master keeps the nodes' tallies for its next process.
+    pub fn tallies_path(&self, master: &str) -> PathBuf {
+        format!("/dev/shm/meridian-{}-{master}.tallies", self.id).into()
+    }
+
     pub fn sharding(&self) -> Sharding {
         Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
     }

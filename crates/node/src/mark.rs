@@ -3,7 +3,7 @@
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -15,10 +15,9 @@ use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Moment, Referees, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, Monotonic};
-use meridian_timekeeper::{Clock, Comparer, Reading};
+use meridian_timekeeper::{Clock, Comparer, Reading, shared_memory::open};
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
-use rustix::fs::OFlags;
 
 /// How long a start that has a mark waits for its clock, before it goes on with the mark unjudged.
 const CLOCK_WAIT: Duration = Duration::from_secs(1);
@@ -280,23 +279,6 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<Mark, &'static str>
     Ok(mark)
 }
 
-/// Anyone can write to the folder, so a file counts only if it is ours alone.
-fn open(path: &Path) -> io::Result<File> {
-    let mut options = File::options();
-    options.read(true).write(true).create(true).mode(0o600);
-    let file = options.custom_flags(OFlags::NOFOLLOW.bits() as i32).open(path)?;
-    let it = file.metadata()?;
-    if it.uid() != rustix::process::geteuid().as_raw() || it.mode() & 0o022 != 0 || it.nlink() != 1
-    {
-        return Err(io::Error::other("another user could have written it"));
-    }
-    file.try_lock().map_err(|_| io::Error::other("another process runs as this node"))?;
-    if it.len() == 0 {
-        file.write_all_at(&[0], 0)?;
-    }
-    Ok(file)
-}
-
 fn since_1970(time: SystemTime) -> Duration {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default()
 }
@@ -326,7 +308,9 @@ fn remove_abandoned(folder: &Path) {
     for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
         let name = entry.file_name().to_string_lossy().into_owned();
         let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
-        if name.starts_with("meridian-") && name.ends_with(".mark") && age() > Some(ABANDONED_AFTER)
+        if name.starts_with("meridian-")
+            && (name.ends_with(".mark") || name.ends_with(".tallies"))
+            && age() > Some(ABANDONED_AFTER)
         {
             let _ = fs::remove_file(entry.path());
         }

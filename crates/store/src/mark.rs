@@ -196,8 +196,10 @@ impl Mark {
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
         let against = if is_after_gap { found.count(|it| !it.misses_nothing()) } else { undone };
-        // Those that have forgotten us cannot outvote one that remembers more than we do.
-        let against = against + if undone > 0 { found.newcomers() } else { 0 };
+        // A master that has forgotten us cannot vouch for the gap. A peer forgets at each restart, so it
+        // may, but it cannot outvote one that remembers more than we do.
+        let forgetful = if by.are_masters || undone > 0 { found.newcomers() } else { 0 };
+        let against = against + forgetful;
         if against >= by.needed || hidden >= by.needed && !has_stepped {
             return self.end_era(now, fresh);
         }
@@ -206,7 +208,7 @@ impl Mark {
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         let others = found.count(Finding::misses_nothing);
         let is_nothing_undone = others - found.newcomers() >= by.needed
-            || has_waited(for_more) && others >= by.fewest && undone == 0;
+            || has_waited(for_more) && others - forgetful >= by.fewest && undone == 0;
         let differ = found
             .count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead | Finding::Rebooted));
         if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {

@@ -10,6 +10,7 @@ mod control;
 mod os;
 mod reference;
 mod server;
+pub mod shared_memory;
 
 pub use clock::{Clock, ClockOptions, Comparer, Reading, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};

@@ -3,21 +3,24 @@
 //! The round trip to them is in that clock's bound, so a master is as sound on another host as on
 //! a reference's own, and no two system clocks need agree.
 
+use std::fs::File;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::io;
+use std::io::{self, Read};
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_clock::ntp::{Dropped, Key};
-use meridian_clock::{Fault, Master, Moment};
+use meridian_clock::{Fault, Master, Moment, counters};
 use meridian_time::{Monotonic, Span};
 
 use crate::clock::View;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
-use crate::{Clock, ClockOptions, FaultTarget, TimeSource};
+use crate::{Clock, ClockOptions, FaultTarget, TimeSource, shared_memory};
 
 /// Dropped datagrams are logged as totals, at most this often, so a flood cannot fill the disk.
 const LOG_PERIOD: Span = Span::from_secs(10);
@@ -39,11 +42,22 @@ pub struct MasterServer {
 
 impl MasterServer {
     /// Until two references have answered, it tells clients that it does not know the time.
-    pub fn start(MasterOptions { listen, key, references }: MasterOptions) -> io::Result<Self> {
+    pub fn start(options: MasterOptions) -> io::Result<Self> {
+        Self::start_with(options, None)
+    }
+
+    /// It takes the nodes' `tallies` over from its last process, and keeps them in that file for the next.
+    pub fn start_with(options: MasterOptions, tallies: Option<&Path>) -> io::Result<Self> {
+        let MasterOptions { listen, key, references } = options;
         let socket = StampedSocket::bind(listen)?;
+        let mut master = Master::new(key);
+        let complain = |error: &io::Error| {
+            tracing::warn!(%error, "cannot keep the nodes' tallies, so a restart forgets them");
+        };
+        let memory = tallies.and_then(|path| recall(&mut master, path).inspect_err(complain).ok());
         let clock = Clock::start(ClockOptions::of_references(references))?;
         let theirs = clock.clone();
-        let responder = Responder::start(socket, key, move |arrival| {
+        let responder = Responder::start(socket, master, memory, move |arrival| {
             let View { raw, oscillator, estimate, .. } = theirs.view();
             Moment { received: oscillator.read(arrival), now: oscillator.read(raw), estimate }
         })?;
@@ -62,6 +76,13 @@ impl MasterServer {
     pub fn dropped(&self) -> Dropped {
         lock(&self.responder.master).dropped()
     }
+}
+
+fn recall(master: &mut Master, path: &Path) -> io::Result<File> {
+    let (file, mut memory) = (shared_memory::open(path)?, Vec::new());
+    (&file).take(counters::MEMORY_BYTES as u64).read_to_end(&mut memory)?;
+    master.recall(&memory);
+    Ok(file)
 }
 
 impl FaultTarget for MasterServer {
@@ -86,13 +107,15 @@ impl Responder {
     /// `moment` says what is known now, given a request's arrival time on the raw counter.
     fn start(
         socket: StampedSocket,
-        key: Option<Key>,
+        master: Master,
+        memory: Option<File>,
         moment: impl Fn(Monotonic) -> Moment + Send + 'static,
     ) -> io::Result<Self> {
         let address = socket.local_address()?;
-        let master = Arc::new(Mutex::new(Master::new(key)));
+        let master = Arc::new(Mutex::new(master));
         let theirs = master.clone();
-        let worker = Worker::spawn("ntp", move |bell| serve(socket, &theirs, moment, bell))?;
+        let worker =
+            Worker::spawn("ntp", move |bell| serve(socket, &theirs, memory, moment, bell))?;
         Ok(Self { address, master, _worker: worker })
     }
 }
@@ -100,6 +123,7 @@ impl Responder {
 fn serve(
     mut socket: StampedSocket,
     master: &Mutex<Master>,
+    memory: Option<File>,
     moment: impl Fn(Monotonic) -> Moment,
     bell: &Bell,
 ) {
@@ -118,6 +142,11 @@ fn serve(
         // Each answer is stamped and sent by itself. In a batch, all would wait for the slowest
         // and that wait would be in their bounds.
         let answer = lock(master).answer(arrival.bytes(), client.finish(), moment(arrival.at));
+        let record = lock(master).take_record();
+        if let Some((file, (place, bytes))) = memory.as_ref().zip(record) {
+            // Only the first write to a page needs room, so a failure leaves no older record behind.
+            let _ = file.write_all_at(&bytes, place as u64);
+        }
         match answer {
             Some(answer) => socket.reply(&answer, &arrival),
             None if arrival.at >= next_log => {
@@ -133,4 +162,29 @@ fn serve(
 
 fn lock(master: &Mutex<Master>) -> MutexGuard<'_, Master> {
     master.lock().expect("the master's thread panicked")
+}
+
+#[test]
+fn a_master_takes_the_tallies_over_from_its_last_process() {
+    use meridian_time::{CounterQuestion, Tally};
+
+    let folder = tempfile::tempdir().unwrap();
+    let ask_a_new_process = |file: &str, count| {
+        let (mut master, path) = (Master::new(None), folder.path().join(file));
+        let memory = recall(&mut master, &path).unwrap();
+        let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let moment = |now| Moment { received: now, now, estimate: None };
+        let responder = Responder::start(socket, master, Some(memory), moment).unwrap();
+        let (tally, mut bytes) = (Tally { id: u64::MAX, count }, [0; 128]);
+        let question = CounterQuestion { tally, ..Default::default() };
+        let asker = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        asker.send_to(&counters::encode_question(question, None), responder.address).unwrap();
+        let length = asker.recv(&mut bytes).unwrap();
+        let answer = counters::decode_answer(&bytes[..length], None).unwrap();
+        (answer.first_count, answer.question.tally.count)
+    };
+    assert_eq!(ask_a_new_process("kept", 5), (5, 5));
+    assert_eq!(ask_a_new_process("kept", 9), (5, 9));
+    assert_eq!(ask_a_new_process("kept", 7), (5, 9));
+    assert_eq!(ask_a_new_process("another", 7), (7, 7));
 }

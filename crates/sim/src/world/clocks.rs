@@ -3,6 +3,8 @@
 //! A broken oscillator excuses the clocks on its machine until nothing that they measured with it
 //! is left in their windows. Every other reading must hold true time.
 
+use std::collections::BTreeMap;
+
 use meridian_clock::ntp::Datagram;
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
@@ -58,6 +60,8 @@ pub struct TimeMaster {
     pub dead: bool,
     /// What [`raw`] read when its machine was started.
     booted_at: Monotonic,
+    /// Its file of shared memory, by place.
+    memory: BTreeMap<usize, counters::Record>,
 }
 
 impl TimeMaster {
@@ -73,6 +77,7 @@ impl TimeMaster {
             faulty_until: Timestamp::ZERO,
             dead: false,
             booted_at: Monotonic::ZERO,
+            memory: BTreeMap::new(),
         };
         (0..2 * shape.liars + 1).map(master).collect()
     }
@@ -82,10 +87,17 @@ impl TimeMaster {
     }
 
     pub fn restart(&mut self, now: Timestamp, reboots: bool) {
-        self.logic = Master::new(None);
         if reboots {
             self.booted_at = raw(now);
+            self.memory.clear();
         }
+        self.logic = Master::new(None);
+        self.logic.recall(&Vec::from_iter(self.memory.values().flat_map(|it| it.1)));
+    }
+
+    pub fn wipe(&mut self, now: Timestamp) {
+        self.memory.clear();
+        self.restart(now, false);
     }
 
     fn answer(&mut self, request: &[u8], client: NodeId, arrival: Timestamp) -> Option<Datagram> {
@@ -101,7 +113,10 @@ impl TimeMaster {
             now,
             estimate: Some(Estimate { at: now, interval, drift: Drift::UNDER_SERVERS }),
         };
-        if self.dead { None } else { self.logic.answer(request, client.into(), moment) }
+        let answer =
+            if self.dead { None } else { self.logic.answer(request, client.into(), moment) };
+        self.memory.extend(self.logic.take_record().map(|it| (it.0, it)));
+        answer
     }
 }
 

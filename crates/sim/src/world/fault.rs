@@ -231,11 +231,16 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
-    /// It forgets the nodes' tallies, and if it `reboots` its counter begins anew.
+    /// If it `reboots`, it forgets the nodes' tallies and its counter begins anew.
     RestartMaster {
         region: usize,
         master: usize,
         reboots: bool,
+    },
+    /// Its process restarts without the tallies, as in a new container, and its counter runs on.
+    WipeMaster {
+        region: usize,
+        master: usize,
     },
     /// Every master's time is this far from true time, from some moment `within` this until the next
     /// such fault. Each clock is wrong meanwhile.
@@ -415,6 +420,7 @@ impl World {
             Fault::RestartMaster { region, master, reboots } => {
                 self.masters[region][master].restart(now, reboots);
             }
+            Fault::WipeMaster { region, master } => self.masters[region][master].wipe(now),
             Fault::StepSources { offset, within } => self.step_sources(offset, within),
             Fault::StepMasters { region, masters, offset } => {
                 self.step_masters(masters.into_iter().map(|it| (region, it)), offset, Span::ZERO);

@@ -300,7 +300,7 @@ fn masters_that_have_rebooted_do_not_hide_a_counter_set_forward() {
                 });
             }
             // With the fifth, which has forgotten too, those two would be enough.
-            story.then(Fault::RestartMaster { region: 0, master: 4, reboots: rebooted == 5 });
+            story.then(Fault::WipeMaster { region: 0, master: 4 });
             story.then(Fault::SlowTime { node, lag: millis(lag), length: secs(2) });
             revert_and_set_forward(story, node);
             Ok(())
@@ -326,10 +326,14 @@ fn a_pause_beside_a_dead_node_ends_unaided_although_masters_have_rebooted() -> E
     Ok(())
 }
 
+fn wipe_masters(story: &mut Story, count: usize) {
+    (0..count).for_each(|master| story.then(Fault::WipeMaster { region: 0, master }));
+}
+
 /// Their counters do not show that they have forgotten the undone time.
 fn with_masters_restarted(count: usize) -> Result<bool, Violation> {
     with_the_only_copy_at_stake(None, |story, node| {
-        restart_masters(story, count, false);
+        wipe_masters(story, count);
         revert_and_set_forward(story, node);
         story.wait(secs(3))
     })
@@ -343,9 +347,60 @@ fn masters_whose_processes_have_restarted_do_not_outvote_those_that_remember() {
 }
 
 #[test]
-#[should_panic(expected = "masters that have restarted hide the restore")]
-fn known_bug_a_restart_of_every_master_hides_a_counter_set_forward() {
-    assert_eq!(with_masters_restarted(5), Ok(true), "masters that have restarted hide the restore");
+fn a_restart_of_every_master_does_not_hide_a_counter_set_forward() {
+    assert_eq!(with_masters_restarted(5), Ok(true));
+    let with_their_tallies = |story: &mut Story, node| {
+        restart_masters(story, 5, false);
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    };
+    assert_eq!(with_the_only_copy_at_stake(None, with_their_tallies), Ok(true));
+}
+
+#[test]
+fn nor_does_the_word_of_one_that_missed_the_undone_time() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    story.then(Fault::Master { region: 0, master: 4, fault: None, length: secs(60) });
+    let set_forward = |story: &mut Story, node| {
+        wipe_masters(story, 4);
+        story.then(Fault::Master { region: 0, master: 4, fault: None, length: Span::ZERO });
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    };
+    assert_eq!(put_at_stake(story, set_forward), Ok(true));
+}
+
+#[test]
+fn a_pause_in_which_most_masters_forget_waits_for_an_absent_voter_or_for_a_release() -> Ending {
+    for wiped in [2, 3] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, paused, absent] = story.nodes();
+        story.stop(absent);
+        story.then(Fault::Pause { node: paused, length: secs(2) });
+        story.wait(secs(1))?;
+        wipe_masters(&mut story, wiped);
+        story.wait(secs(10))?;
+        assert_eq!(is_recovering(&story, paused), wiped > 2);
+        if wiped > 2 {
+            assert_eq!(story.replica(paused).unwrap().waiting_for, [absent]);
+            story.then(Fault::Release { node: paused, group: 0 });
+        }
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+/// Under stock servers the peers keep the tally, and only in their processes.
+#[test]
+#[should_panic(expected = "a peer that has restarted hides the restore")]
+fn known_bug_a_restart_of_every_peer_hides_a_counter_set_forward() {
+    let has_waited = put_at_stake(begin(3, 1, true).unwrap(), |story, node| {
+        let [_, _, laggard] = story.nodes();
+        restart_process(story, laggard);
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    });
+    assert_eq!(has_waited, Ok(true), "a peer that has restarted hides the restore");
 }
 
 #[test]
