@@ -11,7 +11,11 @@ A lane that is behind the old line names none until other machines' counters hav
 
 **The cost.** A node that has rebooted since a step back is heard only once its referees have answered, or after a second. A node whose clock is ahead by over 100 ms gets no answers until it is corrected. Its replicas were already cut off one way.
 
-**What is left.** Under stock servers, a follower that has missed the step and cannot reach the leader still takes the entry. It reads what it would behind a slow link, and the leader hears nothing amiss.
-It could refuse a frame that does not answer one of its own. But on a link that is slow both ways, each end names only what it has ceased to hold, so both would wait for ever. That takes a second echo in the header, which was not tried.
+**Under stock servers** a follower that had missed the step, and could not reach the leader, still took the entry. It read what it would behind a slow link, and the leader heard nothing amiss.
+So there a peer's word that its masters have borne it out counts only once the receiver's own masters have answered a later question, and the peer has repeated it. By then the receiver has taken any such step, and knows the old line.
+That needs nothing more in the header. It costs another poll for each hop on a link that is over 100 ms slow, and such a link carries nothing while the masters of either end are silent.
+With 110 ms one way between three simulated regions, a transfer between groups took 1.6 s and an election 2.6 s, against 1.1 s and 1.9 s under Meridian's own masters. No model has this rule.
 
-**The tests** are `a_step_back_by_as_much_lets_no_second_entry_pass`, `nor_if_the_follower_has_missed_the_step` and `known_bug_a_follower_that_is_unheard_and_has_missed_an_equal_step_takes_the_second_entry` in `sim/tests/membership/second_entries.rs`.
+**What is left.** The follower is still deceived if its own stock servers take the step later than the leader's do, or if only the leader's region has stock servers.
+
+**The tests** are `a_step_back_by_as_much_lets_no_second_entry_pass`, `nor_if_the_follower_has_missed_the_step`, `nor_if_that_follower_is_unheard_too` and `under_stock_servers_slow_links_still_carry_transfers` in `sim/tests/membership/second_entries.rs`.

@@ -182,6 +182,7 @@ impl<D: Disk> Engine<D> {
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
         reckoning.recall(standing.moment);
+        self.lane.links.note_masters(standing.has_stock_masters);
     }
 
     /// Before a turn, which sends the question to that node.

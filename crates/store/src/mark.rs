@@ -96,6 +96,7 @@ impl Mark {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,
+            has_stock_masters: !referees.are_masters,
             era: self.era,
             former: self.former,
             borne_out_at: self.comparisons.borne_out_at(referees),

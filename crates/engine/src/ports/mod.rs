@@ -91,6 +91,8 @@ pub struct Standing {
     pub borne_out_at: Option<Monotonic>,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
+    /// Its masters tell the time and not their counters, so their step back looks like no lost time.
+    pub has_stock_masters: bool,
     /// A reading by which the mark will be judged. A lane reckons from it until it has one of its own.
     pub moment: Option<(Monotonic, Interval)>,
     /// For a while after the sources have stepped back: the last reading from before.

@@ -3,7 +3,7 @@
 
 use meridian_engine::{Limits, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 use crate::story::{Ending, Story, secs, without};
@@ -171,9 +171,8 @@ fn nor_if_the_follower_has_missed_the_step() -> Ending {
 
 /// The leader hears only stock servers, and to the follower it is behind a slow link.
 #[test]
-#[should_panic(expected = "OneLog")]
-fn known_bug_a_follower_that_is_unheard_and_has_missed_an_equal_step_takes_the_second_entry() {
-    with_an_equal_step(true, true, false).unwrap();
+fn nor_if_that_follower_is_unheard_too() -> Ending {
+    [true, false].into_iter().try_for_each(|is_stock| with_an_equal_step(is_stock, true, false))
 }
 
 /// The leader logs two entries and is restarted, and so are its peers. None is elected meanwhile.
@@ -229,4 +228,21 @@ fn known_bug_a_release_of_a_restored_leader_keeps_its_second_entry() {
         story.end(&[])
     };
     ending().unwrap();
+}
+
+/// Every frame is late there, and waits for the masters of both ends.
+#[test]
+fn under_stock_servers_slow_links_still_carry_transfers() -> Ending {
+    let shape =
+        Shape { regions: 3, groups: 3, wan_delay: ms(110), stock_masters: true, ..one_group() };
+    let mut story = Story { world: World::new(shape, 1, Options::default()) };
+    let [node, _, _] = story.nodes();
+    story.wait(secs(25))?;
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1_000, overdraft_limit: 0 };
+    for wallet in 1..=3 {
+        story.world.ask(Endpoint { node, lane: 0 }, Request::Open { terms, wallets: vec![wallet] });
+    }
+    story.wait(secs(5))?;
+    assert!(story.pay(node, 2, secs(2))?);
+    story.end(&[])
 }

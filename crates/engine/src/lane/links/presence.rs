@@ -6,7 +6,8 @@
 //!
 //! - by being on time, as after a stall of the link or a pause of either end;
 //! - or, on a link that stays slow, by saying that the masters have since borne out the sender's clock. That could be
-//!   a straggler from the undone time, so it speaks only for the frames that it is chained to.
+//!   a straggler from the undone time, so it speaks only for the frames that it is chained to. Stock servers bear out
+//!   a restored clock too if they step back by as much, so under those our own must have answered after that word came.
 //!
 //! Neither reaches back across a *break*, which a lane declares when it finds that it has lost time.
 //!
@@ -78,12 +79,19 @@ pub struct Own {
     pub counter: Monotonic,
     /// The [`Run`](meridian_time::Run)'s, as of the last turn that could look for lost time.
     pub checked_at: Option<Monotonic>,
+    has_stock_masters: bool,
     owing: Vec<Endpoint>,
 }
 
 impl Own {
-    pub const NEW: Self =
-        Self { line: 0, named: 0, counter: Monotonic::ZERO, checked_at: None, owing: Vec::new() };
+    pub const NEW: Self = Self {
+        line: 0,
+        named: 0,
+        counter: Monotonic::ZERO,
+        checked_at: None,
+        has_stock_masters: false,
+        owing: Vec::new(),
+    };
 
     /// For a frame that is leaving. One with no `news` has nothing that could be held.
     #[inline]
@@ -136,6 +144,10 @@ pub struct Held {
     /// Until then our frames say that we find the peer's late.
     pub doubts_until: Monotonic,
     pinged_at: Monotonic,
+    /// Under stock servers: our counter when the peer bore out the frames before that number.
+    claim: Option<(Monotonic, Sequence)>,
+    /// The number in the last such claim after which our own masters have answered.
+    confirmed: Sequence,
 }
 
 impl Held {
@@ -155,8 +167,23 @@ impl Held {
         taken
     }
 
+    /// How far a claim counts as yet. Had the sources stepped back before it was made, we would by then
+    /// know of the old line, on which the peer's frames bear out nothing.
+    fn confirm(&mut self, claimed: Sequence, own: &Own) -> Sequence {
+        if !own.has_stock_masters {
+            return claimed;
+        }
+        if let Some((_, before)) = self.claim.take_if(|it| Some(it.0) < own.checked_at) {
+            self.confirmed = before;
+        }
+        if claimed > self.confirmed {
+            self.claim.get_or_insert((own.counter, claimed));
+        }
+        claimed.min(self.confirmed)
+    }
+
     /// Returns those that it bears out. Any before them are dropped, since frames count only in order.
-    fn add(&mut self, frame: LateFrame, has_room: bool) -> Vec<LateFrame> {
+    fn add(&mut self, frame: LateFrame, has_room: bool, own: &Own) -> Vec<LateFrame> {
         let Header { sequence, presence, .. } = frame.header;
         let at = self.count_before(sequence);
         if sequence < self.line
@@ -164,7 +191,8 @@ impl Held {
         {
             return Vec::new();
         }
-        let checked = self.count_before(presence.checked_before(sequence));
+        let confirmed = self.confirm(presence.checked_before(sequence), own);
+        let checked = self.count_before(confirmed);
         let (mut first, mut previous) = (if checked > 0 { at } else { 0 }, presence.previous);
         while first > 0 && Presence::tag(self.frames[first - 1].header.sequence) == previous {
             first -= 1;
@@ -223,6 +251,11 @@ impl Links {
         self.own.checked_at = Some(checked_at);
     }
 
+    #[inline]
+    pub fn note_masters(&mut self, are_stock: bool) {
+        self.own.has_stock_masters = are_stock;
+    }
+
     /// Whether masters that were asked after that reading of the counter have shown that no time was lost.
     pub fn is_checked_after(&self, counter: Monotonic) -> bool {
         self.own.checked_at > Some(counter)
@@ -261,7 +294,7 @@ impl Links {
         }
         let (before, has_room) =
             (link.held.bytes, self.held_bytes + frame.bytes <= ALL_HELD_BYTES_MAX);
-        let frames = link.held.add(frame, has_room);
+        let frames = link.held.add(frame, has_room, &self.own);
         self.held_bytes = (self.held_bytes + link.held.bytes).saturating_sub(before);
         frames.last().inspect(|last| link.take(&last.header));
         if is_first {
