@@ -246,3 +246,40 @@ fn under_stock_servers_slow_links_still_carry_transfers() -> Ending {
     assert!(story.pay(node, 2, secs(2))?);
     story.end(&[])
 }
+
+/// The first entry reached only a learner, which is down while the leader compares its tail with the voters'.
+#[test]
+fn a_restored_leader_waits_to_compare_its_tail_with_a_learner() -> Ending {
+    let undone = ms(400);
+    let tell = || {
+        let mut story = Story::begin_in(Shape { nodes: 6, ..one_group() }, Options::default())?;
+        let nodes @ [leader, second, third] = story.nodes();
+        story.then(Fault::Retire { node: third });
+        let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
+        let is_filled = |it: &Story, node| it.replica(node).is_some_and(|it| it.last_index > 0);
+        assert!(story.wait_until(secs(30), |it| others.iter().any(|&node| is_filled(it, node)))?);
+        [second, third].into_iter().for_each(|node| story.stop(node));
+        let learner = story.replica(leader).unwrap().learners[0];
+        let sender = *others.iter().find(|&&it| it != learner).unwrap();
+        story.read(sender);
+        story.wait(ms(20))?;
+        story.delay(sender, leader, undone + ms(40));
+        story.pay(sender, 3, ms(30))?;
+        Ok((story, nodes, learner))
+    };
+    let ((mut story, [leader, second, third], learner), copy) = (tell()?, tell()?.0);
+    let revert_at = story.world.now() + undone;
+    story.world.take_snapshot_from(leader, copy.world);
+    story.pay(leader, 2, undone)?;
+    story.wait(revert_at - story.world.now())?;
+    story.stop(learner);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    [second, third].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(5))?;
+    assert!(story.replica(leader).unwrap().waiting_for.contains(&learner));
+    story.start(learner);
+    story.end(&[])
+}
