@@ -17,6 +17,9 @@ A restart of the masters' processes once hid a restore too, and their counters s
 That alone would stop a group beside a dead voter whenever a node and its masters restart together. So a master keeps its tallies in a file of `/dev/shm`, written before each answer, and its next process takes them over.
 Two tallies may fall on one of its 65,536 places. One is then forgotten at a restart, which costs a wait and no more.
 
+Every master used to get the same question, and an answer does not name its master. So whoever saw one answer could send it again from the others' addresses, even without the key.
+Each question now has a secret shift of its own in the time that is echoed (`an_answer_counts_only_for_the_master_that_was_asked`).
+
 Stock NTP servers remember nothing, so there the node's peers keep the tally. Its lanes must run to ask them. So until half of them have answered, or after 250 ms any one with none against it,
 its replicas take nothing from any frame. After a second without that they recover, as above.
 A peer that has restarted counts only after those 250 ms, and against the node if any other remembers more.

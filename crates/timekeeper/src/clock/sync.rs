@@ -1,11 +1,13 @@
 //! The clock's background threads: one carries the client's datagrams, one looks up names.
 
+use std::hash::{BuildHasher, RandomState};
 use std::mem::discriminant;
 use std::os::fd::AsFd;
+use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
 use meridian_clock::{Diagnostics, counters};
-use meridian_time::{CounterAnswer, Monotonic, Span};
+use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span};
 
 use super::{Comparer, Shared, State};
 use crate::os::socket::StampedSocket;
@@ -52,11 +54,20 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
     }
 }
 
+/// Each master is asked under a secret shift of the time of asking, which it only echoes. So one master's
+/// answer, sent again from another's address, answers no question that was asked.
+fn shift_for(master: &str) -> Span {
+    static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    Span::from_nanos((SECRET.hash_one(master) >> 3) as i64)
+}
+
 fn ask_counters(shared: &Shared, socket: &StampedSocket, comparer: &dyn Comparer) {
     let Some((question, masters)) = comparer.question() else { return };
     let state = shared.lock();
     for (source, address) in state.sources.iter().zip(&state.addresses) {
         if let Some(address) = address.filter(|_| masters.contains(&source.name)) {
+            let asked_at = question.asked_at + shift_for(&source.name);
+            let question = CounterQuestion { asked_at, ..question };
             socket.send(&counters::encode_question(question, source.key.as_ref()), address);
         }
     }
@@ -77,8 +88,9 @@ fn exchange(
         let source = state.addresses.iter().position(|address| *address == Some(arrival.from));
         let received = state.oscillator.read(arrival.at);
         if let Some(master) = source.map(|place| &state.sources[place])
-            && let Some(answer) = counters::decode_answer(arrival.bytes(), master.key.as_ref())
+            && let Some(mut answer) = counters::decode_answer(arrival.bytes(), master.key.as_ref())
         {
+            answer.question.asked_at = answer.question.asked_at - shift_for(&master.name);
             answers.push((master.name.clone(), answer, received));
         } else {
             state.client.receive(source, arrival.bytes(), received, state.counter());
@@ -130,6 +142,56 @@ pub(super) fn resolve(shared: &Shared, bell: &Bell) {
                     state.addresses[place] = Some(address);
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+    use std::sync::{Arc, mpsc};
+
+    use meridian_clock::{Master, Moment};
+
+    use super::*;
+    use crate::{Clock, ClockOptions, TimeSource};
+
+    struct Asker(mpsc::Sender<(String, CounterQuestion)>);
+
+    impl Comparer for Asker {
+        fn question(&self) -> Option<(CounterQuestion, Vec<String>)> {
+            Some((CounterQuestion::default(), vec!["a".into(), "b".into()]))
+        }
+
+        fn hear(&self, master: &str, answer: CounterAnswer, _: Monotonic) {
+            let _ = self.0.send((master.into(), answer.question));
+        }
+    }
+
+    #[test]
+    fn an_answer_counts_only_for_the_master_that_was_asked() {
+        let sockets = ["a", "b"].map(|name| (name, UdpSocket::bind("127.0.0.1:0").unwrap()));
+        let sources =
+            sockets.iter().map(|it| TimeSource::at(it.0, it.1.local_addr().unwrap(), None));
+        let clock = Clock::start(ClockOptions::new(sources.collect(), 0, WAIT_MAX)).unwrap();
+        let (sender, heard) = mpsc::channel();
+        let asker = Arc::new(Asker(sender));
+        clock.carry_questions_of(Arc::<Asker>::downgrade(&asker));
+
+        let moment = Moment { received: Monotonic::ZERO, now: Monotonic::ZERO, estimate: None };
+        let (answer, node) = loop {
+            let mut bytes = [0; 128];
+            let (length, node) = sockets[0].1.recv_from(&mut bytes).unwrap();
+            let answer = Master::new(None).answer(&bytes[..length], 0, moment).unwrap();
+            if counters::decode_answer(&answer, None).is_some() {
+                break (answer, node);
+            }
+        };
+        for (name, socket) in &sockets {
+            socket.send_to(&answer, node).unwrap();
+            let (master, question) = heard.recv().unwrap();
+            assert_eq!(master, *name);
+            assert_eq!(question == CounterQuestion::default(), master == "a");
         }
     }
 }
