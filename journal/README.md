@@ -115,6 +115,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
+- [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
@@ -162,6 +163,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
+- [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
@@ -184,6 +186,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
+- [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
 - [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
 - [reused-call-ids](reused-call-ids.md): a restored node gave a caller another's answer.
 - [reused-frame-numbers](reused-frame-numbers.md): an acknowledgement from an undone time committed a second entry.
@@ -244,6 +247,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [wide-lockout](wide-lockout.md): a burst of wide transfers locked its token out.
 - [wide-standby-followed-a-frozen-reference](wide-standby-followed-a-frozen-reference.md): a standby with a wide interval followed a frozen reference.
 - [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
+- [write-off-before-the-answers](write-off-before-the-answers.md): a retired node refused a write-off of nodes that were up and empty.
+- [write-off-beside-a-retired-host](write-off-beside-a-retired-host.md): a write-off that had worked was reported as failed.
 - [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [write-off-omits](write-off-omits.md): a write-off that succeeded beside groups with no leader.
 - [write-off-on-a-lone-machine](write-off-on-a-lone-machine.md): a write-off on the last machine seemed to fail, and its peers could not be replaced.
