@@ -181,6 +181,7 @@ impl<D: Disk> Engine<D> {
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
+        referees.are_masters = !standing.has_stock_masters;
         reckoning.recall(standing.moment);
         self.lane.links.note_masters(standing.has_stock_masters);
     }

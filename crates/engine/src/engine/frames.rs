@@ -42,6 +42,9 @@ impl<D: Disk> Engine<D> {
             header.presence.bear_out_nothing();
         }
         let is_late = is_behind_old_line || is_peer && lane.is_frame_late();
+        if is_peer && !is_late {
+            lane.meet(from.node);
+        }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
         lane.links.note_lead(from, lane.is_frame_ahead());

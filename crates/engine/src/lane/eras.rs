@@ -6,6 +6,9 @@
 //! is behind that too takes them as from the future, until its referees have borne it out. If they do not,
 //! its replicas recover as from an old disk. Until then it names none of those frames, and so their sender
 //! goes on holding what it says.
+//!
+//! A peer that has missed a step forward and its reversal has no old line to tell. But its frames are on time
+//! only for a lane that has lost as much. So after a step forward, each peer's first such frame is doubted too.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,8 @@ use crate::wire::{Header, Message};
 const ANSWERS_MAX: usize = 256;
 /// A restore that the clock does not show has undone an unknown time. Snapshots are seldom older than this.
 const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
+/// After a step forward: as long as an old line is told after a step back.
+const MEETING: Span = Span::from_secs(500);
 
 #[derive(Default)]
 pub struct Referees {
@@ -33,6 +38,9 @@ pub struct Referees {
     pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
+    pub are_masters: bool,
+    /// Our counter at the last step forward, and at each peer's first frame that was on time since.
+    met: Option<(Monotonic, BTreeMap<NodeId, Option<Monotonic>>)>,
     must_recover: bool,
     recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
@@ -116,6 +124,28 @@ impl Lane {
         }
         it.must_recover |= now - known.0 > VERDICT_WAIT;
         self.reckoning.is_old_line_ahead = true;
+    }
+
+    pub(super) fn meet_peers_anew(&mut self, now: Monotonic) {
+        self.referees.met = self.referees.are_masters.then(|| (now, BTreeMap::new()));
+    }
+
+    /// For a frame that is on time. Its sender has taken our last step too, unless we have been put back.
+    #[inline]
+    pub fn meet(&mut self, from: NodeId) {
+        let (now, it) = (self.counter(), &mut self.referees);
+        it.met.take_if(|met| !(Span::ZERO..MEETING).contains(&(now - met.0)));
+        let Some((_, peers)) = &mut it.met else { return };
+        // The replicas are then waiting for the referees anyway, and must keep their proofs.
+        let is_in_doubt = self.config.former.is_some_and(|it| !it.is_borne_out);
+        let met_at = peers.entry(from).or_insert(Some(now));
+        met_at.take_if(|at| is_in_doubt || Some(*at) <= it.borne_out_at.max(it.recovered_at));
+        if let Some(at) = *met_at {
+            it.must_recover |= now - at > VERDICT_WAIT;
+            // The counter may have jumped back.
+            *met_at = Some(at.min(now));
+            self.reckoning.is_old_line_ahead = true;
+        }
     }
 
     /// Once, if a peer's old line has been ahead of ours for too long.

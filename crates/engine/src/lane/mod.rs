@@ -196,6 +196,7 @@ impl Lane {
         self.now += passed;
         if let Some(lost) = self.reckoning.watch(reading) {
             self.links.break_after(lost);
+            self.meet_peers_anew(reading.counter);
         }
         self.links.begin_turn(reading.counter, passed);
         if reading.interval.is_ok() {

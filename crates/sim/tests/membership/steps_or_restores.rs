@@ -415,23 +415,32 @@ fn a_node_may_restart_with_all_its_masters_beside_a_dead_node() -> Ending {
 
 /// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
 /// master in that time, and so has no old line to tell.
-#[test]
-#[should_panic(expected = "a step that its peer has missed hides the restore")]
-fn known_bug_a_step_back_that_its_peer_has_missed_hides_a_restore_from_a_deaf_machine() {
+fn with_steps_that_the_peer_has_missed(ahead_for: Span) -> Result<bool, Violation> {
     let mut story = Story::begin(3, 3, Options::default()).unwrap();
     let [leader, reverted, laggard] = story.nodes();
     story.part(&[laggard], &[leader, reverted]);
-    story.then(Fault::SlowTime { node: laggard, lag: secs(100), length: secs(12) });
+    story.then(Fault::SlowTime { node: laggard, lag: secs(1_000), length: ahead_for + secs(4) });
     step(&mut story, secs(4));
-    story.wait(secs(8)).unwrap();
+    story.wait(ahead_for)?;
     let revert_at = story.world.now() + secs(4);
-    let has_waited = put_at_stake(story, |story, node| {
+    put_at_stake(story, |story, node| {
         step(story, Span::ZERO);
         story.wait(revert_at - story.world.now())?;
         story.then(Fault::SlowTime { node, lag: secs(100), length: secs(5) });
         story.then(Fault::Revert { node });
         Ok(())
-    });
+    })
+}
+
+#[test]
+fn a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine() {
+    assert_eq!(with_steps_that_the_peer_has_missed(secs(8)), Ok(true));
+}
+
+#[test]
+#[should_panic(expected = "a step that its peer has missed hides the restore")]
+fn known_bug_it_does_if_the_step_forward_was_long_ago() {
+    let has_waited = with_steps_that_the_peer_has_missed(secs(510));
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }
 
