@@ -5,8 +5,7 @@ The bugs that have been shown, and are not mended, are in [the README](../README
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- A learner that is away is never compared with a restored leader's tail, nor is a voter whose shorter log is empty after its checkpoint.
-- A master's answer about a counter does not name the master, so whoever is on the path might have one counted several times, and so void a mark.
+- A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - With 250 ms or more each way between regions, one simulated story confirmed nothing. The cause was not sought.

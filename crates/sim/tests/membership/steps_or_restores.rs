@@ -440,7 +440,7 @@ fn a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine() {
 
 #[test]
 #[should_panic(expected = "a step that its peer has missed hides the restore")]
-fn known_bug_it_does_if_the_step_forward_was_long_ago() {
+fn known_bug_a_step_back_long_after_a_step_forward_hides_a_restore() {
     let has_waited = with_steps_that_the_peer_has_missed(secs(510));
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }
