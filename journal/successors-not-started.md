@@ -19,7 +19,7 @@ So the newcomers count as having saved that, and as support. Once one is started
 
 ## What is left
 Payments still wait for two successors if any other node of the file is silent, even one that was retired long ago, or has restarted since they were added. It may have let them in.
-A node that has lost its disk has forgotten whom it let in, so this rests on its disk as the bar does.
+So they do if its clock has begun a new run since it started. A node that has lost its disk [has forgotten whom it let in](forgetful-sponsors.md).
 
 ## The tests
 `nodes_find_a_witness_while_they_move_to_hosts_that_are_not_started` in `sim/tests/clocks/main.rs`. In `support.rs` beside it are `retired_nodes_go_on_while_their_successors_are_started_one_by_one`

@@ -138,6 +138,10 @@ impl Lane {
     pub(super) fn watch_run(&mut self, reading: Reading) {
         let joining = &mut self.joining;
         if reading.run.number != joining.run.number {
+            if joining.settled_at.is_some() {
+                // We may have been put back to a snapshot, from before any number of nodes were added.
+                joining.newcomers.known_before = usize::MAX;
+            }
             (joining.run_began, joining.settled_at) = (self.now, None);
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
             joining.newcomers.forget_reports();

@@ -6,6 +6,8 @@
 //! what all of those others have saved. The newcomers then count as having saved and supported that much.
 //!
 //! Only a node's first lane is let in or lets others in, so that one lane can speak for the node.
+//!
+//! Known gap: a node that has lost its disk may have been a sponsor, or be a poor one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +26,7 @@ pub struct Report {
 pub struct Newcomers {
     /// Whether our node has ever had a time, as far as it can tell.
     pub has_past: bool,
-    /// An earlier boot may have answered this many of the file's first nodes.
+    /// An earlier boot, or a future that was undone, may have answered this many of the file's first nodes.
     pub known_before: usize,
     met: BTreeSet<NodeId>,
     reports: BTreeMap<NodeId, Report>,

@@ -4,6 +4,7 @@ use meridian_model::Request;
 use meridian_sim::{Fault, Loss};
 
 use crate::bank::{Bank, ms};
+use crate::support::{before_the_successors, last_time_told, outlasts_its_sponsor};
 
 /// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other
 /// three are all the nodes that there are.
@@ -22,4 +23,37 @@ fn known_bug_draining_two_missing_machines_that_held_half_a_group_forgets_a_time
     (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
     let told = bank.try_for(ms(5_000), 2, &Request::Now).unwrap();
     assert!(told.is_none_or(|it| it > said), "time goes back");
+}
+
+/// Node 3 is the first successor. On an empty disk it says that it has met neither of the others.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_a_successor_that_loses_its_disk_forgets_whom_it_let_in() {
+    let is_in_order = |loss| {
+        let mut bank = before_the_successors(1).unwrap();
+        bank.kill(3..6);
+        bank.world.inject(Fault::Mend);
+        bank.world.inject(Fault::Start { node: 3, loss: Loss::Unsynced });
+        bank.world.run_for(ms(5_000)).unwrap();
+        outlasts_its_sponsor(bank, 3, Fault::Crash { node: 3, loss, length: ms(1) }).unwrap()
+    };
+    assert!(is_in_order(Loss::Unsynced));
+    assert!(is_in_order(Loss::Everything), "time goes back");
+}
+
+/// Nodes 0 and 1 remember the time, but are retired, so nobody waits for them.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_a_retired_founder_on_an_empty_disk_lets_successors_in_too_low() {
+    let mut bank = before_the_successors(1).unwrap();
+    bank.kill(3..6);
+    bank.world.inject(Fault::Mend);
+    let said = last_time_told(&mut bank, 0, ms(30_000)).unwrap();
+    bank.kill(0..3);
+    bank.step(ms(-20_000));
+    bank.world.inject(Fault::Start { node: 2, loss: Loss::Everything });
+    (3..6).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(10)).unwrap();
+    let told = bank.try_for(ms(25_000), 3, &Request::Now).unwrap();
+    assert!(told.is_none() || told > said, "time goes back");
 }

@@ -70,7 +70,7 @@ fn a_node_that_has_lately_supported_the_old_line_is_not_yet_part_of_a_quorum()
     Ok(())
 }
 
-fn last_time_told(
+pub fn last_time_told(
     bank: &mut Bank,
     node: NodeId,
     within: Span,
@@ -196,7 +196,7 @@ fn retired_nodes_wait_for_successors_that_they_cannot_reach() -> Result<(), Viol
 }
 
 /// Three nodes of two lanes are retired, and three successors have yet to be heard of.
-fn before_the_successors(regions: u16) -> Result<Bank, Violation> {
+pub fn before_the_successors(regions: u16) -> Result<Bank, Violation> {
     let mut bank = Bank::open(Shape { regions, lanes: 2, ..Shape::default() }, None)?;
     for node in 3..6 {
         bank.world.inject(Fault::AddNode { region: node % regions });
@@ -250,6 +250,52 @@ fn successors_that_have_never_joined_begin_no_line_by_themselves() -> Result<(),
     bank.world.inject(Fault::Start { node: 0, loss: Loss::Unsynced });
     bank.world.run_for(ms(10))?;
     assert!(said.is_some() && Some(bank.insist(3, &Request::Now)?) > said);
+    Ok(())
+}
+
+/// `sponsor` alone lets the nodes after it in. They stop, it has `fault`, and the old nodes tell the time for
+/// as long as they will. Returns whether the successors' line is above that, after a step back.
+pub fn outlasts_its_sponsor(
+    mut bank: Bank,
+    sponsor: NodeId,
+    fault: Fault,
+) -> Result<bool, Violation> {
+    let (old, new) = (Vec::from_iter(0..sponsor), sponsor + 1..6);
+    bank.part(&old, &Vec::from_iter(sponsor..6), ms(4_000));
+    new.clone().for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(3_000))?;
+    assert!(bank.tells_the_time(4)?);
+    bank.kill(new.clone());
+    bank.world.inject(fault);
+    let said = last_time_told(&mut bank, 0, ms(30_000))?;
+    bank.kill(0..=sponsor);
+    bank.step(ms(-20_000));
+    new.for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(10))?;
+    Ok(Some(bank.insist(4, &Request::Now)?) > said)
+}
+
+/// The second snapshot is from before the successors were added.
+#[test]
+fn a_restored_sponsor_does_not_say_that_it_has_let_nobody_in() -> Result<(), Violation> {
+    for added_before in [3, 0] {
+        let mut bank = Bank::open(Shape::default(), None)?;
+        for added in 0..=3 {
+            if added == added_before {
+                bank.world.run_for(ms(1_000))?;
+                bank.world.inject(Fault::Snapshot { node: 2 });
+            }
+            if added < 3 {
+                bank.world.inject(Fault::AddNode { region: 0 });
+                bank.part(&[3 + added], &[0, 1, 2], ms(600_000));
+            }
+        }
+        (0..3).for_each(|node| bank.world.inject(Fault::Retire { node }));
+        bank.world.run_for(ms(5_000))?;
+        bank.kill(3..6);
+        bank.world.inject(Fault::Mend);
+        assert!(outlasts_its_sponsor(bank, 2, Fault::Revert { node: 2 })?, "{added_before}");
+    }
     Ok(())
 }
 
