@@ -7,6 +7,9 @@
 
 **The fix.** A log that ends in the takeover's own term, or just above it, is the survivors' (`is_defied` in `engine/src/replica/salvage.rs`). Only a further skip from there counts as another write-off.
 
-**What it costs.** Two write-offs that part are told apart only if their terms differ by more than 2^15. After a step back that was already left to chance.
+**A first version lost transfers.** It took any log within 2^15 terms of the takeover for the survivors'. But once the sources have stepped back below an earlier write-off, two later ones skip from the same term, and often land that near.
+A survivor that had been written off in turn then came back and led, and the money was spent twice. So the log must now end within 64 terms, and its replica's members must show no write-off that the survivors do not know of.
 
-**Test.** `a_written_off_voter_that_catches_up_before_its_removal_is_refilled` in `crates/sim/tests/membership/written_off.rs`.
+**What it costs.** A voter that catches up after 64 more elections, and before its removal, is still not refilled until its folder is emptied.
+
+**Tests.** `a_written_off_voter_that_catches_up_before_its_removal_is_refilled` and `a_write_off_to_a_term_nearby_is_not_taken_for_catching_up`, in `crates/sim/tests/membership/written_off.rs`.

@@ -23,6 +23,8 @@ use crate::wire::{LogEnd, Members, ReplicaId, Report, Takeover};
 /// The lost may have held elections that no survivor heard of, but not so many. Their terms are in
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
+/// More than the survivors hold between their takeover and the last removal.
+const ELECTIONS_MAX: u64 = 64;
 
 /// Whether the group may have given up committed entries between these terms. It skips terms whenever it does.
 pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {
@@ -36,11 +38,14 @@ fn is_a_skip(from_term: u64, to_term: u64) -> bool {
 
 /// Whether a replica that `members` went on without has been in `term` by a write-off that they know
 /// nothing of. That term may be below theirs, since the clocks that chose the two may have stepped.
-fn is_defied(members: &Members, replica: ReplicaId, log: LogEnd, term: u64) -> bool {
+fn is_defied(members: &Members, replica: ReplicaId, its: &Members, log: LogEnd, term: u64) -> bool {
+    let is_known = |term| members.written_off.iter().any(|it| it.1.term == term);
     members.written_off.iter().any(|&(lost, takeover)| {
         let has_skipped = |term| is_a_skip(takeover.kept.term, term);
         // One that returns before its removal is committed may have caught up from the survivor.
-        let has_followed = log.term >= takeover.term && !is_a_skip(takeover.term, log.term);
+        // After a step back its own write-off may have skipped to much the same term.
+        let has_followed = log.term.checked_sub(takeover.term).is_some_and(|it| it < ELECTIONS_MAX)
+            && its.written_off.iter().all(|it| is_known(it.1.term));
         match lost == replica {
             true if has_followed => is_a_skip(takeover.term, term),
             true => has_skipped(term),
@@ -102,8 +107,9 @@ impl Replica {
         let theirs = reached(report.log, report.term, report.has_rejoined);
         let ours = reached(self.log_end(), self.term(), self.has_rejoined());
         let gives_way = report.has_rejoined && !self.has_rejoined();
-        is_defied(&self.members, report.from, report.log, theirs)
-            || is_defied(&report.members, self.id, self.log_end(), ours) && !gives_way
+        is_defied(&self.members, report.from, &report.members, report.log, theirs)
+            || is_defied(&report.members, self.id, &self.members, self.log_end(), ours)
+                && !gives_way
             || self.has_skipped_over(report.log)
     }
 

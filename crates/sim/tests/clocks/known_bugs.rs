@@ -57,3 +57,26 @@ fn known_bug_a_retired_founder_on_an_empty_disk_lets_successors_in_too_low() {
     let told = bank.try_for(ms(25_000), 3, &Request::Now).unwrap();
     assert!(told.is_none() || told > said, "time goes back");
 }
+
+/// Node 0 establishes the file by which nodes 2 and 3 are support, and is then restored with the one before.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_a_node_that_is_restored_with_its_old_file_completes_a_quorum_that_missed_the_new() {
+    let (mut bank, length) = (Bank::with_two_spare_nodes(None).unwrap(), ms(600_000));
+    bank.world.inject(Fault::BackUp { node: 0 });
+    bank.kill([1, 4]);
+    [1, 4].into_iter().for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
+    bank.world.inject(Fault::Pin { group: 0, node: 3 });
+    bank.world.run_for(ms(6_000)).unwrap();
+    bank.kill([0]);
+    let said = last_time_told(&mut bank, 3, ms(80_000)).unwrap();
+    bank.kill([2, 3]);
+    bank.step(ms(-70_000));
+    bank.world.inject(Fault::FileFromBackup { node: 0, number: 0, length });
+    for (node, loss) in [(0, Loss::SinceBackup), (1, Loss::Unsynced), (4, Loss::Unsynced)] {
+        bank.world.inject(Fault::Start { node, loss });
+    }
+    bank.world.run_for(ms(10)).unwrap();
+    let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
+    assert!(told.is_none() || told > said, "time goes back");
+}

@@ -342,7 +342,11 @@ fn written_off_in_turn(
 
 /// The survivor must not lead, and the two must keep their copies, whichever of them restart beside it.
 fn meets_those_that_went_on(step: Span, led_for: Span, restarts: usize) -> Ending {
-    let (mut story, survivor, gone) = written_off_in_turn(step, led_for)?;
+    let (story, survivor, gone) = written_off_in_turn(step, led_for)?;
+    meet(story, survivor, gone, restarts)
+}
+
+fn meet(mut story: Story, survivor: NodeId, gone: [NodeId; 2], restarts: usize) -> Ending {
     story.start(survivor);
     gone[..restarts].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
     story.wait(secs(15))?;
@@ -415,4 +419,37 @@ fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Endin
     story.stop(first);
     story.nodes::<5>().into_iter().for_each(|node| story.start(node));
     story.end(&[])
+}
+
+/// An earlier write-off has left the terms above the time, since the sources have stepped back. So two
+/// more that know nothing of each other skip from the same term, and land near each other.
+#[test]
+fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
+    for restarts in 0..=2 {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [survivor, gone @ ..] = story.nodes::<3>();
+        kill(&mut story, &gone);
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.wait(secs(3))?;
+        gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
+        story.wait(secs(20))?;
+
+        kill(&mut story, &gone);
+        story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
+        story.wait(secs(10))?;
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.wait_for(survivor, Step::Elected, secs(3))?;
+        story.wait(secs(3))?;
+        story.stop(survivor);
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(10))?;
+        assert!(story.write_off(&gone, &[survivor])?);
+        story.wait(secs(5))?;
+        story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+        story.wait(secs(90))?;
+        assert!(story.pay(gone[0], 2, secs(5))?);
+        meet(story, survivor, gone, restarts)?;
+    }
+    Ok(())
 }
