@@ -29,6 +29,9 @@ const ANSWERS_MAX: usize = 256;
 const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
 /// After a step forward: as long as an old line is told after a step back.
 const MEETING: Span = Span::from_secs(500);
+/// Nothing speaks against a lane that merely meets a peer, and a recovery beside an absent voter needs an
+/// operator. So silent masters are waited for until the clock has long refused.
+const MEETING_WAIT: Span = Span::from_secs(60);
 
 #[derive(Default)]
 pub struct Referees {
@@ -134,14 +137,15 @@ impl Lane {
     #[inline]
     pub fn meet(&mut self, from: NodeId) {
         let (now, it) = (self.counter(), &mut self.referees);
-        it.met.take_if(|met| !(Span::ZERO..MEETING).contains(&(now - met.0)));
-        let Some((_, peers)) = &mut it.met else { return };
+        // A doubt that began in time must still come to its end.
+        it.met.take_if(|met| !(Span::ZERO..MEETING * 2).contains(&(now - met.0)));
+        let Some((stepped_at, peers)) = &mut it.met else { return };
         // The replicas are then waiting for the referees anyway, and must keep their proofs.
         let is_in_doubt = self.config.former.is_some_and(|it| !it.is_borne_out);
-        let met_at = peers.entry(from).or_insert(Some(now));
+        let met_at = peers.entry(from).or_insert((now - *stepped_at < MEETING).then_some(now));
         met_at.take_if(|at| is_in_doubt || Some(*at) <= it.borne_out_at.max(it.recovered_at));
         if let Some(at) = *met_at {
-            it.must_recover |= now - at > VERDICT_WAIT;
+            it.must_recover |= now - at > MEETING_WAIT;
             // The counter may have jumped back.
             *met_at = Some(at.min(now));
             self.reckoning.is_old_line_ahead = true;

@@ -74,8 +74,9 @@ fn two_frozen_machines_do_not_deny_a_wallet_that_was_opened_meanwhile() {
 /// group. It is then frozen for as long as the step, which puts it back on the old line.
 #[test]
 fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
-    let tell = |without, settled| {
-        let mut bank = Bank::with_two_spare_nodes(without)?;
+    let tell = |without, stock_masters, settled| {
+        let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
+        let mut bank = Bank::open(shape, without)?;
         bank.part(&[3], &[0], ms(settled));
         bank.part(&[3], &[1, 2, 4], ms(60_000));
         bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-20_000), length: ms(20_000) });
@@ -97,7 +98,12 @@ fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
         end(bank, 3, &read(1), paid)
     };
     // The two clocks must overlap, and the lease must last, so one telling could miss.
-    needs_the_round(|without| (10_000..13_000).step_by(230).try_for_each(|it| tell(without, it)));
+    // Under Meridian's own masters node 0 also doubts node 3's first frame on time, which hides the round.
+    needs_the_round(|without| {
+        [false, true].into_iter().try_for_each(|is_stock| {
+            (10_000..13_000).step_by(230).try_for_each(|it| tell(without, is_stock, it))
+        })
+    });
 }
 
 /// The pair are group 0's leader and one of its followers. Both of the

@@ -445,6 +445,40 @@ fn known_bug_a_step_back_long_after_a_step_forward_hides_a_restore() {
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }
 
+fn silence_masters(story: &mut Story, length: Span) {
+    (0..5).for_each(|master| story.then(Fault::Master { region: 0, master, fault: None, length }));
+}
+
+/// They have shown the step, but the two nodes are yet to meet on the new line.
+#[test]
+fn masters_that_fall_silent_just_after_a_step_forward_stop_no_group() -> Ending {
+    for (after, silent_for) in [(100, 3), (300, 3), (500, 3), (300, 40)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [_, _, absent] = story.nodes();
+        story.stop(absent);
+        story.wait(secs(2))?;
+        step(&mut story, secs(3));
+        story.wait(millis(after))?;
+        silence_masters(&mut story, secs(silent_for));
+        story.wait(secs(silent_for))?;
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_if_an_emptied_node_returns_while_they_are_silent() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [_, _, emptied] = story.nodes();
+    story.stop(emptied);
+    story.wait(secs(2))?;
+    step(&mut story, secs(3));
+    story.wait(secs(20))?;
+    silence_masters(&mut story, secs(3));
+    story.then(Fault::Start { node: emptied, loss: Loss::Everything });
+    goes_on_without(story, &[])
+}
+
 /// Its peers are its referees, and they are 60 ms away.
 #[test]
 fn under_stock_servers_a_restart_beside_a_dead_node_costs_two_seconds_across_regions() -> Ending {
