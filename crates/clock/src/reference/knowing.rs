@@ -103,9 +103,12 @@ impl Reference {
         let mut others =
             [self.opinion_of(third, now), self.masters_opinion(now)].into_iter().flatten();
         let checked = all_heard && self.is_checked(theirs, own) && !others.any(objects);
+        // A slow path moves the middle of a sample, so two standbys could each wait for the other for ever.
+        let waits_in_vain = own.error_bound() > IN_TOUCH
+            && self.peers[third].fresh(now).is_some_and(|it| it.status.steady[leader]);
         if let Some(both) = overlap(own, theirs)
             && (own.error_bound() <= IN_TOUCH || checked)
-            && !self.would_leave_behind(third, theirs, own, now)
+            && (waits_in_vain || !self.would_leave_behind(third, theirs, own, now))
         {
             // Never leaving its own interval is what shows a drift that is too slow to see in one
             // answer. But a sliver of overlap must not make it surer than the one that it follows.

@@ -5,6 +5,7 @@ use meridian_time::Span;
 
 use super::Run;
 use super::stories::{Story, tell};
+use super::storms::Handicap;
 use crate::dice::{Dice, millis, secs};
 
 /// Longer than any holdover.
@@ -106,6 +107,22 @@ fn an_unseen_drift_behind_a_cut_link_stops_no_node() {
                     run.hosts.machines[machine].oscillator.set_drift(raw, sign * ppm * 1_000);
                 }
                 run.run_for(LONG)
+            });
+        }
+    }
+}
+
+/// The paths are quick enough to keep the lead, and slow one way only. Both standbys' counters run alike.
+#[test]
+fn standbys_follow_an_active_reference_whose_answers_are_slow() {
+    for sign in [1, -1] {
+        for lag in [3, 5, 7] {
+            tell(2, |run| {
+                let ([active, first, second], raw) = (run.cast(), run.hosts.raw());
+                for (machine, ppm) in [(active, -200), (first, 200), (second, 200)] {
+                    run.hosts.machines[machine].oscillator.set_drift(raw, sign * ppm * 1_000);
+                }
+                run.outlast(active, Handicap::SlowPaths(millis(lag)), false)
             });
         }
     }
