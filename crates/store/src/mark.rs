@@ -212,7 +212,9 @@ impl Mark {
             || has_waited(for_more) && others - forgetful >= by.fewest && undone == 0;
         let differ = found
             .count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead | Finding::Rebooted));
-        if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ) {
+        // No lead is renewed while a doubt is open, so one that cannot be settled would spoil every later step.
+        let drifted = found.count(|it| it == Finding::Drifted);
+        if has_stepped && (differ >= by.needed || found.leads() < by.needed + differ + drifted) {
             (self.former, self.old_line, self.absence) = (None, None, None);
             self.awaits_referees = false;
             self.comparisons = Comparisons::new(fresh(), now);

@@ -98,6 +98,8 @@ pub(crate) enum Finding {
     Unsure,
     /// The referee remembers a count that we do not.
     Undone,
+    /// The two have parted by no more than drift may explain, but too far for any answer to find them alike.
+    Drifted,
 }
 
 impl Finding {
@@ -285,7 +287,8 @@ fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
     let drift = (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN;
     match lost.saturating_abs() {
         apart if apart <= SLACK.as_nanos() => Finding::Alike,
-        apart if apart <= SLACK.as_nanos() + drift + then.error + now.error => Finding::Unsure,
+        apart if apart <= SLACK.as_nanos() + now.error => Finding::Unsure,
+        apart if apart <= SLACK.as_nanos() + drift + then.error + now.error => Finding::Drifted,
         _ if lost > 0 => {
             Finding::Behind { is_hidden: is_hidden && lost > LOST_TIME_MAX.as_nanos() }
         }

@@ -105,6 +105,26 @@ fn masters_may_step_in_turn_and_twice_and_die_while_a_process_restarts() -> Endi
     Ok(())
 }
 
+/// It is down during a step, and its counter parts from the others by about as much as drift may explain.
+/// So its referees can say neither yes nor no, and the leader vouches for it.
+#[test]
+fn a_doubt_that_no_referee_can_settle_does_not_spoil_the_next_step() -> Ending {
+    for (nodes, stock_masters) in [(3, false), (6, true)] {
+        let mut story = begin(nodes, 1, stock_masters)?;
+        let [_, drifter, absent] = story.nodes();
+        story.then(Fault::Kill { node: drifter, loss: Loss::Unsynced, length: secs(40) });
+        story.then(Fault::Jump { node: drifter, by: millis(70) });
+        step(&mut story, secs(1));
+        story.wait(secs(50))?;
+        assert!(!is_recovering(&story, drifter));
+        story.stop(absent);
+        story.wait(secs(2))?;
+        step(&mut story, secs(2));
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
+
 /// Its one peer may have been frozen for as long as it was put back, and stock servers cannot say.
 #[test]
 fn two_machines_under_stock_servers_wait_after_a_step_for_the_third_or_a_release() -> Ending {
