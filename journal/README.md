@@ -108,6 +108,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [final-checks](final-checks.md): what was run again after the last fix.
 
 **Bugs since `a56edbc`,** one entry each. Those that are still open are in [the README](../README.md#known-issues).
+- [a-doubt-that-never-settled](a-doubt-that-never-settled.md): a doubt that never settled spoiled every later step.
 - [abort-after-write-off](abort-after-write-off.md): an aborted transfer that a write-off confirmed.
 - [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
 - [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
@@ -134,6 +135,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
+- [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
@@ -203,6 +205,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
+- [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
@@ -215,6 +218,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
+- [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
 - [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
