@@ -96,4 +96,4 @@ and reads everything again only to name the wallets in a sum that is not zero. O
 
 The first test on real processes changed one balance in a node's memory, under load, and expected every answer to be right. An audit reached
 that replica before its own check did, and did not add up. That is the limit of this design: it bounds how long a replica is wrong, and does not
-stop it from answering meanwhile. [promises.md](../docs/promises.md#when-a-replica-is-wrong) says so. The test now repeats both legs of a transfer, which no total shows.
+stop it from answering meanwhile. [promises-in-detail.md](../docs/promises-in-detail.md#when-a-replica-is-wrong) says so. The test now repeats both legs of a transfer, which no total shows.

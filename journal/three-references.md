@@ -64,7 +64,7 @@ No one can see true time here, since the references define it. So the check is t
 - **An outage that a limit caused.** Doubt over 5 ms led to a cold start of 22 s while nodes could still serve. The limit is now 8 ms.
 
 Some failures were the checker's: it began the next episode while a reference was still off by a step too small to be seen. Those steps are real, and are in
-[promises.md](../docs/promises.md#the-sources-of-time) with their size. Covering them in the bound would need a standby to narrow its interval without trusting
+[promises-in-detail.md](../docs/promises-in-detail.md#the-sources-of-time) with their size. Covering them in the bound would need a standby to narrow its interval without trusting
 anyone, and nothing else can narrow it.
 
 ## A step of all sources

@@ -24,7 +24,7 @@ The clock has one new rule too. While as many masters as may lie have just left 
 A lease on numbered lines in one group's log would need no assumption about holdover. We did not build it, since every answer would then depend on that group.
 
 ## What it costs
-A request costs nothing more, and neither does a lost node or region. A start or a step can now take much longer, and [promises.md](../docs/promises.md#the-sources-of-time) has the table.
+A request costs nothing more, and neither does a lost node or region. A start or a step can now take much longer, and [promises-in-detail.md](../docs/promises-in-detail.md#the-sources-of-time) has the table.
 With two machines missing it takes about 18 s under the references, and a minute under real servers. If a group lacks a majority too, every node waits for an operator.
 A counter that jumps always costs its node the pause. A retired node refuses after 300 ms without its masters.
 Two liars and a lost packet, within 400 ms of the first lie, make a clock refuse for up to a poll.
