@@ -202,6 +202,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
+- [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.

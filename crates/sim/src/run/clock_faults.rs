@@ -35,9 +35,13 @@ impl ClockFaults {
         alone.filter(|_| self.dice.percent(85)).unwrap_or(victim)
     }
 
-    fn error(&mut self, world: &World, node: NodeId) -> Span {
+    fn largest_error(&self, world: &World, node: NodeId) -> Span {
         let is_alone = world.now() > self.planned_until && world.other_clocks_are_sound(node);
-        let limit = if is_alone { YEARS } else { BEARABLE_ERROR };
+        if is_alone { YEARS } else { BEARABLE_ERROR }
+    }
+
+    fn error(&mut self, world: &World, node: NodeId) -> Span {
+        let limit = self.largest_error(world, node);
         let most = self.dice.pick(&[millis(30), BEARABLE_ERROR, limit]);
         let size = self.dice.scaled(micros(100), most);
         let alike = self.last_error.filter(|&it| it <= limit && self.dice.percent(40));
@@ -77,6 +81,9 @@ impl ClockFaults {
             world.node_ids().filter(|&it| world.machine_of(it) != world.machine_of(second));
         let others: Vec<_> = others.collect();
         let first = self.dice.pick(&others);
+        if self.dice.percent(50) {
+            return self.slightly_afterwards(world, first, second, length);
+        }
         let (by, lasts) = (self.error(world, first), self.dice.scaled(millis(1), millis(300)));
         let after = lasts + self.dice.scaled(Span::NANOSECOND, millis(300));
         let cut = Cut { from: vec![first], to: vec![second], delays: true };
@@ -92,6 +99,33 @@ impl ClockFaults {
             Fault::Cut { cut, length: after },
             later(after, by),
             later(again, part),
+        ]
+    }
+
+    /// Both are far ahead in turn, briefly. Then `second` is ahead by so little that its peers still
+    /// take its frames, so it can answer too early if it has kept a reading of the first.
+    fn slightly_afterwards(
+        &mut self,
+        world: &World,
+        first: NodeId,
+        second: NodeId,
+        length: Span,
+    ) -> Vec<Fault> {
+        let by = self.largest_error(world, first).min(secs(40));
+        let lasts = self.dice.scaled(millis(50), millis(300));
+        let after = lasts + self.dice.scaled(millis(1), millis(50));
+        let again = after + lasts + self.dice.scaled(secs(1), secs(3));
+        let cut = Cut { from: vec![first], to: vec![second], delays: true };
+        let later = |after, by, length| {
+            let fault = Box::new(Fault::Delusion { node: second, by, length });
+            Fault::Later { after, fault }
+        };
+        self.planned_until = self.planned_until.max(world.now() + again);
+        vec![
+            Fault::Delusion { node: first, by, length: lasts },
+            Fault::Cut { cut, length: after + millis(1) },
+            later(after, by, lasts),
+            later(again, self.dice.scaled(millis(5), millis(60)), length.max(secs(3))),
         ]
     }
 }
