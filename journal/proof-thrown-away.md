@@ -47,11 +47,7 @@ Under stock servers a step still costs each group an election.
   In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both. So they do if A comes back with an empty disk: `known_bug_a_freeze_beside_a_lost_disk_stops_the_group`.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
 - A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
-- **A peer that has missed the step** has no old line to tell. If the step back and the undone time agree to within 100 ms, the machine voted with its old log until its referees answered, and lost a transfer.
-  Where the step back undoes a step forward that the machine had taken, that peer's frames are on time for the first time. So for 500 s after a step forward, a lane's replicas take nothing from a peer until the masters have borne out its counter
-  since that peer's first frame on time. That costs up to 200 ms for each peer, or as long as the masters are [silent](silent-masters-after-a-step.md), and a recovery after a minute of that (`a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`).
-  **It is still open** after those 500 s (`known_bug_a_step_back_long_after_a_step_forward_hides_a_restore`), under stock servers, if the node's process has started since the step forward, and if the peer has rebooted since the step back. The model leaves all this out: its peer has followed every line.
-  A cure would be to give no vote until the referees have answered a question that left after the request came. No group could then elect while its masters are silent.
+- A peer that has missed the step [has no old line to tell](peer-with-no-old-line.md), which under stock servers can still hide a restore.
 
 ## Tests
 

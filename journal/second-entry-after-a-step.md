@@ -12,10 +12,14 @@ A lane that is behind the old line names none until other machines' counters hav
 **The cost.** A node that has rebooted since a step back is heard only once its referees have answered, or after a second. A node whose clock is ahead by over 100 ms gets no answers until it is corrected. Its replicas were already cut off one way.
 
 **Under stock servers** a follower that had missed the step, and could not reach the leader, still took the entry. It read what it would behind a slow link, and the leader heard nothing amiss.
-So there a peer's word that its masters have borne it out counts only once the receiver's own masters have answered a later question, and the peer has repeated it. By then the receiver has taken any such step, and knows the old line.
-That needs nothing more in the header. It costs another poll for each hop on a link that is over 100 ms slow, and such a link carries nothing while the masters of either end are silent.
-With 110 ms one way between three simulated regions, a transfer between groups took 1.6 s and an election 2.6 s, against 1.1 s and 1.9 s under Meridian's own masters. No model has this rule.
+So there a lane bears out a frame only once it has had one from that peer which left later, and was not from its future. A restored leader gets none. That rule is the sender's, so it holds whatever masters the follower has.
+A receiver under stock servers also waits, for a frame that is over 200 ms late, until its own masters have answered a later question and the peer has repeated its word. By then it has usually taken any such step, and knows the old line.
+That alone failed if its servers took the step later than the leader's.
 
-**What is left.** The follower is still deceived if its own stock servers take the step later than the leader's do, or if only the leader's region has stock servers.
+Neither needs more in the header. On a link that is over 100 ms slow each hop costs about a round trip more, and the link carries nothing while it is cut the other way, or while the sender's masters are silent.
+With 110 ms one way between three simulated regions, a transfer between groups took 1.5 s, against 1.1 s under Meridian's own masters. No model has these rules.
 
-**The tests** are `a_step_back_by_as_much_lets_no_second_entry_pass`, `nor_if_the_follower_has_missed_the_step`, `nor_if_that_follower_is_unheard_too` and `under_stock_servers_slow_links_still_carry_transfers` in `sim/tests/membership/second_entries.rs`.
+**What is left,** by argument and with no test. In one run the link to the follower is slow by 3 s. In the other the link back is, and the leader is put back by 3 s as its servers step back by 3 s.
+Until the follower's servers take that step, both read the same bytes in both runs. Only to take nothing over a slow link would help.
+
+**The tests** are `a_step_back_by_as_much_lets_no_second_entry_pass`, `nor_if_the_follower_has_missed_the_step`, `nor_if_that_follower_is_unheard_too`, `nor_if_the_followers_servers_take_the_step_later` and `under_stock_servers_slow_links_still_carry_transfers` in `sim/tests/membership/second_entries.rs`.

@@ -3,14 +3,14 @@
 **How it showed.** In the simulator one voter of three was down, and all sources stepped forward. Between 0.1 and 0.5 s later the masters fell silent for 3 s.
 Both other replicas recovered as from an old disk, and waited for the third or for `meridian release`. So they did if a node came back with an empty disk while the masters were silent, 20 s after the step.
 
-**The cause.** For 500 s after a step forward, a lane [doubts each peer's first frame that is on time](proof-thrown-away.md#what-is-left) until the masters have borne out its counter.
+**The cause.** After a step forward, a lane [doubts each peer's first frame that is on time](peer-with-no-old-line.md) until the masters have borne out its counter.
 After one second without that it gave up, and threw its replicas' proofs away. The masters' later answers did not bring them back.
 
-**The fix.** It waits for a minute. That is as safe, since its replicas take nothing from that peer meanwhile. A doubt that began within the 500 s also outlasts them.
+**The fix.** It waits for them. That is as safe, since its replicas take nothing from that peer meanwhile.
 
-**The cost.** Two nodes that have not met since the step exchange nothing between their replicas while the masters are silent, for up to a minute. Before, a group with every voter up could recover after a second.
+**The cost.** Two nodes that have not met since the step exchange nothing between their replicas while the masters are silent. Before, a group with every voter up could recover after a second.
 
-**What is left.** If the masters are silent for over a minute just then, the replicas still recover, and wait for an absent voter or a release.
+**What is left.** If other sources keep its clock serving for a minute while those masters are silent, the replicas still recover, and wait for an absent voter or a release.
 
 **The tests** are `masters_that_fall_silent_just_after_a_step_forward_stop_no_group` and `nor_if_an_emptied_node_returns_while_they_are_silent` in `sim/tests/membership/steps_or_restores.rs`.
-`a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read` is now told under stock servers too. Under Meridian's own masters the longer doubt stops its stale read even without the read's round.
+`a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read` is now told under stock servers too. The doubt stops its stale read even without the read's round, so `--without read-round` switches off both.

@@ -5,10 +5,12 @@
  * Our machine can be put back to a snapshot, which sets its counter back by one unit, unless its host sets it
  * forward again. The sources can step either way, at any moment. Of the referees, fewer than `NEEDED` may have
  * been frozen for as long as we were put back, or lie. The others have heard our tally in the undone time,
- * but may have rebooted since. Or they have all restarted without their tallies.
+ * but may have rebooted since. Or they have all restarted without their tallies, or with those of a time before the snapshot.
+ * Peers that serve as referees keep tallies as masters do, so the model does not tell the two apart.
  *
  * A peer that has the right time, and has missed no step, asks for our vote. Its frame says when it left, on the highest line that it has
- * followed. The model is of offsets: what the time is less the counter, and a referee's counter less ours.
+ * followed. Or a stranger does, which we have not met on our line since it last rebooted, and whose frame is on time whatever we
+ * have lost. The model is of offsets: what the time is less the counter, and a referee's counter less ours.
  */
 
 #define REFEREES 5
@@ -27,13 +29,14 @@
 
 short sources, highest;  /* The line of the sources, and the highest that they have been on. */
 short lost;              /* By our counter. */
-bool is_restored, has_gap, have_rebooted, have_restarted;
+bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
 bool in_doubt, awaits_referees, has_ended;
 bool is_cleared;         /* Borne out since the peer's line was first found ahead of ours. */
 bool has_heard_ahead;
+bool has_heard_stranger, has_met;
 byte finding[REFEREES];
 short told[REFEREES];    /* The line that came with each finding. */
 
@@ -61,6 +64,12 @@ inline hear(r) {
 #else
     finding[r] = (r >= WRONG && have_restarted -> NEW_TO_US : finding[r]);
 #endif
+#ifdef STALE_FILES_COUNT
+    finding[r] = (r >= WRONG && have_stale_files -> ALIKE : finding[r]);
+#else
+    /* Our count is far above the highest that it has, so it begins anew. */
+    finding[r] = (r >= WRONG && have_stale_files -> NEW_TO_US : finding[r]);
+#endif
     told[r] = sources + lost;
     if
     :: count(is_against) >= NEEDED -> has_ended = true
@@ -71,7 +80,7 @@ inline hear(r) {
     :: else
     fi;
     if
-    :: count(is_alike) >= NEEDED -> in_doubt = false; is_cleared = has_heard_ahead
+    :: count(is_alike) >= NEEDED -> in_doubt = false; is_cleared = has_heard_ahead; has_met = has_heard_stranger
     :: else
     fi
 }
@@ -87,6 +96,7 @@ end:
     :: d_step { !is_restored -> is_restored = true; has_gap = true }
     :: d_step { !is_restored -> is_restored = true; has_gap = true; have_rebooted = true }
     :: d_step { !is_restored -> is_restored = true; has_gap = true; have_restarted = true }
+    :: d_step { !is_restored -> is_restored = true; has_gap = true; have_stale_files = true }
     :: d_step { !is_restored && line == 0 && sources == 0 && steps == 0 -> is_restored = true; lost = 1; sources--; steps++ }
     od
 }
@@ -125,6 +135,18 @@ end:
                 fi
 #endif
             :: else -> assert(!is_restored)
+            fi }
+    /* The stranger's. Had we met it before the snapshot, it would be that peer. */
+    :: d_step { is_restored && !has_gap && !awaits_referees && !in_doubt && !has_ended ->
+            if
+#ifndef TRUSTS_STRANGERS
+            :: !has_met ->
+                if
+                :: !has_heard_stranger -> has_heard_stranger = true; ask_anew
+                :: else
+                fi
+#endif
+            :: else -> assert(false)
             fi }
     /* A step alone never ends an era. */
     :: d_step { has_ended -> assert(is_restored) }

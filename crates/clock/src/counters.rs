@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_time::{CounterAnswer, CounterQuestion, Tally};
+use meridian_time::{CounterAnswer, CounterQuestion, HeardTally, Tally};
 
 use crate::ntp::{Datagram, HEADER_LEN, Key};
 
@@ -12,22 +12,18 @@ const QUESTION: [u8; 4] = *b" CT?";
 const ANSWER: [u8; 4] = *b" CT!";
 /// A master remembers at least this many tallies, and at most twice as many.
 const TALLIES_KEPT: usize = 1 << 16;
-/// A power of two, so that no record spans two pages and is written by halves.
-const RECORD_BYTES: usize = 32;
 const PLACE_BITS: u32 = 16;
 /// Of all records together.
-pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
+pub const MEMORY_BYTES: usize = HeardTally::BYTES << PLACE_BITS;
 
 /// One tally as a master keeps it for its next process, and where. It may take another's place, which is
 /// then forgotten, as its node can tell.
-pub type Record = (usize, [u8; RECORD_BYTES]);
+pub type Record = (usize, [u8; HeardTally::BYTES]);
 
-pub(crate) fn record(tally: Tally, first_count: u32) -> Record {
-    let mut bytes = [0; RECORD_BYTES];
-    borsh::to_writer(&mut bytes[..], &Some((tally, first_count))).expect("it fits");
+pub(crate) fn record(heard: HeardTally) -> Record {
     // Fibonacci hashing, so that every bit of the id counts.
-    let place = tally.id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - PLACE_BITS);
-    (place as usize * RECORD_BYTES, bytes)
+    let place = heard.highest.id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - PLACE_BITS);
+    (place as usize * HeardTally::BYTES, heard.to_bytes())
 }
 
 pub fn encode_question(question: CounterQuestion, key: Option<&Key>) -> Datagram {
@@ -59,29 +55,27 @@ fn decode<T: BorshDeserialize>(kind: [u8; 4], datagram: &[u8], key: Option<&Key>
     T::deserialize(&mut body).ok().filter(|_| is_signed)
 }
 
-/// The highest and the first count that have been heard under each id. A replayed question changes nothing.
+/// What has been heard under each id. A replayed question changes nothing.
 #[derive(Debug, Default)]
 pub(crate) struct Tallies {
-    recent: BTreeMap<u64, (u64, u32)>,
-    older: BTreeMap<u64, (u64, u32)>,
+    recent: BTreeMap<u64, HeardTally>,
+    older: BTreeMap<u64, HeardTally>,
 }
 
 impl Tallies {
     pub(crate) fn recall(memory: &[u8]) -> Self {
-        let read = |mut bytes: &[u8]| Option::<(Tally, u32)>::deserialize(&mut bytes).ok()?;
-        let records = memory.chunks_exact(RECORD_BYTES).filter_map(read);
-        let older = records.map(|(tally, first)| (tally.id, (tally.count, first))).collect();
+        let older = HeardTally::all_in(memory).map(|(_, it)| (it.highest.id, it)).collect();
         Self { recent: BTreeMap::new(), older }
     }
 
-    pub(crate) fn raise(&mut self, tally @ Tally { id, count }: Tally) -> (Tally, u32) {
+    pub(crate) fn raise(&mut self, tally: Tally) -> HeardTally {
         if self.recent.len() >= TALLIES_KEPT {
             self.older = std::mem::take(&mut self.recent);
         }
-        let recall = || self.older.remove(&id).unwrap_or((0, tally.short_count()));
-        let (highest, first) = self.recent.entry(id).or_insert_with(recall);
-        *highest = count.max(*highest);
-        (Tally { id, count: *highest }, *first)
+        let recall = || self.older.remove(&tally.id).unwrap_or(HeardTally::new(tally));
+        let heard = self.recent.entry(tally.id).or_insert_with(recall);
+        heard.hear(tally);
+        *heard
     }
 }
 
@@ -109,7 +103,7 @@ mod tests {
             if id % 1_000 == 0 {
                 assert_eq!(
                     tallies.raise(Tally { id: 0, count: 1 }),
-                    (Tally { id: 0, count: 9 }, 9)
+                    HeardTally::new(Tally { id: 0, count: 9 })
                 );
             }
         }

@@ -114,11 +114,11 @@ impl Master {
 
     fn tell_counter(&mut self, question: CounterQuestion, client: u64, moment: Moment) -> Datagram {
         let stamped = self.stamp(Packet::default(), client, moment);
-        let (tally, first_count) = self.tallies.raise(question.tally);
-        self.unsaved = Some(counters::record(tally, first_count));
+        let heard = self.tallies.raise(question.tally);
+        self.unsaved = Some(counters::record(heard));
         let answer = CounterAnswer {
-            question: CounterQuestion { tally, ..question },
-            first_count,
+            question: CounterQuestion { tally: heard.highest, ..question },
+            first_count: heard.first_count,
             counter: moment.received,
             time: stamped.map_or(Timestamp::ZERO, |it| it.receive.to_timestamp()),
         };

@@ -251,6 +251,11 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{master}.tallies", self.id).into()
     }
 
+    /// Where the node keeps its peers' tallies, if it is their referee.
+    pub fn peers_tallies_path(&self, node: NodeId) -> PathBuf {
+        self.mark_path(node).with_extension("peers.tallies")
+    }
+
     pub fn sharding(&self) -> Sharding {
         Sharding { regions: self.regions, shards: self.shards, groups: self.groups }
     }

@@ -4,7 +4,7 @@ mod frames;
 
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Timestamp};
+use meridian_time::{CounterAnswer, CounterQuestion, HeardTally, Monotonic, Span, Timestamp};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -181,7 +181,8 @@ impl<D: Disk> Engine<D> {
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
-        referees.are_masters = !standing.has_stock_masters;
+        (referees.unopposed_at, referees.mark_id) = (standing.unopposed_at, standing.mark_id);
+        referees.are_known = true;
         reckoning.recall(standing.moment);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
@@ -194,6 +195,17 @@ impl<D: Disk> Engine<D> {
     /// After a turn: the answers that came in it.
     pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
         std::mem::take(&mut self.lane.referees.answers)
+    }
+
+    /// Before the first turn: what earlier processes on this machine have heard of the peers' tallies.
+    pub fn recall_tallies(&mut self, tallies: impl IntoIterator<Item = (NodeId, HeardTally)>) {
+        self.lane.referees.tallies.extend(tallies);
+    }
+
+    /// After a turn, until there is none: one that was heard in it, to be saved before its frames leave.
+    #[inline]
+    pub fn take_heard_tally(&mut self) -> Option<(NodeId, HeardTally)> {
+        self.lane.referees.unsaved.pop_first()
     }
 
     /// Whether some replica has proved its disk, and is yet to learn that it was not written off.

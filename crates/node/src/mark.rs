@@ -2,7 +2,7 @@
 //! Without it the node works as ever, and each start is taken for one from an old disk.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use meridian_cluster::ClusterFile;
 use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Moment, Referees, Store};
-use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, Monotonic};
+use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
 use meridian_timekeeper::{Clock, Comparer, Reading, shared_memory::open};
 use parking_lot::Mutex;
 use ring::rand::SystemRandom;
@@ -37,6 +37,7 @@ const AWAITING: (Duration, usize) = (Duration::from_micros(250), 4_000);
 pub struct MarkFile {
     /// Locked for as long as the process lives, so that a mark serves one process at a time.
     file: Option<File>,
+    pub tallies: TalliesFile,
     state: Mutex<State>,
     /// Counts the changes of the mark's standing. With the [`offset`] of its moment and the counter at
     /// its last look, it lets an ordinary turn take no lock.
@@ -55,6 +56,32 @@ struct State {
     /// The names of the referees, if they are masters.
     masters: Vec<String>,
     standing: Option<Standing>,
+}
+
+/// The peers' tallies, each in the place of its node's number. Without the file a restart forgets them, as
+/// the peers can tell.
+#[derive(Default)]
+pub struct TalliesFile {
+    file: Option<File>,
+    /// What the last process has left.
+    pub found: Vec<(NodeId, HeardTally)>,
+}
+
+impl TalliesFile {
+    fn open(path: &Path) -> io::Result<Self> {
+        let (file, mut bytes) = (open(path)?, Vec::new());
+        (&file).take((HeardTally::BYTES as u64) << NodeId::BITS).read_to_end(&mut bytes)?;
+        let found = HeardTally::all_in(&bytes).map(|(node, it)| (node as NodeId, it)).collect();
+        Ok(Self { file: Some(file), found })
+    }
+
+    pub fn save(&self, node: NodeId, heard: HeardTally) {
+        if let Some(file) = &self.file {
+            // Only the first write to a page needs room, so a failure leaves no older record behind.
+            let _ =
+                file.write_all_at(&heard.to_bytes(), u64::from(node) * HeardTally::BYTES as u64);
+        }
+    }
 }
 
 /// What a lane has last been told.
@@ -83,8 +110,13 @@ impl MarkFile {
         });
         let (era, is_found) = (mark.era, mark.moment.is_some());
         let (referees, masters) = referees(cluster, me);
+        let tallies = TalliesFile::open(&cluster.peers_tallies_path(me)).unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot keep the peers' tallies, so a restart forgets them");
+            TalliesFile::default()
+        });
         let taken = Arc::new(Self {
             file,
+            tallies,
             state: Mutex::new(State { mark, referees, masters, standing: None }),
             version: 1.into(),
             offset: 0.into(),
@@ -319,7 +351,21 @@ fn remove_abandoned(folder: &Path) {
 
 #[cfg(test)]
 mod tests {
+    use meridian_time::Tally;
+
     use super::*;
+
+    #[test]
+    fn the_peers_tallies_are_kept_for_the_next_process() {
+        let folder = tempfile::tempdir().unwrap();
+        let start = || TalliesFile::open(&folder.path().join("tallies")).unwrap();
+        let heard = |count| HeardTally::new(Tally { id: 7, count });
+        assert_eq!(start().found, []);
+        for (node, count) in [(NodeId::MAX, 1), (0, 2), (NodeId::MAX, 3)] {
+            start().save(node, heard(count));
+        }
+        assert_eq!(start().found, [(0, heard(2)), (NodeId::MAX, heard(3))]);
+    }
 
     #[test]
     fn a_mark_is_not_believed_if_it_is_in_use_damaged_or_put_back() {

@@ -28,6 +28,8 @@ const URGING: Span = Span::from_millis(50);
 pub struct Mark {
     /// For [`Config::era`](meridian_engine::Config::era). Each start that the mark proves keeps it.
     pub era: u32,
+    /// For [`Standing::mark_id`]: its first era.
+    id: u32,
     pub log: LogPosition,
     /// Any recent one.
     pub moment: Option<Moment>,
@@ -68,8 +70,10 @@ impl Mark {
     pub const LOOKING: Span = Span::from_millis(100);
 
     pub fn new(log: LogPosition, counter: Monotonic, fresh: Fresh) -> Self {
+        let era = (fresh() as u32).max(1);
         Self {
-            era: (fresh() as u32).max(1),
+            era,
+            id: era,
             log,
             moment: None,
             absence: None,
@@ -100,6 +104,8 @@ impl Mark {
             era: self.era,
             former: self.former,
             borne_out_at: self.comparisons.borne_out_at(referees),
+            unopposed_at: self.comparisons.unopposed_at(referees),
+            mark_id: self.id,
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
             absence: self.absence,
@@ -162,7 +168,7 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        *self = Self { moment: self.moment, ..Self::new(self.log, now, fresh) };
+        *self = Self { id: self.id, moment: self.moment, ..Self::new(self.log, now, fresh) };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -189,27 +195,29 @@ impl Mark {
     fn weigh(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let open = self.open_doubt();
         let has_stepped = open.is_some_and(|it| it.has_stepped);
-        let is_after_gap = !has_stepped && (self.awaits_referees || open.is_some());
+        let is_waiting = self.awaits_referees || open.is_some();
+        let is_after_gap = is_waiting && !has_stepped;
         // However old a lead is, it shows whether its referee has rebooted.
         self.comparisons.prune(by, now, if is_after_gap { Span::MAX } else { Self::LIFE });
         self.old_line.take_if(|it| now - it.1 > Self::LIFE);
         let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
-        let against = if is_after_gap { found.count(|it| !it.misses_nothing()) } else { undone };
-        // A master that has forgotten us cannot vouch for the gap. A peer forgets at each restart, so it
-        // may, but it cannot outvote one that remembers more than we do.
-        let forgetful = if by.are_masters || undone > 0 { found.newcomers() } else { 0 };
-        let against = against + forgetful;
-        if against >= by.needed || hidden >= by.needed && !has_stepped {
+        // A referee that has forgotten us cannot vouch for the gap.
+        let against = found.count(|it| !it.misses_nothing()) + found.newcomers();
+        // Unlike a master, a peer does not lie.
+        let is_undone = against >= by.needed || undone > 0 && !by.are_masters;
+        if is_undone || hidden >= by.needed && !has_stepped {
             return self.end_era(now, fresh);
         }
         let has_waited = |span| !(Span::ZERO..span).contains(&(now - found.since()));
         let (for_more, for_any) = by.patience();
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
-        let others = found.count(Finding::misses_nothing);
-        let is_nothing_undone = others - found.newcomers() >= by.needed
-            || has_waited(for_more) && others - forgetful >= by.fewest && undone == 0;
+        // A peer that has forgotten may have been the only one to hear us, and those few cannot outvote it.
+        let is_opposed = if by.are_masters { undone > 0 } else { against > 0 };
+        let vouching = found.count(Finding::misses_nothing) - found.newcomers();
+        let is_nothing_undone =
+            vouching >= by.needed || has_waited(for_more) && vouching >= by.fewest && !is_opposed;
         let differ = found
             .count(|it| matches!(it, Finding::Behind { .. } | Finding::Ahead | Finding::Rebooted));
         // No lead is renewed while a doubt is open, so one that cannot be settled would spoil every later step.
@@ -223,6 +231,9 @@ impl Mark {
             if let Some(former) = &mut self.former {
                 former.is_borne_out |= !has_stepped || found.borne_out_at(by).is_some();
             }
+        } else if is_waiting && is_opposed && !by.are_masters && has_waited(for_any) {
+            // There may be too few other peers ever to settle a doubt, which would spoil every later one.
+            self.end_era(now, fresh);
         } else if self.awaits_referees && has_waited(for_any) {
             self.doubt_era(false, now, fresh);
         }

@@ -125,8 +125,10 @@ struct Record {
     finding: Option<(Finding, Monotonic)>,
     /// The time that the referee told in that answer.
     time: Timestamp,
-    /// By that answer it has known our tally only since a gap or a break, as after a restart of its process.
+    /// By that answer it has known our tally only since a gap or a break. It had lost it, or was not listening.
     is_new_to_us: bool,
+    /// By that answer we have surely lost more time than a frame may be off, even if the answer was slow.
+    shows_lost_time: bool,
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -143,8 +145,8 @@ pub(crate) struct Arrival {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Comparisons {
     tally: Tally,
-    /// The count rises only once most referees are known to have no higher one. A restored node would
-    /// otherwise catch up with them while it cannot hear them.
+    /// The count rises only once enough referees are known to have no higher one, and after a gap or a break
+    /// most of them. A restored node would otherwise catch up with them while it cannot hear them.
     raised_at: Monotonic,
     asked_at: Option<Monotonic>,
     /// Earlier questions count for nothing.
@@ -207,9 +209,21 @@ impl Comparisons {
     /// Enough referees have found our counter like theirs, in answer to questions from then or later.
     pub fn borne_out_at(&self, referees: &Referees) -> Option<Monotonic> {
         let alike = self.findings().filter(|it| it.0 == Finding::Alike);
-        let mut moments: Vec<_> = alike.map(|it| it.1).collect();
-        moments.sort_unstable();
-        moments.iter().rev().nth(referees.needed - 1).copied()
+        reached_by(referees.needed, alike.map(|it| it.1))
+    }
+
+    /// The fewest have found no sign of a restore, in answer to questions from then or later. As after a
+    /// pause, the other peers have had a round trip in which to object.
+    pub fn unopposed_at(&self, referees: &Referees) -> Option<Monotonic> {
+        if referees.ids.is_empty() {
+            return Some(Monotonic::MAX);
+        }
+        let records = self.records.iter().filter(|it| !it.shows_lost_time && !it.is_new_to_us);
+        let findings = records.filter_map(|it| it.finding).filter(|it| it.0.misses_nothing());
+        let moments = findings.map(|it| it.1);
+        let wait = if referees.are_masters { Span::ZERO } else { referees.round_trip_max() };
+        let by_fewest = reached_by(referees.fewest, moments.clone()).map(|it| it - wait);
+        by_fewest.max(reached_by(referees.needed, moments))
     }
 
     /// Whether enough referees have moved their time to this line, while their counters ran on like ours.
@@ -245,6 +259,8 @@ impl Comparisons {
             _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
+        let is_far_behind = |then| compare(then, lead, true) == Finding::Behind { is_hidden: true };
+        record.shows_lost_time = record.lead.is_some_and(is_far_behind);
         record.is_new_to_us = is_new_to_us && finding.misses_nothing();
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
@@ -254,7 +270,9 @@ impl Comparisons {
         }
         let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
         let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
-        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= referees.needed {
+        // A count that stood still beside a dead referee would leave no trace on the others.
+        let enough = if arrival.keeps_leads { referees.needed } else { referees.fewest };
+        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= enough {
             (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
         }
     }
@@ -268,6 +286,7 @@ impl Comparisons {
                 finding: None,
                 time: Timestamp::ZERO,
                 is_new_to_us: false,
+                shows_lost_time: false,
             }),
         }
     }
@@ -280,6 +299,13 @@ impl Comparisons {
             (lead.by, lead.at) = (lead.by - by.as_nanos(), lead.at + by);
         }
     }
+}
+
+/// The latest of the moments that `count` of them have reached.
+fn reached_by(count: usize, moments: impl Iterator<Item = Monotonic>) -> Option<Monotonic> {
+    let mut moments = Vec::from_iter(moments);
+    moments.sort_unstable();
+    moments.iter().rev().nth(count - 1).copied()
 }
 
 fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {

@@ -208,6 +208,48 @@ impl Tally {
     }
 }
 
+/// What a referee remembers of a tally. It keeps that in shared memory for its next process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeardTally {
+    pub highest: Tally,
+    /// For [`CounterAnswer::first_count`].
+    pub first_count: u32,
+}
+
+impl HeardTally {
+    /// Its room in a file. A power of two, so that no record spans two pages and is written by halves.
+    pub const BYTES: usize = 32;
+    /// So many counts in a row may be missed, since questions get lost.
+    const MISSED_MAX: u64 = 3;
+
+    pub fn new(tally: Tally) -> Self {
+        Self { highest: tally, first_count: tally.short_count() }
+    }
+
+    /// A count far above the highest shows that the referee has not been listening, or has taken over a stale
+    /// file. It could as well have missed higher ones, so it begins anew.
+    pub fn hear(&mut self, tally: Tally) {
+        let missed = tally.count.saturating_sub(self.highest.count).saturating_sub(1);
+        if tally.id != self.highest.id || missed > Self::MISSED_MAX {
+            *self = Self::new(tally);
+        }
+        self.highest.count = self.highest.count.max(tally.count);
+    }
+
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        let mut bytes = [0; Self::BYTES];
+        borsh::to_writer(&mut bytes[..], &Some(self)).expect("it fits");
+        bytes
+    }
+
+    /// Those in a file, each with its place.
+    pub fn all_in(file: &[u8]) -> impl Iterator<Item = (usize, Self)> {
+        let read = |mut bytes: &[u8]| Option::<Self>::deserialize(&mut bytes).ok()?;
+        let places = file.chunks_exact(Self::BYTES).enumerate();
+        places.filter_map(move |(place, bytes)| Some((place, read(bytes)?)))
+    }
+}
+
 /// Asks another machine what its counter reads.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CounterQuestion {
@@ -220,7 +262,7 @@ pub struct CounterQuestion {
 pub struct CounterAnswer {
     /// It comes back with the highest count that has been heard under its id.
     pub question: CounterQuestion,
-    /// The first count that was heard under that id. Nothing is remembered from before it.
+    /// Since this count the referee has been hearing that id. It cannot speak for any time before.
     pub first_count: u32,
     pub counter: Monotonic,
     /// About what the time is there. Zero if that is not known.

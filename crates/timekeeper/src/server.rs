@@ -187,4 +187,5 @@ fn a_master_takes_the_tallies_over_from_its_last_process() {
     assert_eq!(ask_a_new_process("kept", 9), (5, 9));
     assert_eq!(ask_a_new_process("kept", 7), (5, 9));
     assert_eq!(ask_a_new_process("another", 7), (7, 7));
+    assert_eq!(ask_a_new_process("kept", 30), (30, 30), "the file is stale");
 }

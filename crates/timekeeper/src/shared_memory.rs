@@ -1,4 +1,4 @@
-//! Files that outlive a process and end with the boot: a node's mark, and a master's tallies.
+//! Files that outlive a process and end with the boot: a node's mark, and the tallies that a referee has heard.
 
 use std::fs::File;
 use std::io;

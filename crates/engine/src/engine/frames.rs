@@ -47,7 +47,8 @@ impl<D: Disk> Engine<D> {
         }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
-        lane.links.note_lead(from, lane.is_frame_ahead());
+        let age = lane.age_of_frame();
+        lane.links.note_lead(from, lane.is_frame_ahead(), age);
         if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
             self.take_held(from, held);
@@ -67,7 +68,8 @@ impl<D: Disk> Engine<D> {
             // A few bytes on the wire can be a whole message here.
             let unpacked = size_of::<LateFrame>() + messages.capacity() * size_of::<Message>();
             let (bytes, arrived) = (frame.len() + unpacked, self.lane.now);
-            let frame = LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived };
+            let frame =
+                LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived, age };
             self.lane.counters.frames_held += 1;
             let held = self.lane.links.hold(from, frame);
             self.take_held(from, held);
@@ -180,6 +182,9 @@ impl<D: Disk> Engine<D> {
 
     fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
         let lane = &mut self.lane;
+        if let Message::Welcome { mark_id, .. } = message {
+            lane.hear_mark_id(from.node, mark_id);
+        }
         match message {
             Message::Replica { .. } if !fresh => {
                 lane.counters.frames_fenced += 1;
@@ -193,10 +198,8 @@ impl<D: Disk> Engine<D> {
                 lane.counters.frames_from_the_future += 1;
             }
             Message::Hello { challenge, is_urgent } => {
-                lane.send(
-                    from,
-                    Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
-                );
+                let (wallets, mark_id) = (lane.config.limits.wallets, lane.referees.mark_id);
+                lane.send(from, Message::Welcome { challenge, is_urgent, wallets, mark_id });
                 if !fresh {
                     lane.links.greet_with(from, lane.now, is_urgent);
                 }

@@ -7,15 +7,18 @@
 //! its replicas recover as from an old disk. Until then it names none of those frames, and so their sender
 //! goes on holding what it says.
 //!
-//! A peer that has missed a step forward and its reversal has no old line to tell. But its frames are on time
-//! only for a lane that has lost as much. So after a step forward, each peer's first such frame is doubted too.
+//! A peer that has missed the step back, or has rebooted since, has no old line to tell. But one that the lane has
+//! *met* on its present line, and that has kept its memory, would have. So any other's frames are doubted too.
 
 use std::collections::BTreeMap;
 
 use meridian_model::{Endpoint, NodeId};
-use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Tally, Timestamp};
+use meridian_time::{
+    CounterAnswer, CounterQuestion, HeardTally, Interval, Monotonic, Span, Timestamp,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use rustc_hash::FxHashMap;
 
 use super::Lane;
 use super::reckoning::reckon;
@@ -27,29 +30,37 @@ use crate::wire::{Header, Message};
 const ANSWERS_MAX: usize = 256;
 /// A restore that the clock does not show has undone an unknown time. Snapshots are seldom older than this.
 const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
-/// After a step forward: as long as an old line is told after a step back.
-const MEETING: Span = Span::from_secs(500);
 /// Nothing speaks against a lane that merely meets a peer, and a recovery beside an absent voter needs an
-/// operator. So silent masters are waited for until the clock has long refused.
+/// operator. So it gives up on its referees only if the clock has served for this long without them.
 const MEETING_WAIT: Span = Span::from_secs(60);
 
 #[derive(Default)]
 pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
+    pub unopposed_at: Option<Monotonic>,
+    pub mark_id: u32,
     pub old_line: Option<(Monotonic, Interval)>,
     pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
-    pub are_masters: bool,
-    /// Our counter at the last step forward, and at each peer's first frame that was on time since.
-    met: Option<(Monotonic, BTreeMap<NodeId, Option<Monotonic>>)>,
+    /// Whether the driver has told of any.
+    pub are_known: bool,
+    /// The peers that have sent a frame on time since our start or the last step forward. Each is with our
+    /// counter at the first, until the referees have answered a later question.
+    met: FxHashMap<NodeId, Option<Monotonic>>,
+    /// Our counter when the clock last had no time.
+    pub(super) refused_at: Option<Monotonic>,
+    /// As each peer last told it.
+    mark_ids: BTreeMap<NodeId, u32>,
     must_recover: bool,
     recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
     pub answers: Vec<(NodeId, CounterAnswer)>,
-    /// The highest that each peer has told us under its newest id, and the first.
-    tallies: BTreeMap<NodeId, (Tally, u32)>,
+    /// Of each peer, under its newest id.
+    pub tallies: BTreeMap<NodeId, HeardTally>,
+    /// Those that have changed, until the driver takes them.
+    pub unsaved: BTreeMap<NodeId, HeardTally>,
 }
 
 /// The lane may have missed some of the mark's changes, and then keeps less.
@@ -129,23 +140,34 @@ impl Lane {
         self.reckoning.is_old_line_ahead = true;
     }
 
-    pub(super) fn meet_peers_anew(&mut self, now: Monotonic) {
-        self.referees.met = self.referees.are_masters.then(|| (now, BTreeMap::new()));
+    pub(super) fn meet_peers_anew(&mut self) {
+        self.referees.met.clear();
     }
 
-    /// For a frame that is on time. Its sender has taken our last step too, unless we have been put back.
+    /// A peer with a new mark has forgotten the lines that it was on.
+    pub fn hear_mark_id(&mut self, from: NodeId, id: u32) {
+        let is_new = self.referees.mark_ids.insert(from, id).is_some_and(|last| last != id);
+        if is_new && self.referees.met.remove(&from).is_some() && !self.is_frame_late() {
+            self.meet(from);
+        }
+    }
+
+    /// For a frame that is on time. Its sender is on our line, unless we have been put back.
     #[inline]
     pub fn meet(&mut self, from: NodeId) {
+        // It also stops some of the stale reads that the round does, so the two are switched off together.
+        let is_kept = self.referees.are_known && self.keeps(Safeguard::ReadRound);
+        if !is_kept || self.reckoning.frame_left.is_none() {
+            return;
+        }
         let (now, it) = (self.counter(), &mut self.referees);
-        // A doubt that began in time must still come to its end.
-        it.met.take_if(|met| !(Span::ZERO..MEETING * 2).contains(&(now - met.0)));
-        let Some((stepped_at, peers)) = &mut it.met else { return };
+        let met_at = it.met.entry(from).or_insert(Some(now));
         // The replicas are then waiting for the referees anyway, and must keep their proofs.
-        let is_in_doubt = self.config.former.is_some_and(|it| !it.is_borne_out);
-        let met_at = peers.entry(from).or_insert((now - *stepped_at < MEETING).then_some(now));
-        met_at.take_if(|at| is_in_doubt || Some(*at) <= it.borne_out_at.max(it.recovered_at));
+        let is_in_doubt =
+            self.config.former.is_some_and(|it| !it.is_borne_out) || !self.reckoning.has_told_time;
+        met_at.take_if(|at| is_in_doubt || Some(*at) <= it.unopposed_at.max(it.recovered_at));
         if let Some(at) = *met_at {
-            it.must_recover |= now - at > MEETING_WAIT;
+            it.must_recover |= now - it.refused_at.unwrap_or(at).max(at) > MEETING_WAIT;
             // The counter may have jumped back.
             *met_at = Some(at.min(now));
             self.reckoning.is_old_line_ahead = true;
@@ -163,14 +185,13 @@ impl Lane {
     }
 
     pub fn tell_counter(&mut self, from: Endpoint, question: CounterQuestion) {
-        let (tally, first_count) = self.referees.tallies.entry(from.node).or_default();
-        if tally.id != question.tally.id {
-            (*tally, *first_count) = (question.tally, question.tally.short_count());
-        }
-        tally.count = tally.count.max(question.tally.count);
+        let Referees { tallies, unsaved, .. } = &mut self.referees;
+        let heard = tallies.entry(from.node).or_insert(HeardTally::new(question.tally));
+        heard.hear(question.tally);
+        unsaved.insert(from.node, *heard);
         let answer = CounterAnswer {
-            question: CounterQuestion { tally: *tally, ..question },
-            first_count: *first_count,
+            question: CounterQuestion { tally: heard.highest, ..question },
+            first_count: heard.first_count,
             counter: self.counter(),
             time: self.reckoning.at(self.counter()).map_or(Timestamp::ZERO, |it| it.earliest),
         };

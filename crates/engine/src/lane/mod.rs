@@ -196,11 +196,13 @@ impl Lane {
         self.now += passed;
         if let Some(lost) = self.reckoning.watch(reading) {
             self.links.break_after(lost);
-            self.meet_peers_anew(reading.counter);
+            self.meet_peers_anew();
         }
         self.links.begin_turn(reading.counter, passed);
         if reading.interval.is_ok() {
             self.links.note_check(reading.run.checked_at);
+        } else {
+            self.referees.refused_at = Some(reading.counter);
         }
         self.health.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());

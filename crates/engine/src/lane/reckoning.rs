@@ -21,7 +21,7 @@ const DRIFT_ONE_IN: i64 = 1_000;
 pub struct Reckoning {
     /// The last reading that had a time. It may be an earlier process's.
     last: Option<(Monotonic, Interval)>,
-    has_told_time: bool,
+    pub(super) has_told_time: bool,
     /// Of the frame that is being taken in, as its sender has it.
     pub frame_left: Option<Interval>,
     /// Whether it left after now on the line that the sources have stepped back from.
@@ -93,6 +93,13 @@ impl Lane {
         let is_ahead =
             times.is_some_and(|(left, now)| left.earliest > now.latest + timing::LOST_TIME_MAX);
         (is_ahead || self.reckoning.is_old_line_ahead) && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// At most, if both ends have a time.
+    #[inline]
+    pub fn age_of_frame(&self) -> Option<Span> {
+        let times = self.reckoning.frame_left.zip(self.reckoning.at(self.counter()));
+        times.map(|(left, now)| (now.latest - left.earliest).max(Span::ZERO))
     }
 
     /// Whether its sender may be living in the past. A lane that has had no time cannot tell.

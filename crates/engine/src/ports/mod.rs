@@ -89,6 +89,10 @@ pub struct Standing {
     pub former: Option<FormerEra>,
     /// Other machines have found that the counter has lost no time, up to this reading of it or beyond.
     pub borne_out_at: Option<Monotonic>,
+    /// As many as must after a pause have shown no sign of a restore since then, however slow their answers.
+    pub unopposed_at: Option<Monotonic>,
+    /// It lasts as long as the mark, and with that the memory of old lines.
+    pub mark_id: u32,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
     /// Its masters tell the time and not their counters, so their step back looks like no lost time.

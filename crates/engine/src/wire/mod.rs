@@ -173,6 +173,8 @@ pub enum Message {
         is_urgent: bool,
         /// The sender's [`Limits::wallets`](crate::Limits::wallets).
         wallets: u64,
+        /// The sender's [`Standing::mark_id`](crate::Standing::mark_id).
+        mark_id: u32,
     },
     /// Asks for a first-hand reading. `asker` is the asker's own, and comes back unchanged.
     Witness {

@@ -81,6 +81,9 @@ impl Work for Driver {
         for (node, answer) in self.engine.take_referees_answers() {
             self.node.mark.hear_referee(node.into(), answer, clock.counter);
         }
+        while let Some((node, heard)) = self.engine.take_heard_tally() {
+            self.node.mark.tallies.save(node, heard);
+        }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
@@ -134,6 +137,7 @@ impl Driver {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
         engine.recall_past(node.saved_past, node.clock.read().counter);
+        engine.recall_tallies(mark.tallies.found.iter().copied());
         Self {
             me,
             log: node.store.log(move |batch| {

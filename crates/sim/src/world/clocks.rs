@@ -62,6 +62,8 @@ pub struct TimeMaster {
     booted_at: Monotonic,
     /// Its file of shared memory, by place.
     memory: BTreeMap<usize, counters::Record>,
+    /// The file that it has left on another host.
+    left_behind: BTreeMap<usize, counters::Record>,
 }
 
 impl TimeMaster {
@@ -78,6 +80,7 @@ impl TimeMaster {
             dead: false,
             booted_at: Monotonic::ZERO,
             memory: BTreeMap::new(),
+            left_behind: BTreeMap::new(),
         };
         (0..2 * shape.liars + 1).map(master).collect()
     }
@@ -97,6 +100,11 @@ impl TimeMaster {
 
     pub fn wipe(&mut self, now: Timestamp) {
         self.memory.clear();
+        self.restart(now, false);
+    }
+
+    pub fn change_hosts(&mut self, now: Timestamp) {
+        std::mem::swap(&mut self.memory, &mut self.left_behind);
         self.restart(now, false);
     }
 

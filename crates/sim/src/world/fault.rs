@@ -242,6 +242,11 @@ pub enum Fault {
         region: usize,
         master: usize,
     },
+    /// It goes to another host, or comes back from there to the file of tallies that it had left.
+    MoveMaster {
+        region: usize,
+        master: usize,
+    },
     /// Every master's time is this far from true time, from some moment `within` this until the next
     /// such fault. Each clock is wrong meanwhile.
     StepSources {
@@ -421,6 +426,7 @@ impl World {
                 self.masters[region][master].restart(now, reboots);
             }
             Fault::WipeMaster { region, master } => self.masters[region][master].wipe(now),
+            Fault::MoveMaster { region, master } => self.masters[region][master].change_hosts(now),
             Fault::StepSources { offset, within } => self.step_sources(offset, within),
             Fault::StepMasters { region, masters, offset } => {
                 self.step_masters(masters.into_iter().map(|it| (region, it)), offset, Span::ZERO);

@@ -1,10 +1,12 @@
 //! The mark in a machine's memory, by which a node proves after a restart that its disk is not old.
 
+use std::collections::BTreeMap;
+
 use meridian_clock::counters;
 use meridian_engine::Standing;
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_store::{Fresh, Mark, Referees};
-use meridian_time::{CounterAnswer, Span, Timestamp};
+use meridian_time::{CounterAnswer, HeardTally, Span, Timestamp};
 
 use super::node::{Node, Process};
 use super::{Loss, Rehearsal, World};
@@ -17,10 +19,14 @@ const RESTORING: Span = millis(150);
 /// As in the daemon.
 pub const CLOCK_WAIT: Span = millis(1_000);
 
+/// The file of the peers' tallies, which lasts as a mark does.
+pub type Tallies = BTreeMap<NodeId, HeardTally>;
+
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
+    tallies: Tallies,
     at: Timestamp,
 }
 
@@ -165,18 +171,23 @@ impl World {
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
-        Memory { mark, at: self.now }
+        let tallies = node.process.as_ref().map_or(&node.tallies, |it| &it.tallies).clone();
+        Memory { mark, tallies, at: self.now }
     }
 
     /// Its process is about to end, and its machine stays up.
     pub(super) fn leave_mark(&mut self, node: NodeId) {
-        self.nodes[usize::from(node)].mark = self.memory(node).mark;
+        let (Memory { mark, tallies, .. }, node) =
+            (self.memory(node), &mut self.nodes[usize::from(node)]);
+        (node.mark, node.tallies) = (mark, tallies);
     }
 
     /// To move the mark's counter forward is the same as to set the machine's back.
-    pub(super) fn restore_memory(&mut self, node: NodeId, Memory { mut mark, at }: Memory) {
+    pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
+        let Memory { mut mark, tallies, at } = memory;
         mark.iter_mut().for_each(|it| it.move_forward((self.now - at) + RESTORING));
         self.count("machines restored from a snapshot");
-        self.nodes[usize::from(node)].mark = mark;
+        let node = &mut self.nodes[usize::from(node)];
+        (node.mark, node.tallies) = (mark, tallies);
     }
 }

@@ -13,7 +13,7 @@ use meridian_time::{Span, Timestamp};
 use super::clocks::NodeClock;
 use super::cpu::Core;
 use super::daemon::{Daemon, Write};
-use super::marks::{CLOCK_WAIT, Memory};
+use super::marks::{CLOCK_WAIT, Memory, Tallies};
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -28,6 +28,7 @@ pub struct Node {
     pub disk: NodeDisk,
     /// What its last process left in the machine's memory.
     pub mark: Option<Mark>,
+    pub tallies: Tallies,
     /// Oldest first, each with the cluster file and the memory of its time.
     pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
@@ -81,6 +82,7 @@ impl Node {
 pub struct Process {
     pub clock: NodeClock,
     pub mark: Mark,
+    pub tallies: Tallies,
     pub referees: Referees,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
@@ -122,6 +124,7 @@ impl World {
         let disk = self.nodes[usize::from(id)].disk.clone();
         let mut stored = disk.open(&self.wanted_on(id));
         let (counter, mark) = (self.counter(id), self.take_mark(id));
+        let tallies = std::mem::take(&mut self.nodes[usize::from(id)].tallies);
         let lane = |lane| {
             let me = Endpoint { node: id, lane };
             let config = Config {
@@ -138,6 +141,7 @@ impl World {
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
             engine.recall_past(self.nodes[usize::from(id)].saved_past.0, counter);
+            engine.recall_tallies(tallies.clone());
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -164,6 +168,7 @@ impl World {
         node.process = Some(Process {
             clock,
             mark,
+            tallies,
             referees,
             lanes,
             paused_until: now,
@@ -249,6 +254,9 @@ impl World {
         }
         for (referee, answer) in self.lane(me).engine.take_referees_answers() {
             self.hear_referee(me.node, referee.into(), answer);
+        }
+        while let Some((peer, heard)) = self.lane(me).engine.take_heard_tally() {
+            self.process(me.node).tallies.insert(peer, heard);
         }
         let lane = self.lane(me);
         // Timers may be late. Without that, waiting on a stalled counter would spin.

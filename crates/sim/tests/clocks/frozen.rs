@@ -98,7 +98,7 @@ fn a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read() {
         end(bank, 3, &read(1), paid)
     };
     // The two clocks must overlap, and the lease must last, so one telling could miss.
-    // Under Meridian's own masters node 0 also doubts node 3's first frame on time, which hides the round.
+    // Node 0 also doubts node 3's first frame on time, which goes with the round when that is switched off.
     needs_the_round(|without| {
         [false, true].into_iter().try_for_each(|is_stock| {
             (10_000..13_000).step_by(230).try_for_each(|it| tell(without, is_stock, it))

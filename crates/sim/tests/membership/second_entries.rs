@@ -175,6 +175,46 @@ fn nor_if_that_follower_is_unheard_too() -> Ending {
     [true, false].into_iter().try_for_each(|is_stock| with_an_equal_step(is_stock, true, false))
 }
 
+/// Only the leader's stock servers have stepped as yet, so the follower's bear out that its frames are merely late.
+#[test]
+fn nor_if_the_followers_servers_take_the_step_later() -> Ending {
+    let shape = Shape { regions: 3, wan_delay: ms(1), stock_masters: true, ..Shape::default() };
+    let tell = || {
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let front = Endpoint { node: story.nodes::<3>()[0], lane: 0 };
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+        for wallet in [6, 9] {
+            story.world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+        }
+        story.wait(secs(8))?;
+        let [leader, _, third] = story.nodes();
+        story.delay(third, leader, UNDONE + ms(45));
+        story.pay_from(third, (3, 9), ms(30)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let ([leader, second, third], revert_at) = (story.nodes(), story.world.now() + UNDONE);
+    story.world.take_snapshot_from(leader, copy.world);
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay_from(leader, (3, 6), secs(1))?);
+    story.wait(revert_at - story.world.now())?;
+    story.stop(second);
+    story.wait(ms(5))?;
+    story.then(Fault::Mend);
+    story.mute(&[third], &[leader]);
+    story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
+    story.then(Fault::Revert { node: leader });
+    let (region, offset) =
+        (story.world.topology().nodes[usize::from(leader)].region.into(), (UNDONE + ms(5)) * -1);
+    story.then(Fault::StepMasters { region, masters: (0..5).collect(), offset });
+    await_second_entry(&mut story, leader)?;
+    for (after, offset) in [(3, offset), (20, Span::ZERO)] {
+        story.wait(secs(after))?;
+        story.then(Fault::StepSources { offset, within: Span::ZERO });
+    }
+    story.start(second);
+    story.end(&[])
+}
+
 /// The leader logs two entries and is restarted, and so are its peers. None is elected meanwhile.
 fn with_a_tail_to_compare(limits: Limits, options: Options) -> Ending {
     let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };

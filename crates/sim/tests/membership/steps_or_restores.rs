@@ -411,10 +411,9 @@ fn a_pause_in_which_most_masters_forget_waits_for_an_absent_voter_or_for_a_relea
     Ok(())
 }
 
-/// Under stock servers the peers keep the tally, and only in their processes.
+/// Under stock servers the peers keep the tally.
 #[test]
-#[should_panic(expected = "a peer that has restarted hides the restore")]
-fn known_bug_a_restart_of_every_peer_hides_a_counter_set_forward() {
+fn a_restart_of_every_peer_does_not_hide_a_counter_set_forward() {
     let has_waited = put_at_stake(begin(3, 1, true).unwrap(), |story, node| {
         let [_, _, laggard] = story.nodes();
         restart_process(story, laggard);
@@ -422,6 +421,90 @@ fn known_bug_a_restart_of_every_peer_hides_a_counter_set_forward() {
         story.wait(secs(3))
     });
     assert_eq!(has_waited, Ok(true), "a peer that has restarted hides the restore");
+}
+
+/// The leader has the transfer, but waits for every voter after its reboot. The third missed the undone time.
+#[test]
+fn a_peer_that_has_forgotten_is_not_outvoted_by_one_that_missed_the_undone_time() -> Ending {
+    let mut story = begin(3, 1, true)?;
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    story.then(Fault::Snapshot { node: reverted });
+    story.wait(secs(2))?;
+    assert!(story.pay(leader, 2, secs(2))?);
+    story.part(&[leader], &[reverted]);
+    story.restart(leader, Loss::Unsynced);
+    story.wait(secs(2))?;
+    revert_and_set_forward(&mut story, reverted);
+    story.then(Fault::Mend);
+    story.part(&[leader], &[laggard]);
+    story.wait(secs(10))?;
+    story.end(&[])
+}
+
+/// Only the fourth machine has heard the undone time, and it reboots.
+#[test]
+fn nor_does_a_reboot_of_the_peer_that_remembered() {
+    let mut story = begin(4, 1, true).unwrap();
+    let group @ [_, reverted, laggard] = story.nodes();
+    let fourth = story.world.node_ids().find(|it| !group.contains(it)).unwrap();
+    story.part(&[laggard], &[reverted]);
+    let has_waited = put_at_stake(story, |story, node| {
+        story.part(&[fourth], &[node]);
+        story.restart(fourth, Loss::Unsynced);
+        story.wait(secs(2))?;
+        revert_and_set_forward(story, node);
+        Ok(())
+    });
+    assert_eq!(has_waited, Ok(true));
+}
+
+/// It did not hear the node before the snapshot either, so its word says nothing of the gap.
+#[test]
+fn nor_does_a_peer_that_has_long_been_out_of_touch() {
+    let mut story = begin(3, 1, true).unwrap();
+    let [leader, reverted, laggard] = story.nodes();
+    story.part(&[laggard], &[leader, reverted]);
+    story.wait(secs(2)).unwrap();
+    let has_waited = put_at_stake(story, |story, node| {
+        revert_and_set_forward(story, node);
+        Ok(())
+    });
+    assert_eq!(has_waited, Ok(true));
+}
+
+#[test]
+fn under_stock_servers_two_nodes_may_restart_together_beside_a_dead_one() -> Ending {
+    let mut story = begin(3, 1, true)?;
+    let [first, second, absent] = story.nodes();
+    story.stop(absent);
+    for to in [2, 3] {
+        story.wait(secs(2))?;
+        for node in [first, second] {
+            story.then(Fault::Kill { node, loss: Loss::Unsynced, length: secs(1) });
+        }
+        story.wait(secs(5))?;
+        assert!(story.pay_from(first, (to - 1, to), secs(5))?);
+    }
+    story.start(absent);
+    story.end(&[])
+}
+
+/// They served on other hosts during the undone time, and are back with the files that they had left.
+#[test]
+fn stale_files_of_the_masters_do_not_hide_a_counter_set_forward() {
+    let move_masters = |story: &mut Story| {
+        (0..5).for_each(|master| story.then(Fault::MoveMaster { region: 0, master }))
+    };
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    move_masters(&mut story);
+    story.wait(secs(2)).unwrap();
+    let has_waited = put_at_stake(story, |story, node| {
+        move_masters(story);
+        revert_and_set_forward(story, node);
+        story.wait(secs(3))
+    });
+    assert_eq!(has_waited, Ok(true));
 }
 
 #[test]
@@ -436,12 +519,16 @@ fn a_node_may_restart_with_all_its_masters_beside_a_dead_node() -> Ending {
 
 /// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
 /// master in that time, and so has no old line to tell.
-fn with_steps_that_the_peer_has_missed(ahead_for: Span) -> Result<bool, Violation> {
+fn with_steps_that_the_peer_has_missed(ahead_for: Span, restarts: bool) -> Result<bool, Violation> {
     let mut story = Story::begin(3, 3, Options::default()).unwrap();
     let [leader, reverted, laggard] = story.nodes();
     story.part(&[laggard], &[leader, reverted]);
     story.then(Fault::SlowTime { node: laggard, lag: secs(1_000), length: ahead_for + secs(4) });
     step(&mut story, secs(4));
+    if restarts {
+        let fault = Box::new(Fault::Kill { node: reverted, loss: Loss::Unsynced, length: secs(1) });
+        story.then(Fault::Later { after: secs(2), fault });
+    }
     story.wait(ahead_for)?;
     let revert_at = story.world.now() + secs(4);
     put_at_stake(story, |story, node| {
@@ -455,14 +542,88 @@ fn with_steps_that_the_peer_has_missed(ahead_for: Span) -> Result<bool, Violatio
 
 #[test]
 fn a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine() {
-    assert_eq!(with_steps_that_the_peer_has_missed(secs(8)), Ok(true));
+    assert_eq!(with_steps_that_the_peer_has_missed(secs(8), false), Ok(true));
 }
 
 #[test]
+fn nor_long_after_the_step_forward() {
+    assert_eq!(with_steps_that_the_peer_has_missed(secs(510), false), Ok(true));
+}
+
+#[test]
+fn nor_if_its_process_has_restarted_since_the_step_forward() {
+    assert_eq!(with_steps_that_the_peer_has_missed(secs(8), true), Ok(true));
+}
+
+/// The same, but the machine hears its servers, which agree with it. Its peer stays in touch until the others
+/// have compared their counters with it. Any nodes outside the group are cut off when it is put back.
+fn with_missed_steps_of_stock_servers(nodes: u16, ahead_for: Span) -> Result<bool, Violation> {
+    let mut story = begin(nodes, 1, true)?;
+    let group @ [_, reverted, laggard] = story.nodes();
+    let others = Vec::from_iter(story.world.node_ids().filter(|it| !group.contains(it)));
+    story.then(Fault::Wander { node: laggard, ppb: 0 });
+    story.then(Fault::SlowTime { node: laggard, lag: secs(1_000), length: ahead_for + secs(4) });
+    step(&mut story, secs(4));
+    story.wait(secs(3))?;
+    story.part(&[laggard], &[&group[..2], &others].concat());
+    story.wait(ahead_for - secs(3))?;
+    let revert_at = story.world.now() + secs(4);
+    put_at_stake(story, |story, node| {
+        step(story, Span::ZERO);
+        story.wait(revert_at - story.world.now())?;
+        story.then(Fault::Revert { node });
+        story.then(Fault::Mend);
+        story.part(&[reverted], &others);
+        story.wait(secs(3))
+    })
+}
+
+/// The peer's own counter shows the restore.
+#[test]
+fn nor_if_the_servers_are_stock_ones() {
+    for nodes in [3, 4, 6] {
+        assert_eq!(with_missed_steps_of_stock_servers(nodes, secs(10)), Ok(true), "{nodes} nodes");
+    }
+}
+
+/// The machine has long been unable to compare its counter with that peer's.
+#[test]
 #[should_panic(expected = "a step that its peer has missed hides the restore")]
-fn known_bug_a_step_back_long_after_a_step_forward_hides_a_restore() {
-    let has_waited = with_steps_that_the_peer_has_missed(secs(510));
+fn known_bug_under_stock_servers_a_peer_that_has_missed_two_steps_hides_a_restore() {
+    let has_waited = with_missed_steps_of_stock_servers(3, secs(510));
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
+}
+
+/// It rejoins on the lower line, and misses the time in which the sources are right again.
+#[test]
+fn nor_if_the_peer_has_rebooted_since_the_step_back() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, reverted, laggard] = story.nodes();
+    let (undone, revert_at) = (secs(12), story.world.now() + secs(12));
+    story.then(Fault::Snapshot { node: reverted });
+    story.part(&[laggard], &[reverted]);
+    story.stop(laggard);
+    step(&mut story, undone * -1);
+    story.wait(secs(2))?;
+    story.start(laggard);
+    story.wait(secs(5))?;
+    assert!(!is_recovering(&story, laggard));
+    story.part(&[laggard], &[leader]);
+    story.then(Fault::SlowTime { node: laggard, lag: secs(100), length: secs(4) });
+    step(&mut story, Span::ZERO);
+    story.wait(secs(2))?;
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(leader);
+    step(&mut story, undone * -1);
+    story.wait(revert_at - story.world.now())?;
+    story.then(Fault::SlowTime { node: reverted, lag: secs(100), length: secs(5) });
+    story.then(Fault::Revert { node: reverted });
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    assert_eq!(story.world.leader_of(0), None);
+    step(&mut story, Span::ZERO);
+    story.start(leader);
+    story.end(&[])
 }
 
 fn silence_masters(story: &mut Story, length: Span) {
@@ -472,7 +633,7 @@ fn silence_masters(story: &mut Story, length: Span) {
 /// They have shown the step, but the two nodes are yet to meet on the new line.
 #[test]
 fn masters_that_fall_silent_just_after_a_step_forward_stop_no_group() -> Ending {
-    for (after, silent_for) in [(100, 3), (300, 3), (500, 3), (300, 40)] {
+    for (after, silent_for) in [(100, 3), (300, 3), (500, 3), (300, 40), (300, 150)] {
         let mut story = Story::begin(3, 3, Options::default())?;
         let [_, _, absent] = story.nodes();
         story.stop(absent);
@@ -497,6 +658,26 @@ fn nor_if_an_emptied_node_returns_while_they_are_silent() -> Ending {
     silence_masters(&mut story, secs(3));
     story.then(Fault::Start { node: emptied, loss: Loss::Everything });
     goes_on_without(story, &[])
+}
+
+/// A node that has rebooted is heard once the masters have answered, and those that may fail are not waited for.
+#[test]
+fn a_rebooted_node_is_met_although_masters_are_dead_or_slow() -> Ending {
+    for (dead, lag) in [(2, 0), (0, 70)] {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [leader, rebooted, other] = story.nodes();
+        for master in 0..dead {
+            story.then(Fault::Master { region: 0, master, fault: None, length: secs(10) });
+        }
+        for node in [leader, other] {
+            story.then(Fault::SlowTime { node, lag: millis(lag), length: secs(10) });
+        }
+        story.restart(rebooted, Loss::Unsynced);
+        story.wait(secs(2))?;
+        assert!(!is_recovering(&story, rebooted));
+        story.end(&[])?;
+    }
+    Ok(())
 }
 
 /// Its peers are its referees, and they are 60 ms away.

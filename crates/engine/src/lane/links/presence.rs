@@ -6,8 +6,11 @@
 //!
 //! - by being on time, as after a stall of the link or a pause of either end;
 //! - or, on a link that stays slow, by saying that the masters have since borne out the sender's clock. That could be
-//!   a straggler from the undone time, so it speaks only for the frames that it is chained to. Stock servers bear out
-//!   a restored clock too if they step back by as much, so under those our own must have answered after that word came.
+//!   a straggler from the undone time, so it speaks only for the frames that it is chained to.
+//!
+//! Stock servers bear out a restored clock too if they step back by as much. So a lane under those speaks for a frame
+//! only once it has had a later one from that peer, which was not from its future. That one may have been delayed
+//! by as much, so the receiver's own masters must also have answered after the word came.
 //!
 //! Neither reaches back across a *break*, which a lane declares when it finds that it has lost time.
 //!
@@ -32,6 +35,8 @@ const UNDONE_MAX: u64 = 1 << 42;
 /// Of one skip, and of all together. Another boot's numbers must stay unlikely to be among ours.
 const SKIPPED_MAX: u64 = 1 << 56;
 const SKIPPED_TO_MAX: Sequence = 3 << 62;
+/// Up to this age a frame needs only its sender's word. To wait at both ends would all but stop a long link.
+const SLIGHTLY_LATE: Span = Span::from_millis(200);
 /// For each peer, and for all of them together. What comes beyond it is lost.
 const HELD_BYTES_MAX: usize = 32 << 20;
 const ALL_HELD_BYTES_MAX: usize = 4 * HELD_BYTES_MAX;
@@ -48,6 +53,8 @@ pub struct Trail {
     /// Whether its last frame came from our future. Our masters may then agree with us only because they have
     /// stepped back by what we have lost, so they bear out nothing for it.
     is_ahead: bool,
+    /// Our counter when the last frame left that was not from our future, going by its own date.
+    spoke_at: Option<Monotonic>,
     /// The counter when the last frame left that it may be holding, and that no later one has borne out.
     owed: Option<Monotonic>,
 }
@@ -93,6 +100,11 @@ impl Own {
         owing: Vec::new(),
     };
 
+    #[inline]
+    fn checked_for(&self, trail: &Trail) -> Option<Monotonic> {
+        if self.has_stock_masters { self.checked_at.min(trail.spoke_at) } else { self.checked_at }
+    }
+
     /// For a frame that is leaving. One with no `news` has nothing that could be held.
     #[inline]
     pub fn tell(
@@ -102,8 +114,9 @@ impl Own {
         trail: &mut Trail,
         doubts: bool,
     ) -> Presence {
+        let checked_at = self.checked_for(trail);
         if !has_news || !trail.is_doubted {
-            trail.owed.take_if(|owed| Some(*owed) < self.checked_at);
+            trail.owed.take_if(|owed| Some(*owed) < checked_at);
         } else if trail.owed.replace(self.counter).is_none() && !self.owing.contains(&to) {
             self.owing.push(to);
         }
@@ -113,8 +126,7 @@ impl Own {
         }
         trail.sent.push_back(sequence);
         // Numbers rise by one a nanosecond and one a frame, and no lane sends a frame in every microsecond.
-        let since =
-            self.checked_at.and_then(|at| self.counter.as_nanos().checked_sub(at.as_nanos()));
+        let since = checked_at.and_then(|at| self.counter.as_nanos().checked_sub(at.as_nanos()));
         let since = since.and_then(|it| u64::try_from(it).ok()).map(|it| it + it / 1_000);
         let unchecked = since.filter(|&it| it <= sequence - self.line && !trail.is_ahead);
         Presence::new(previous, unchecked, doubts)
@@ -131,6 +143,8 @@ pub struct LateFrame {
     pub has_news: bool,
     pub bytes: usize,
     pub arrived: Monotonic,
+    /// How long before that it seems to have left, if both ends have a time.
+    pub age: Option<Span>,
 }
 
 /// The late frames of one boot of a peer, in the order of their numbers.
@@ -169,8 +183,8 @@ impl Held {
 
     /// How far a claim counts as yet. Had the sources stepped back before it was made, we would by then
     /// know of the old line, on which the peer's frames bear out nothing.
-    fn confirm(&mut self, claimed: Sequence, own: &Own) -> Sequence {
-        if !own.has_stock_masters {
+    fn confirm(&mut self, claimed: Sequence, age: Option<Span>, own: &Own) -> Sequence {
+        if !own.has_stock_masters || age.is_some_and(|it| it < SLIGHTLY_LATE) {
             return claimed;
         }
         if let Some((_, before)) = self.claim.take_if(|it| Some(it.0) < own.checked_at) {
@@ -191,7 +205,7 @@ impl Held {
         {
             return Vec::new();
         }
-        let confirmed = self.confirm(presence.checked_before(sequence), own);
+        let confirmed = self.confirm(presence.checked_before(sequence), frame.age, own);
         let checked = self.count_before(confirmed);
         let (mut first, mut previous) = (if checked > 0 { at } else { 0 }, presence.previous);
         while first > 0 && Presence::tag(self.frames[first - 1].header.sequence) == previous {
@@ -261,9 +275,14 @@ impl Links {
         self.own.checked_at > Some(counter)
     }
 
+    /// `age` is how long ago the frame seems to have left.
     #[inline]
-    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool) {
-        self.links.entry(from).or_default().trail.is_ahead = is_ahead;
+    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool, age: Option<Span>) {
+        let trail = &mut self.links.entry(from).or_default().trail;
+        trail.is_ahead = is_ahead;
+        if !is_ahead {
+            trail.spoke_at = Some(self.own.counter - age.unwrap_or(Span::ZERO));
+        }
     }
 
     pub fn hear_of_break(&mut self, from: Endpoint, header: &Header, line: Sequence) {
@@ -314,7 +333,7 @@ impl Links {
             let (link, lag) = (&self.links[&peer], self.lag(peer, now));
             let Some(owed) = link.trail.owed else { continue };
             self.own.owing.push(peer);
-            if Some(owed) < self.own.checked_at
+            if Some(owed) < self.own.checked_for(&link.trail)
                 && now - link.sent_at >= lag.min(timing::FOLLOW_UP_MAX)
             {
                 self.send(peer, &Message::Alive);
@@ -343,7 +362,15 @@ fn late_frames_from_many_peers_share_one_limit() {
     let header = Header::split(&[0; Header::BYTES]).unwrap().0;
     for node in 1..600 {
         let (messages, bytes) = (vec![], HELD_BYTES_MAX);
-        let frame = LateFrame { header, is_fresh: true, messages, has_news: true, bytes, arrived };
+        let frame = LateFrame {
+            header,
+            is_fresh: true,
+            messages,
+            has_news: true,
+            bytes,
+            arrived,
+            age: None,
+        };
         links.hold(Endpoint { node, lane: 0 }, frame);
         links.follow_up_held(arrived);
     }
