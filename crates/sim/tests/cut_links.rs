@@ -1,8 +1,8 @@
 //! Links are cut under load, and payments go round them. All is judged while the cut lasts.
 
 use meridian_bench::{Config, Load, Mix, Report, Workload};
-use meridian_model::NodeId;
-use meridian_sim::{Cut, Fault, Hardware, LoadRun, Shape};
+use meridian_model::{Currency, Endpoint, NodeId, Reply, Request, Terms};
+use meridian_sim::{Cut, Fault, Hardware, LoadRun, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 const SECOND: Span = Span::from_secs(1);
@@ -90,4 +90,31 @@ fn nor_one_in_which_the_nodes_of_each_region_are_neighbours() {
         let report = run(cluster(6, 3, 63), &links, seed > 3, seed);
         assert!(report.longest_gap_ms < 1_180.0 && report.missed == 0, "{report}");
     }
+}
+
+/// As behind a firewall that lets nothing in. It polls its peers for as long as it has no leader, so it is never silent.
+#[test]
+fn a_lane_that_missed_an_election_does_not_go_on_asking_a_leader_that_hears_nothing()
+-> Result<(), Violation> {
+    let mut world =
+        World::new(Shape { nodes: 4, groups: 1, ..Shape::default() }, 1, Options::default());
+    world.run_for(SECOND * 4)?;
+    let placement = &world.topology().placement[0];
+    let (deaf, front) = (placement.wanted[0], placement.spares[0]);
+    let cut = |to: NodeId, length| {
+        let from = Vec::from_iter((0..4).filter(|&it| it != to));
+        Fault::Cut { cut: Cut { from, to: vec![to], delays: false }, length }
+    };
+    world.inject(cut(deaf, SECOND * 100));
+    world.inject(cut(front, SECOND * 3));
+    world.run_for(SECOND * 6)?;
+    assert!(world.leader_of(0).is_some_and(|it| it != deaf));
+
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+    let request = Request::Open { terms, wallets: vec![1] };
+    let call = world.ask(Endpoint { node: front, lane: 0 }, request).expect("it is up");
+    world.run_for(SECOND * 6)?;
+    let reply = world.calls()[call].reply();
+    assert!(matches!(reply, Some(Reply::Opened { .. })), "{reply:?}");
+    Ok(())
 }

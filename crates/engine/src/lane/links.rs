@@ -56,6 +56,8 @@ struct Link {
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
+    /// When it last named a frame of ours that it had not named before.
+    named_at: Monotonic,
     /// When its next frame is due, by [`Links::listened`], if it leads a group of ours.
     due: Span,
     sent_at: Monotonic,
@@ -196,6 +198,9 @@ impl Links {
         let is_for_this_boot = header.knows_boot && names_ours;
         let link = self.links.entry(from).or_default();
         if names_ours {
+            if header.heard > link.trail.named {
+                link.named_at = now;
+            }
             link.trail.forget_up_to(header.heard);
             if from.node != self.node {
                 self.own.named = self.own.named.max(header.heard);
@@ -248,6 +253,12 @@ impl Links {
     /// Whether what we sent to `peer` at that time, or its answer, may be among frames that were lost.
     pub fn has_lost_since(&self, peer: Endpoint, sent: Monotonic) -> bool {
         self.links.get(&peer).is_some_and(|link| link.lost_at > sent)
+    }
+
+    /// Whether `peer` has gone on speaking since we sent it something, and has named no more of our frames.
+    pub fn is_deaf_since(&self, peer: Endpoint, sent: Monotonic, now: Monotonic) -> bool {
+        let link = self.links.get(&peer).filter(|link| link.named_at <= sent);
+        link.is_some_and(|link| link.heard_at - sent > self.patience() + self.lag(peer, now))
     }
 
     /// When the next turn must come, for the sequels that were promised.

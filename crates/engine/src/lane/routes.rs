@@ -31,7 +31,7 @@ struct Route {
     probes: u32,
     /// Until then the leader is an heir that may not have heard of that yet.
     early_until: Monotonic,
-    /// When the other replicas may next be asked whether a sick leader still leads.
+    /// When the other replicas may next be asked whether a sick or deaf leader still leads.
     check_after: Monotonic,
 }
 
@@ -160,6 +160,13 @@ impl Lane {
         if age > timing::DELAY_BEARABLE {
             self.check_route(group);
         }
+        // A leader that hears nothing loses its group, but is not silent, and cannot tell us so.
+        if age > self.links.patience()
+            && let Some((leader, sent)) = self.routes.leader(group).zip(sent)
+            && self.links.is_deaf_since(leader, sent.at, self.now)
+        {
+            self.ask_around(group, leader);
+        }
         let version = self.routes.routes[group as usize].version;
         self.route(group).is_some_and(|leader| {
             let may_be_lost = age > self.links.patience()
@@ -176,12 +183,18 @@ impl Lane {
     /// For work that is refused or waits because of the group's leader. One whose frames are seconds late
     /// may have lost the group since it last claimed it. It is not silent, and will not tell us in time.
     pub fn check_route(&mut self, group: GroupId) {
-        let Route { leader, check_after, .. } = self.routes.routes[group as usize];
-        if let Some(leader) = leader.filter(|it| self.is_sick(it.node))
-            && self.now >= check_after
+        if let Some(leader) = self.routes.leader(group).filter(|it| self.is_sick(it.node))
             && self.links.lag(leader, self.now) > timing::DELAY_BEARABLE
         {
-            self.routes.routes[group as usize].check_after = self.now + timing::PROBE_MAX;
+            self.ask_around(group, leader);
+        }
+    }
+
+    /// Asks the other replicas who leads. The route stays, unless one of them does.
+    fn ask_around(&mut self, group: GroupId, leader: Endpoint) {
+        let check_after = &mut self.routes.routes[group as usize].check_after;
+        if self.now >= *check_after {
+            *check_after = self.now + timing::PROBE_MAX;
             for to in self.possible_replicas(group, true).into_iter().filter(|&it| it != leader) {
                 self.send(to, Message::Ledger { group, message: LedgerMessage::WhoLeads });
             }
