@@ -123,6 +123,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
 - [counter-set-forward](counter-set-forward.md): a restore whose host sets the counter forward.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
+- [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -145,6 +146,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [held-frames-of-many-peers](held-frames-of-many-peers.md): held frames had no limit but one for each peer.
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
+- [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
@@ -224,6 +226,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
 - [status-no-witness](status-no-witness.md): status counted no shard as stopped while none could commit.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [step-back-on-slow-links](step-back-on-slow-links.md): a step back stopped a cluster with slow links.
 - [stopped-after-a-long-cut](stopped-after-a-long-cut.md): a long cut beside a lost majority stopped every group for good.
 - [stranger-log](stranger-log.md): a stranger could fill the log.
 - [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.

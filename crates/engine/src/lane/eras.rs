@@ -32,6 +32,8 @@ const MEETING: Span = Span::from_secs(500);
 /// Nothing speaks against a lane that merely meets a peer, and a recovery beside an absent voter needs an
 /// operator. So silent masters are waited for until the clock has long refused.
 const MEETING_WAIT: Span = Span::from_secs(60);
+/// How differently two clocks may measure one step.
+const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 
 #[derive(Default)]
 pub struct Referees {
@@ -107,7 +109,20 @@ impl Lane {
             && self.links.has_sent(from, header.heard);
         left.is_none_or(|left| now > left + timing::LOST_TIME_MAX)
             && !knows
+            && !self.has_sender_stepped_as_far(now)
             && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// On a slow link every frame is late on both lines, and each end would wait for the other to name one.
+    /// A restore that a step has hidden makes that step look smaller. So a late frame whose two lines are as
+    /// far apart as ours is only late, and of any two lanes one finds that.
+    #[cold]
+    fn has_sender_stepped_as_far(&self, now_on_old_line: Timestamp) -> bool {
+        let it = &self.reckoning;
+        let theirs = it.frame_left_on_old_line.zip(it.frame_left);
+        let ours = it.at(self.counter()).map(|now| now_on_old_line - now.earliest);
+        theirs.zip(ours).is_some_and(|((old, new), ours)| old - new.earliest + STEP_NOISE >= ours)
+            && self.is_frame_late()
     }
 
     pub fn hear_old_line(&mut self, from: NodeId, time: Timestamp) {

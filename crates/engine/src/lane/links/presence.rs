@@ -173,6 +173,8 @@ impl Held {
         if !own.has_stock_masters {
             return claimed;
         }
+        // The counter has jumped back, and our masters would not be past that reading for as long.
+        self.claim.take_if(|it| it.0 > own.counter);
         if let Some((_, before)) = self.claim.take_if(|it| Some(it.0) < own.checked_at) {
             self.confirmed = before;
         }
