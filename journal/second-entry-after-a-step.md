@@ -6,7 +6,7 @@ A leader's machine that is put back to a snapshot of its memory logs a [second e
 
 **The cause.** To a follower that had taken the step, the frames were on time. To one that had not, they were late, but they said that the leader's masters had borne out its clock, which was true.
 
-**The fix.** For some minutes after a step back, a node's frames also tell the time on the *old line*. Now it holds a frame that is late on that line too, until the sender names one of those frames.
+**The fix.** For some minutes after a step back, a node's frames also tell the time on the *old line*. Now it holds a frame that is late on that line too, until the sender names one of those frames, or [shows as large a step](step-back-on-slow-links.md).
 A lane that is behind the old line names none until other machines' counters have borne it out, or it has recovered. And a lane bears out nothing to a peer whose last frame came from its future.
 
 **The cost.** A node that has rebooted since a step back is heard only once its referees have answered, or after a second. A node whose clock is ahead by over 100 ms gets no answers until it is corrected. Its replicas were already cut off one way.

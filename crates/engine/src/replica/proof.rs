@@ -127,6 +127,12 @@ impl Replica {
         }
     }
 
+    /// A voter whose disk hangs still reports, but could not save the incarnation that would take the proof's
+    /// place. Nor is that needed while most have rejoined: if their disks work, their leader vouches for us.
+    pub(super) fn keeps_unjudged_proof(&self, lane: &Lane) -> bool {
+        self.awaits_backers() && !self.is_judged(lane) && self.most_have_rejoined()
+    }
+
     /// The node can judge its mark only once it has a clock, and a former era only by its referees. A replica
     /// that could do without the proof before then does so, in a new incarnation. Returns whether it must
     /// go on recovering.

@@ -223,6 +223,7 @@ impl Replica {
         if let Some(rejoin) = &self.rejoin
             && !rejoin.members(&self.members).voters.is_empty()
             && !self.has_withdrawn
+            && !self.keeps_unjudged_proof(lane)
             && self.knows_its_members()
             && self.unheard(lane).is_empty()
             && lane.now - self.started_at >= self.time_for_a_newer_file()

@@ -5,7 +5,7 @@ use meridian_model::NodeId;
 use meridian_sim::{Fault, Loss, Options, Safeguard, Violation};
 use meridian_time::Span;
 
-use crate::story::{Ending, Story, secs};
+use crate::story::{BRIEFLY, Ending, Story, secs};
 
 fn kill(story: &mut Story, node: NodeId) {
     story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
@@ -107,4 +107,17 @@ fn an_old_folder_does_not_become_proved_by_another_restart() {
         };
         assert!(with_the_only_copy_at_stake(Options::default(), twice).unwrap());
     }
+}
+
+/// The hung node answers a poll at once, but could never save a new incarnation.
+#[test]
+fn a_start_whose_clock_is_late_keeps_its_proof_beside_a_hung_disk() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, restarted, hung] = story.nodes();
+    story.then(Fault::SlowDisk { node: hung, length: secs(40) });
+    story.then(Fault::SlowTime { node: restarted, lag: secs(100), length: secs(3) });
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: BRIEFLY });
+    story.wait(secs(8))?;
+    assert!(story.pay(leader, 2, secs(2))?, "{:?}", story.world.unsettled());
+    story.end(&[])
 }
