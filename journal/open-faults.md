@@ -17,7 +17,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
 - A leader whose checkpoints hang while its log works keeps a group that has never saved one, so a move of that group waits until the node is stopped.
 - A node that [sends and hears nothing](deaf-leader.md) gets no stand-in.
-- Under stock servers, with over 130 ms each way between regions, a step beside a dead node held its groups in six simulated runs. The referees' answers are probably too slow to tell it from a restore.
+- Under stock servers, with over 130 ms each way between regions, a step beside a dead node held its groups in four simulated runs. The referees' answers are probably too slow to tell it from a restore.
 - One quiet window can make a lane with a hot group lend it.
 - `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
