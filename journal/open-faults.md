@@ -13,7 +13,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - A repair needs an eighth of its book free on disk even if little is missing, and `status` does not name that wait. A lane asks for the free room itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
-- After a step back, two write-offs that are made at nearly the same reading of the clock are kept apart only by chance.
+- After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md).
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
 - One quiet window can make a lane with a hot group lend it.
 - `status` can name a node that was replaced among those that a held group waits for.

@@ -26,7 +26,7 @@ The operator empties the folder of the side that was written off last, and repea
 
 The same wait can come with no second history: a replica returns with a copy from between two write-offs that changed no member, the others have compacted that part of their logs, and all restart together.
 
-After a step back, only chance keeps the terms of two write-offs apart. They would have to be made within about 0.1 s of one reading of the time, or both while the time is below an earlier write-off's. Even then they share a term only about once in 2^16.
+After a step back, only chance keeps the terms of two write-offs apart. They would have to be made within about 0.1 s of one reading of the time, or both [while the time is below an earlier write-off's](skips-from-one-term.md).
 
 ## Tests
 

@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 23] = [
+    pub const ALL: [(&str, Self); 24] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -56,6 +56,7 @@ impl Safeguard {
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
         ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
         ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
+        ("far-skips", Self::Engine(meridian_engine::Safeguard::FarSkips)),
     ];
     /// Those of the store, which its simulated host defeats.
     pub const OF_STORE: [(&str, Self); 6] = [

@@ -279,4 +279,6 @@ pub enum Safeguard {
     FutureFrames,
     /// Without it a replica that has led takes its last entries for its peers' if index and term are the same.
     OwnTail,
+    /// Without it two write-offs that skip from the same term often land near each other.
+    FarSkips,
 }

@@ -17,12 +17,18 @@ use rand::Rng;
 use super::Replica;
 use super::polls::Answer;
 use crate::lane::Lane;
+use crate::ports::Safeguard;
 use crate::timing;
 use crate::wire::{LogEnd, Members, ReplicaId, Report, Takeover};
 
 /// The lost may have held elections that no survivor heard of, but not so many. Their terms are in
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
+/// Where the time does not keep two write-offs apart, they skip by chance up to so many. Terms within half a
+/// skip of each other pass for one history.
+const TERMS_SKIPPED_MAX: u64 = 1 << 32;
+/// In microseconds. Without a step back, the terms are never so far ahead of the time.
+const LEAD_MAX: u64 = 1_000_000;
 /// More than the survivors hold between their takeover and the last removal.
 const ELECTIONS_MAX: u64 = 64;
 
@@ -223,7 +229,9 @@ impl Replica {
         let seen = self.answers.reports(lane.now).map(|it| it.term).fold(self.term(), u64::max);
         let micros =
             lane.rough_time().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
-        let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..TERMS_SKIPPED);
+        let is_ahead = seen > micros + LEAD_MAX && lane.keeps(Safeguard::FarSkips);
+        let spread = if is_ahead { TERMS_SKIPPED_MAX } else { TERMS_SKIPPED };
+        let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..spread);
         self.raft.raft.become_follower(term, INVALID_ID);
     }
 

@@ -220,7 +220,9 @@ impl GroupLog {
         let missed_a_removal = voters.iter().all(|it| known.contains(it));
         let are_all_lost = voters.iter().all(|it| lost.contains(it));
         let voters = if missed_a_removal && !are_all_lost { known } else { &voters };
-        if 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
+        // The survivors of an earlier one commit by themselves, also before they have removed anyone.
+        let is_in_turn = voters.iter().all(|it| lost.contains(it) || self.written_off.contains(it));
+        if is_in_turn || 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
             self.written_off.extend(lost);
             self.written_off_at = self.commit_index();
         }

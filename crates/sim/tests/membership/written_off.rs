@@ -2,7 +2,7 @@
 
 use meridian_engine::{Role, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -422,34 +422,69 @@ fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Endin
 }
 
 /// An earlier write-off has left the terms above the time, since the sources have stepped back. So two
-/// more that know nothing of each other skip from the same term, and land near each other.
+/// more that know nothing of each other skip from the same term.
+fn two_skips_from_one_term(
+    seed: u64,
+    options: Options,
+    led_for: Span,
+) -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
+    let mut story =
+        Story::open(World::new(Shape { groups: 1, ..Shape::default() }, seed, options))?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    kill(&mut story, &gone);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(secs(3))?;
+    gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
+    story.wait(secs(20))?;
+
+    kill(&mut story, &gone);
+    story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
+    story.wait(secs(10))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait_for(survivor, Step::Elected, secs(3))?;
+    story.wait(led_for)?;
+    story.stop(survivor);
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    assert!(story.write_off(&gone, &[survivor])?);
+    story.wait(secs(5))?;
+    story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+    story.wait(secs(90))?;
+    assert!(story.pay(gone[0], 2, secs(5))?);
+    Ok((story, survivor, gone))
+}
+
+/// The safeguard only makes that rare.
 #[test]
 fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
-    for restarts in 0..=2 {
-        let mut story = Story::begin(3, 3, Options::default())?;
-        let [survivor, gone @ ..] = story.nodes::<3>();
-        kill(&mut story, &gone);
-        story.wait(secs(7))?;
-        assert!(story.write_off(&[survivor], &gone)?);
-        story.wait(secs(3))?;
-        gone.into_iter().for_each(|node| story.restart(node, Loss::Everything));
-        story.wait(secs(20))?;
+    let without = Some(meridian_sim::Safeguard::Engine(Safeguard::FarSkips));
+    (0..=2).try_for_each(|restarts| {
+        let options = Options { without, ..Options::default() };
+        let (story, survivor, gone) = two_skips_from_one_term(1, options, secs(3))?;
+        meet(story, survivor, gone, restarts)
+    })
+}
 
-        kill(&mut story, &gone);
-        story.then(Fault::StepSources { offset: secs(-120), within: Span::ZERO });
-        story.wait(secs(10))?;
-        assert!(story.write_off(&[survivor], &gone)?);
-        story.wait_for(survivor, Step::Elected, secs(3))?;
-        story.wait(secs(3))?;
-        story.stop(survivor);
-        gone.into_iter().for_each(|node| story.start(node));
-        story.wait(secs(10))?;
-        assert!(story.write_off(&gone, &[survivor])?);
-        story.wait(secs(5))?;
-        story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-        story.wait(secs(90))?;
-        assert!(story.pay(gone[0], 2, secs(5))?);
-        meet(story, survivor, gone, restarts)?;
-    }
-    Ok(())
+/// It has removed nobody, and nor have the two, so only the terms show that their logs have parted.
+#[test]
+fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on() {
+    let tell = |options| {
+        (1..=8).try_for_each(|seed| {
+            let (mut story, survivor, _) =
+                two_skips_from_one_term(seed, options, Span::from_millis(2))?;
+            story.start(survivor);
+            story.wait(secs(15))?;
+            if story.world.leader_of(0).is_none() {
+                let what = format!("seed {seed}: the group has stopped");
+                return Err(Violation { check: Check::Progress, what });
+            }
+            story.read(survivor);
+            assert!(!story.pay(survivor, 3, secs(2))?, "the money was spent twice");
+            story.restart(survivor, Loss::Everything);
+            story.end(&[])
+        })
+    };
+    assert_eq!(tell(Options::default()), Ok(()));
+    assert_eq!(without(Safeguard::FarSkips, tell), Some(Check::Progress));
 }
