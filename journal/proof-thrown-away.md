@@ -49,7 +49,7 @@ Under stock servers a step still costs each group an election.
 - A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
 - **A peer that has missed the step** has no old line to tell. If the step back and the undone time agree to within 100 ms, the machine voted with its old log until its referees answered, and lost a transfer.
   Where the step back undoes a step forward that the machine had taken, that peer's frames are on time for the first time. So for 500 s after a step forward, a lane's replicas take nothing from a peer until the masters have borne out its counter
-  since that peer's first frame on time. That costs up to 200 ms for each peer, or as long as the masters are [silent](silent-masters-after-a-step.md), and a recovery after a minute of that (`a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`).
+  since that peer's first frame on time. That costs up to 200 ms for each peer, or as long as the masters are [silent](silent-masters-after-a-step.md) (`a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`).
   **It is still open** after those 500 s (`known_bug_a_step_back_long_after_a_step_forward_hides_a_restore`), under stock servers, if the node's process has started since the step forward, and if the peer has rebooted since the step back. The model leaves all this out: its peer has followed every line.
   A cure would be to give no vote until the referees have answered a question that left after the request came. No group could then elect while its masters are silent.
 

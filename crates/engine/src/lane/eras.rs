@@ -19,7 +19,7 @@ use rand::{Rng, SeedableRng};
 
 use super::Lane;
 use super::reckoning::reckon;
-use crate::ports::{FormerEra, Safeguard};
+use crate::ports::{FormerEra, Reading, Safeguard};
 use crate::timing::{self, VERDICT_WAIT};
 use crate::wire::{Header, Message};
 
@@ -30,8 +30,9 @@ const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
 /// After a step forward: as long as an old line is told after a step back.
 const MEETING: Span = Span::from_secs(500);
 /// Nothing speaks against a lane that merely meets a peer, and a recovery beside an absent voter needs an
-/// operator. So silent masters are waited for until the clock has long refused.
-const MEETING_WAIT: Span = Span::from_secs(60);
+/// operator. So silent masters are waited for without end. But those that have kept the clock right for this
+/// long will not bear the lane out: too few of them are on other machines, or they are stock servers by now.
+const MEETING_WAIT: Span = Span::from_secs(5);
 
 #[derive(Default)]
 pub struct Referees {
@@ -44,6 +45,8 @@ pub struct Referees {
     pub are_masters: bool,
     /// Our counter at the last step forward, and at each peer's first frame that was on time since.
     met: Option<(Monotonic, BTreeMap<NodeId, Option<Monotonic>>)>,
+    /// From when until when the masters have lately checked the clock without a break.
+    masters_heard: Option<(Monotonic, Monotonic)>,
     must_recover: bool,
     recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
@@ -133,22 +136,33 @@ impl Lane {
         self.referees.met = self.referees.are_masters.then(|| (now, BTreeMap::new()));
     }
 
+    #[inline]
+    pub(super) fn watch_masters(&mut self, reading: Reading) {
+        let (now, heard) = (reading.counter, &mut self.referees.masters_heard);
+        let are_heard = reading.interval.is_ok() && now <= reading.run.fresh_until;
+        let since = heard.map_or(now, |it| it.0.min(now));
+        *heard = are_heard.then_some((since, reading.run.checked_at));
+    }
+
     /// For a frame that is on time. Its sender has taken our last step too, unless we have been put back.
     #[inline]
     pub fn meet(&mut self, from: NodeId) {
         let (now, it) = (self.counter(), &mut self.referees);
-        // A doubt that began in time must still come to its end.
-        it.met.take_if(|met| !(Span::ZERO..MEETING * 2).contains(&(now - met.0)));
         let Some((stepped_at, peers)) = &mut it.met else { return };
         // The replicas are then waiting for the referees anyway, and must keep their proofs.
         let is_in_doubt = self.config.former.is_some_and(|it| !it.is_borne_out);
-        let met_at = peers.entry(from).or_insert((now - *stepped_at < MEETING).then_some(now));
-        met_at.take_if(|at| is_in_doubt || Some(*at) <= it.borne_out_at.max(it.recovered_at));
+        let cleared_at = it.borne_out_at.max(it.recovered_at);
+        let is_open = |at: &Monotonic| !is_in_doubt && Some(*at) > cleared_at;
+        let is_over = now - *stepped_at >= MEETING;
+        let met_at = peers.entry(from).or_insert((!is_over).then_some(now));
+        // The counter may have jumped back.
+        *met_at = met_at.filter(is_open).map(|at| at.min(now));
         if let Some(at) = *met_at {
-            it.must_recover |= now - at > MEETING_WAIT;
-            // The counter may have jumped back.
-            *met_at = Some(at.min(now));
+            it.must_recover |=
+                it.masters_heard.is_some_and(|(since, until)| until > since.max(at) + MEETING_WAIT);
             self.reckoning.is_old_line_ahead = true;
+        } else if is_over && !peers.values().flatten().any(is_open) {
+            it.met = None;
         }
     }
 

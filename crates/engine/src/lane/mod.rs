@@ -198,6 +198,7 @@ impl Lane {
             self.links.break_after(lost);
             self.meet_peers_anew(reading.counter);
         }
+        self.watch_masters(reading);
         self.links.begin_turn(reading.counter, passed);
         if reading.interval.is_ok() {
             self.links.note_check(reading.run.checked_at);

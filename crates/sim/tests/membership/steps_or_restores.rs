@@ -436,7 +436,7 @@ fn a_node_may_restart_with_all_its_masters_beside_a_dead_node() -> Ending {
 
 /// The sources are 4 s ahead for a while, and the machine is put back by just as much. Its one peer heard no
 /// master in that time, and so has no old line to tell.
-fn with_steps_that_the_peer_has_missed(ahead_for: Span) -> Result<bool, Violation> {
+fn with_steps_that_the_peer_has_missed(ahead_for: Span, deaf_for: Span) -> Result<bool, Violation> {
     let mut story = Story::begin(3, 3, Options::default()).unwrap();
     let [leader, reverted, laggard] = story.nodes();
     story.part(&[laggard], &[leader, reverted]);
@@ -447,21 +447,24 @@ fn with_steps_that_the_peer_has_missed(ahead_for: Span) -> Result<bool, Violatio
     put_at_stake(story, |story, node| {
         step(story, Span::ZERO);
         story.wait(revert_at - story.world.now())?;
-        story.then(Fault::SlowTime { node, lag: secs(100), length: secs(5) });
+        story.then(Fault::SlowTime { node, lag: secs(10_000), length: deaf_for + secs(5) });
         story.then(Fault::Revert { node });
-        Ok(())
+        story.then(Fault::Mend);
+        story.wait(deaf_for)
     })
 }
 
 #[test]
 fn a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine() {
-    assert_eq!(with_steps_that_the_peer_has_missed(secs(8)), Ok(true));
+    for deaf_for in [Span::ZERO, secs(1_100)] {
+        assert_eq!(with_steps_that_the_peer_has_missed(secs(8), deaf_for), Ok(true));
+    }
 }
 
 #[test]
 #[should_panic(expected = "a step that its peer has missed hides the restore")]
 fn known_bug_a_step_back_long_after_a_step_forward_hides_a_restore() {
-    let has_waited = with_steps_that_the_peer_has_missed(secs(510));
+    let has_waited = with_steps_that_the_peer_has_missed(secs(510), Span::ZERO);
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }
 
@@ -472,7 +475,7 @@ fn silence_masters(story: &mut Story, length: Span) {
 /// They have shown the step, but the two nodes are yet to meet on the new line.
 #[test]
 fn masters_that_fall_silent_just_after_a_step_forward_stop_no_group() -> Ending {
-    for (after, silent_for) in [(100, 3), (300, 3), (500, 3), (300, 40)] {
+    for (after, silent_for) in [(100, 3), (300, 3), (500, 3), (300, 40), (300, 70), (300, 1_100)] {
         let mut story = Story::begin(3, 3, Options::default())?;
         let [_, _, absent] = story.nodes();
         story.stop(absent);

@@ -297,6 +297,35 @@ fn a_lane_that_gives_up_on_its_referees_takes_its_census_again() {
     assert_eq!(scene.lane.uncounted(0).count(), 5);
 }
 
+/// As when only two of the masters that keep its clock right are on other machines.
+#[test]
+fn a_lane_that_meets_a_peer_gives_up_only_on_masters_that_it_hears() {
+    use meridian_time::{Interval, Run, Timestamp};
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.lane.referees.are_masters = true;
+    let mut gives_up_at = |seconds, are_heard: bool| {
+        let counter = Monotonic::ZERO + Span::from_secs(seconds);
+        // The first reading is a step forward.
+        let time = Timestamp::ZERO + Span::from_secs(seconds + 60);
+        let fresh_until = if are_heard { counter } else { Monotonic::ZERO };
+        scene.lane.begin_turn(crate::ports::Reading {
+            counter,
+            interval: Ok(Interval { earliest: time, latest: time }),
+            may_witness: true,
+            run: Run { fresh_until, checked_at: fresh_until, ..Run::default() },
+            load: Default::default(),
+        });
+        scene.lane.meet(1);
+        scene.lane.gives_up_on_referees().is_some()
+    };
+    for (seconds, are_heard) in
+        [(1, true), (2, false), (2_000, false), (2_001, true), (2_005, true)]
+    {
+        assert!(!gives_up_at(seconds, are_heard), "{seconds}");
+    }
+    assert!(gives_up_at(2_007, true));
+}
+
 /// It has answered the census, and may have the only good copy.
 #[test]
 fn a_start_waits_for_a_node_that_has_a_replica_and_is_not_listed() {
