@@ -128,6 +128,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path makes nodes refuse.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -207,6 +208,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.

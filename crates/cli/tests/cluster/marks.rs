@@ -9,7 +9,7 @@ use crate::harness::{Cluster, eventually};
 use crate::sources::on_real_servers;
 
 /// With a confirmed transfer, and node2 down.
-fn short_of_a_node() -> Cluster {
+pub fn short_of_a_node() -> Cluster {
     let mut cluster = Cluster::start();
     cluster.open(2, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
@@ -18,7 +18,7 @@ fn short_of_a_node() -> Cluster {
     cluster
 }
 
-fn await_held(cluster: &Cluster) {
+pub fn await_held(cluster: &Cluster) {
     let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
     eventually("node1 waits for node2", || {
         let survey = surveyor.survey();

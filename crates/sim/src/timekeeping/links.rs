@@ -128,6 +128,27 @@ fn standbys_follow_an_active_reference_whose_answers_are_slow() {
     }
 }
 
+/// The slow path hides the drift from one standby, and the other cannot tell which of the two is right.
+#[test]
+#[should_panic(expected = "one host stopped the others")]
+fn known_bug_a_drift_behind_a_slow_path_stops_no_node() {
+    for (seed, drift) in (0..4).flat_map(|seed| [450, 650, 900].map(|drift| (seed, drift))) {
+        let mut run = Run::new(seed, crate::Options::default());
+        run.recover().expect("time begins");
+        let ([active, far, near], raw) = (run.cast(), run.hosts.raw());
+        run.only_victim = Some(active);
+        run.break_clock(active, None);
+        run.hosts.machines[active].cut_from = !0b111;
+        run.hosts.machines[active].lag_to[far] = millis(6);
+        for (machine, ppm) in [(active, drift), (far, 0), (near, 200)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        let failed = run.run_for(LONG * 2).err().map(|it| it.check);
+        assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
+        assert_eq!(failed, None);
+    }
+}
+
 /// Its links fail, slow down and mend at about the pace of the ranking's own waits, which could keep
 /// the lead moving. Its disk and its counter may be bad too.
 fn shuffle_links(run: &mut Run, seed: u64) -> Story {
