@@ -11,7 +11,7 @@ It does so anew after its own start, after a step forward, and when the peer's g
 As many referees will do as must after a pause, and their answers may be slow. A lane whose replicas are waiting for the referees anyway meets its peers at once.
 Under stock servers a single peer that remembers a higher tally now ends the era, since peers do not lie.
 
-**The cost.** A node that has rebooted is heard up to 100 ms and a round trip later. Under stock servers it is 250 ms, or 500 while half of the peers are silent. So is any node by a lane that it has never spoken to. While a node's referees are silent, its replicas take nothing from such peers. If its clock serves for a minute without them, they recover.
+**The cost.** A node that has rebooted is heard up to 100 ms and a round trip later. Under stock servers it is 250 ms, or 500 while half of the peers are silent. So is any node by a lane that it has never spoken to. While a node's referees are silent, its replicas take nothing from such peers. If its masters keep its clock right for 5 s meanwhile, they recover.
 A greeting has four more bytes.
 
 ## What is left

@@ -22,7 +22,7 @@ use rustc_hash::FxHashMap;
 
 use super::Lane;
 use super::reckoning::reckon;
-use crate::ports::{FormerEra, Safeguard};
+use crate::ports::{FormerEra, Reading, Safeguard};
 use crate::timing::{self, VERDICT_WAIT};
 use crate::wire::{Header, Message};
 
@@ -31,8 +31,11 @@ const ANSWERS_MAX: usize = 256;
 /// A restore that the clock does not show has undone an unknown time. Snapshots are seldom older than this.
 const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
 /// Nothing speaks against a lane that merely meets a peer, and a recovery beside an absent voter needs an
-/// operator. So it gives up on its referees only if the clock has served for this long without them.
-const MEETING_WAIT: Span = Span::from_secs(60);
+/// operator. So silent masters are waited for without end. But those that have kept the clock right for this
+/// long will not bear the lane out: too few of them are on other machines, or they are stock servers.
+const MEETING_WAIT: Span = Span::from_secs(5);
+/// How differently two clocks may measure one step.
+const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 
 #[derive(Default)]
 pub struct Referees {
@@ -49,10 +52,10 @@ pub struct Referees {
     /// The peers that have sent a frame on time since our start or the last step forward. Each is with our
     /// counter at the first, until the referees have answered a later question.
     met: FxHashMap<NodeId, Option<Monotonic>>,
-    /// Our counter when the clock last had no time.
-    pub(super) refused_at: Option<Monotonic>,
     /// As each peer last told it.
     mark_ids: BTreeMap<NodeId, u32>,
+    /// From when until when the masters have lately checked the clock without a break.
+    masters_heard: Option<(Monotonic, Monotonic)>,
     must_recover: bool,
     recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
@@ -118,7 +121,20 @@ impl Lane {
             && self.links.has_sent(from, header.heard);
         left.is_none_or(|left| now > left + timing::LOST_TIME_MAX)
             && !knows
+            && !self.has_sender_stepped_as_far(now)
             && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// On a slow link every frame is late on both lines, and each end would wait for the other to name one.
+    /// A restore that a step has hidden makes that step look smaller. So a late frame whose two lines are as
+    /// far apart as ours is only late, and of any two lanes one finds that.
+    #[cold]
+    fn has_sender_stepped_as_far(&self, now_on_old_line: Timestamp) -> bool {
+        let it = &self.reckoning;
+        let theirs = it.frame_left_on_old_line.zip(it.frame_left);
+        let ours = it.at(self.counter()).map(|now| now_on_old_line - now.earliest);
+        theirs.zip(ours).is_some_and(|((old, new), ours)| old - new.earliest + STEP_NOISE >= ours)
+            && self.is_frame_late()
     }
 
     pub fn hear_old_line(&mut self, from: NodeId, time: Timestamp) {
@@ -144,6 +160,14 @@ impl Lane {
         self.referees.met.clear();
     }
 
+    #[inline]
+    pub(super) fn watch_masters(&mut self, reading: Reading) {
+        let (now, heard) = (reading.counter, &mut self.referees.masters_heard);
+        let are_heard = reading.interval.is_ok() && now <= reading.run.fresh_until;
+        let since = heard.map_or(now, |it| it.0.min(now));
+        *heard = are_heard.then_some((since, reading.run.checked_at));
+    }
+
     /// A peer with a new mark has forgotten the lines that it was on.
     pub fn hear_mark_id(&mut self, from: NodeId, id: u32) {
         let is_new = self.referees.mark_ids.insert(from, id).is_some_and(|last| last != id);
@@ -167,7 +191,8 @@ impl Lane {
             self.config.former.is_some_and(|it| !it.is_borne_out) || !self.reckoning.has_told_time;
         met_at.take_if(|at| is_in_doubt || Some(*at) <= it.unopposed_at.max(it.recovered_at));
         if let Some(at) = *met_at {
-            it.must_recover |= now - it.refused_at.unwrap_or(at).max(at) > MEETING_WAIT;
+            it.must_recover |=
+                it.masters_heard.is_some_and(|(since, until)| until > since.max(at) + MEETING_WAIT);
             // The counter may have jumped back.
             *met_at = Some(at.min(now));
             self.reckoning.is_old_line_ahead = true;
