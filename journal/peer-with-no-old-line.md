@@ -8,7 +8,7 @@ That was guarded against for 500 s after the step forward, but not later, nor on
 
 **The fix.** A lane *meets* each peer: from that peer's first frame that is on time, its replicas take nothing from it until the referees have answered a later question, and have shown no restore.
 It does so anew after its own start, after a step forward, and when the peer's greeting names a new mark. A peer that was met before the snapshot is either still on that line, or knows it as its old one.
-As many referees will do as must after a pause, and their answers may be slow. A lane whose replicas are waiting for the referees anyway meets its peers at once.
+Late frames need [a meeting too](meeting-a-peer.md). As many referees will do as must after a pause, and their answers may be slow. A lane whose replicas are waiting for the referees anyway meets its peers at once.
 Under stock servers a single peer that remembers a higher tally now ends the era, since peers do not lie.
 
 **The cost.** A node that has rebooted is heard up to 100 ms and a round trip later. Under stock servers it is 250 ms, or 500 while half of the peers are silent. So is any node by a lane that it has never spoken to. While a node's referees are silent, its replicas take nothing from such peers. If its masters keep its clock right for 5 s meanwhile, they recover.
@@ -21,5 +21,5 @@ A greeting has four more bytes.
   Only A knows, and to wait for it would stop a group whenever one node returns and another dies. `known_bug_under_stock_servers_a_peer_that_has_missed_two_steps_hides_a_restore` shows the loss.
 - A peer that was met while the node had no time, or while its era was in doubt, was not borne out. That matters only if the snapshot is from just then, and the replicas had already rejoined by a leader's word.
 
-**The tests** are `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`, the four `nor_` tests that follow it, and `a_rebooted_node_is_met_although_masters_are_dead_or_slow` in `sim/tests/membership/steps_or_restores.rs`.
+**The tests** are `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`, the five `nor_` tests that follow it, and `a_rebooted_node_is_met_although_masters_are_dead_or_slow` in `sim/tests/membership/steps_or_restores.rs`.
 `models/era.pml` finds the loss with `TRUSTS_STRANGERS`.

@@ -14,5 +14,5 @@ A first version gave up after a minute in both cases. A longer silence still sto
 **The cost.** Two nodes that have not met since the step exchange nothing between their replicas while the masters of either are silent. Before, a group with every voter up could recover after a second.
 
 **The tests** are `masters_that_fall_silent_just_after_a_step_forward_stop_no_group` and `nor_if_an_emptied_node_returns_while_they_are_silent` in `sim/tests/membership/steps_or_restores.rs`.
-`a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read` is now told under stock servers too. The doubt stops its stale read even without the read's round, so `--without read-round` switches off both.
+`a_frozen_machine_and_one_that_missed_a_step_serve_no_stale_strong_read` is now told under stock servers too. The doubt stops its stale read even without the read's round, so it is also told without the doubt: it must then pass with the round, and fail without it.
 `a_lane_that_meets_a_peer_gives_up_only_on_masters_that_it_hears` is in `engine/src/replica/tests/starts.rs`.

@@ -10,6 +10,8 @@ A process that cannot open the file leaves a stale one too. So, in effect, does 
 A file of another cluster does no harm. The name has the cluster's id, and a tally's id is 64 random bits.
 
 **The cost.** A referee that was out of touch just before a node's pause, for 400 ms or as a peer for a second, does not help to end it. A master's place is taken by the others. A peer's has the [cost of one that has rebooted](forgetful-peers.md).
+So, beside a dead voter, two runs with no restore now wait. Two masters return during a node's pause, and a third dies: the group waits for that master.
+Or, under stock servers, a peer that was down returns during a node's restart, and under half of its referees remember it: the group waits for the voter or a release (`of_four_nodes_the_later_of_two_that_are_down_together_waits_for_a_dead_one`).
 
 **What is left.** A file that was left within that time before the snapshot still passes. Its master reads what one does that [heard nothing of the undone time](counter-set-forward.md#what-cannot-be-told).
 

@@ -75,7 +75,7 @@ impl<D: Disk> Engine<D> {
 
     #[cfg(feature = "sabotage")]
     pub fn remove_safeguard(&mut self, safeguard: Safeguard) {
-        self.lane.removed = Some(safeguard);
+        self.lane.removed.push(safeguard);
     }
 
     #[cfg(feature = "sabotage")]
@@ -181,9 +181,9 @@ impl<D: Disk> Engine<D> {
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
-        (referees.unopposed_at, referees.mark_id) = (standing.unopposed_at, standing.mark_id);
-        referees.are_known = true;
+        (referees.mark_id, referees.are_known) = (standing.mark_id, true);
         reckoning.recall(standing.moment);
+        self.lane.note_unopposed(standing.unopposed_at);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 

@@ -32,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 24] = [
+    pub const ALL: [(&str, Self); 25] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
@@ -55,6 +55,7 @@ impl Safeguard {
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
         ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
+        ("meeting", Self::Engine(meridian_engine::Safeguard::Meeting)),
         ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
         ("far-skips", Self::Engine(meridian_engine::Safeguard::FarSkips)),
     ];

@@ -88,7 +88,7 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining", "own-tail", "read-round", "far-skips"]].concat();
+    let rare = [&rare[..], &["joining", "own-tail", "read-round", "far-skips", "meeting"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {
         assert_is_missed(name, safeguard, 500);
     }

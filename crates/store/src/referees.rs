@@ -129,6 +129,8 @@ struct Record {
     is_new_to_us: bool,
     /// By that answer we have surely lost more time than a frame may be off, even if the answer was slow.
     shows_lost_time: bool,
+    /// How far its counter has jumped since `lead`, by the word of too few others to renew that.
+    jumped_by: i64,
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -208,8 +210,12 @@ impl Comparisons {
 
     /// Enough referees have found our counter like theirs, in answer to questions from then or later.
     pub fn borne_out_at(&self, referees: &Referees) -> Option<Monotonic> {
+        self.found_alike_at(referees.needed)
+    }
+
+    fn found_alike_at(&self, count: usize) -> Option<Monotonic> {
         let alike = self.findings().filter(|it| it.0 == Finding::Alike);
-        reached_by(referees.needed, alike.map(|it| it.1))
+        reached_by(count, alike.map(|it| it.1))
     }
 
     /// The fewest have found no sign of a restore, in answer to questions from then or later. As after a
@@ -247,6 +253,7 @@ impl Comparisons {
             (Lead { by, error, at: asked_at }, took <= referees.round_trip_max());
         let is_undone = tally.count > self.tally.count;
         let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
+        let alike_for_fewest_at = self.found_alike_at(referees.fewest);
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
@@ -259,14 +266,23 @@ impl Comparisons {
             _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
-        let is_far_behind = |then| compare(then, lead, true) == Finding::Behind { is_hidden: true };
-        record.shows_lost_time = record.lead.is_some_and(is_far_behind);
+        let is_far_behind = |then: Lead| {
+            let then = Lead { by: then.by.saturating_add(record.jumped_by), ..then };
+            compare(then, lead, true) == Finding::Behind { is_hidden: true }
+        };
+        let shows_lost_time = record.lead.is_some_and(is_far_behind);
+        let showed_it = std::mem::replace(&mut record.shows_lost_time, shows_lost_time);
         record.is_new_to_us = is_new_to_us && finding.misses_nothing();
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
-        if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
-            record.lead = is_prompt.then_some(lead).or(record.lead);
+        if is_prompt && arrival.is_on_our_line && !arrival.keeps_leads {
+            if !is_against_us || is_outvoted {
+                (record.lead, record.jumped_by) = (Some(lead), 0);
+            } else if showed_it && last.is_some_and(|it| alike_for_fewest_at >= Some(it.1)) {
+                // The fewest are enough to meet a peer. Were they to die, this one must still be of use.
+                record.jumped_by = record.lead.map_or(0, |then| lead.by.saturating_sub(then.by));
+            }
         }
         let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
         let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
@@ -287,6 +303,7 @@ impl Comparisons {
                 time: Timestamp::ZERO,
                 is_new_to_us: false,
                 shows_lost_time: false,
+                jumped_by: 0,
             }),
         }
     }
@@ -319,5 +336,29 @@ fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
             Finding::Behind { is_hidden: is_hidden && lost > LOST_TIME_MAX.as_nanos() }
         }
         _ => Finding::Ahead,
+    }
+}
+
+#[test]
+fn a_peer_whose_jump_was_forgiven_still_shows_a_later_restore() {
+    let by = Referees { ids: vec![1, 2], are_masters: false, needed: 2, fewest: 1 };
+    let (mut found, mut at) = (Comparisons::new(7, Monotonic::ZERO), Monotonic::ZERO);
+    // Each that answers is given with its lead in seconds.
+    let mut is_unopposed = |leads: &[(u32, i64)]| {
+        at += Span::from_secs(1);
+        let question = found.question(at, by.period()).unwrap();
+        for &(referee, lead) in leads {
+            let (counter, time) = (at + Span::from_secs(lead), Timestamp::ZERO);
+            let arrival = Arrival { referee, at, is_on_our_line: true, keeps_leads: false };
+            found.hear(&by, arrival, CounterAnswer { question, first_count: 0, counter, time });
+        }
+        found.unopposed_at(&by) >= Some(at - by.round_trip_max())
+    };
+    for lead in [0, 0, 2, 2, 2] {
+        assert!(is_unopposed(&[(1, 0), (2, lead)]));
+    }
+    assert!(is_unopposed(&[(2, 2)]));
+    for _ in 0..5 {
+        assert!(!is_unopposed(&[(2, 3)]));
     }
 }

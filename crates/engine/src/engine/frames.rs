@@ -38,16 +38,15 @@ impl<D: Disk> Engine<D> {
         let lane = &mut self.lane;
         let is_peer = from.node != lane.config.me.node;
         let is_behind_old_line = is_peer && lane.is_frame_behind_old_line(from, &header);
-        if is_behind_old_line {
-            header.presence.bear_out_nothing();
-        }
         let is_late = is_behind_old_line || is_peer && lane.is_frame_late();
-        if is_peer && !is_late {
+        let age = lane.age_of_frame();
+        if is_behind_old_line || is_late && age.is_some_and(|it| lane.is_stranger(from.node, it)) {
+            header.presence.bear_out_nothing();
+        } else if is_peer && !is_late {
             lane.meet(from.node);
         }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
-        let age = lane.age_of_frame();
         lane.links.note_lead(from, lane.is_frame_ahead(), age);
         if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
@@ -68,8 +67,7 @@ impl<D: Disk> Engine<D> {
             // A few bytes on the wire can be a whole message here.
             let unpacked = size_of::<LateFrame>() + messages.capacity() * size_of::<Message>();
             let (bytes, arrived) = (frame.len() + unpacked, self.lane.now);
-            let frame =
-                LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived, age };
+            let frame = LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived };
             self.lane.counters.frames_held += 1;
             let held = self.lane.links.hold(from, frame);
             self.take_held(from, held);

@@ -41,7 +41,7 @@ const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
-    pub unopposed_at: Option<Monotonic>,
+    unopposed_at: Option<Monotonic>,
     pub mark_id: u32,
     pub old_line: Option<(Monotonic, Interval)>,
     pub are_awaited: bool,
@@ -49,9 +49,9 @@ pub struct Referees {
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
     /// Whether the driver has told of any.
     pub are_known: bool,
-    /// The peers that have sent a frame on time since our start or the last step forward. Each is with our
-    /// counter at the first, until the referees have answered a later question.
-    met: FxHashMap<NodeId, Option<Monotonic>>,
+    /// The peers that have sent a frame since our start or the last step forward, with about how late the
+    /// promptest was. Each is with our counter at that one, until the referees have answered a later question.
+    met: FxHashMap<NodeId, (Span, Option<Monotonic>)>,
     /// As each peer last told it.
     mark_ids: BTreeMap<NodeId, u32>,
     /// From when until when the masters have lately checked the clock without a break.
@@ -168,6 +168,16 @@ impl Lane {
         *heard = are_heard.then_some((since, reading.run.checked_at));
     }
 
+    /// A meeting that the referees have borne out stays so while they are asked anew.
+    #[inline]
+    pub fn note_unopposed(&mut self, at: Option<Monotonic>) {
+        let it = &mut self.referees;
+        let earlier = std::mem::replace(&mut it.unopposed_at, at);
+        if at < earlier {
+            it.met.values_mut().filter(|met| met.1 <= earlier).for_each(|met| met.1 = None);
+        }
+    }
+
     /// A peer with a new mark has forgotten the lines that it was on.
     pub fn hear_mark_id(&mut self, from: NodeId, id: u32) {
         let is_new = self.referees.mark_ids.insert(from, id).is_some_and(|last| last != id);
@@ -179,13 +189,22 @@ impl Lane {
     /// For a frame that is on time. Its sender is on our line, unless we have been put back.
     #[inline]
     pub fn meet(&mut self, from: NodeId) {
-        // It also stops some of the stale reads that the round does, so the two are switched off together.
-        let is_kept = self.referees.are_known && self.keeps(Safeguard::ReadRound);
+        self.reckoning.is_old_line_ahead |= self.is_stranger(from, Span::ZERO);
+    }
+
+    /// Whether the referees are yet to bear us out, since that peer's frames first came so little `late`.
+    /// A peer on a lower line seems late, and a restore makes it less so.
+    #[inline]
+    pub fn is_stranger(&mut self, from: NodeId, late: Span) -> bool {
+        let is_kept = self.referees.are_known && self.keeps(Safeguard::Meeting);
         if !is_kept || self.reckoning.frame_left.is_none() {
-            return;
+            return false;
         }
         let (now, it) = (self.counter(), &mut self.referees);
-        let met_at = it.met.entry(from).or_insert(Some(now));
+        let (least, met_at) = it.met.entry(from).or_insert((late, Some(now)));
+        if *least - late > timing::LOST_TIME_MAX {
+            (*least, *met_at) = (late, Some(now));
+        }
         // The replicas are then waiting for the referees anyway, and must keep their proofs.
         let is_in_doubt =
             self.config.former.is_some_and(|it| !it.is_borne_out) || !self.reckoning.has_told_time;
@@ -195,8 +214,8 @@ impl Lane {
                 it.masters_heard.is_some_and(|(since, until)| until > since.max(at) + MEETING_WAIT);
             // The counter may have jumped back.
             *met_at = Some(at.min(now));
-            self.reckoning.is_old_line_ahead = true;
         }
+        met_at.is_some()
     }
 
     /// Once, if a peer's old line has been ahead of ours for too long.

@@ -133,7 +133,7 @@ pub struct Lane {
     pub effects: Vec<Effect>,
     pub counters: Counters,
     #[cfg(feature = "sabotage")]
-    pub removed: Option<Safeguard>,
+    pub removed: Vec<Safeguard>,
 }
 
 impl Lane {
@@ -184,7 +184,7 @@ impl Lane {
             effects: vec![],
             counters: Counters::default(),
             #[cfg(feature = "sabotage")]
-            removed: None,
+            removed: vec![],
             rng,
             config,
         }
@@ -270,7 +270,7 @@ impl Lane {
 
     #[cfg(feature = "sabotage")]
     pub fn keeps(&self, safeguard: Safeguard) -> bool {
-        self.removed != Some(safeguard)
+        !self.removed.contains(&safeguard)
     }
 
     #[cfg(not(feature = "sabotage"))]

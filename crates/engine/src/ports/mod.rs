@@ -281,6 +281,8 @@ pub enum Safeguard {
     Backers,
     /// Without it a lane acts on frames that show either end's clock to be behind, or that answer an undone time.
     FutureFrames,
+    /// Without it a lane hears a peer that it has not met on its line at once.
+    Meeting,
     /// Without it a replica that has led takes its last entries for its peers' if index and term are the same.
     OwnTail,
     /// Without it two write-offs that skip from the same term often land near each other.

@@ -113,6 +113,12 @@ pub struct Lane {
 }
 
 impl World {
+    /// From the processes that are running, for a story that two safeguards each put a stop to.
+    pub fn remove_safeguard(&mut self, safeguard: meridian_engine::Safeguard) {
+        let processes = self.nodes.iter_mut().flat_map(|it| &mut it.process);
+        processes.flat_map(|it| &mut it.lanes).for_each(|it| it.engine.remove_safeguard(safeguard));
+    }
+
     pub(super) fn process(&mut self, node: NodeId) -> &mut Process {
         self.nodes[usize::from(node)].process.as_mut().expect("the node is up")
     }

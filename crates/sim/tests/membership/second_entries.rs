@@ -3,7 +3,7 @@
 
 use meridian_engine::{Limits, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
-use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
 
 use crate::story::{Ending, Story, secs, without};
@@ -211,6 +211,40 @@ fn nor_if_the_followers_servers_take_the_step_later() -> Ending {
         story.wait(secs(after))?;
         story.then(Fault::StepSources { offset, within: Span::ZERO });
     }
+    story.start(second);
+    story.end(&[])
+}
+
+/// So little is undone that the follower's frames, which take 80 ms, do not seem to come from the leader's future.
+#[test]
+fn nor_if_very_little_was_undone() -> Ending {
+    let (shape, undone) = (Shape { stock_masters: true, ..one_group() }, ms(160));
+    let tell = || {
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [leader, _, third] = story.nodes();
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.delay(third, leader, undone + ms(40));
+        story.pay(third, 3, ms(30)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let ([leader, second, third], revert_at) = (story.nodes(), story.world.now() + undone);
+    story.world.take_snapshot_from(leader, copy.world);
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay(leader, 2, ms(100))?);
+    story.wait(revert_at - story.world.now())?;
+    story.stop(second);
+    story.wait(ms(1))?;
+    story.then(Fault::Mend);
+    let sickness = Sickness::Late(ms(80));
+    story.then(Fault::Sick { node: third, sickness, length: secs(3) });
+    story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
+    deafen(&mut story, third);
+    story.then(Fault::Revert { node: leader });
+    story.then(Fault::StepSources { offset: undone * -1, within: Span::ZERO });
+    await_second_entry(&mut story, leader)?;
+    story.wait(secs(5))?;
+    story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.start(second);
     story.end(&[])
 }

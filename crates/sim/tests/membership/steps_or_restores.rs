@@ -2,7 +2,7 @@
 //! machines' counters tell them apart: the first must stop no group, and the second must lose nothing.
 
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
 
 use crate::snapshots::{is_recovering, put_at_stake, restart_process, with_the_only_copy_at_stake};
@@ -490,6 +490,23 @@ fn under_stock_servers_two_nodes_may_restart_together_beside_a_dead_one() -> End
     story.end(&[])
 }
 
+/// The fourth machine keeps the second one's tally rising. So the first has missed counts, as if its file were stale.
+#[test]
+fn of_four_nodes_the_later_of_two_that_are_down_together_waits_for_a_dead_one() -> Ending {
+    let mut story = begin(4, 1, true)?;
+    let [first, second, absent] = story.nodes();
+    story.stop(absent);
+    for node in [first, second] {
+        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+        story.wait(secs(2))?;
+    }
+    [first, second].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
+    story.then(Fault::Release { node: second, group: 0 });
+    goes_on_without(story, &[absent])
+}
+
 /// They served on other hosts during the undone time, and are back with the files that they had left.
 #[test]
 fn stale_files_of_the_masters_do_not_hide_a_counter_set_forward() {
@@ -524,7 +541,15 @@ fn with_steps_that_the_peer_has_missed(
     deaf_for: Span,
     restarts: bool,
 ) -> Result<bool, Violation> {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    miss_steps(Story::begin(3, 3, Options::default())?, ahead_for, deaf_for, restarts)
+}
+
+fn miss_steps(
+    mut story: Story,
+    ahead_for: Span,
+    deaf_for: Span,
+    restarts: bool,
+) -> Result<bool, Violation> {
     let [leader, reverted, laggard] = story.nodes();
     story.part(&[laggard], &[leader, reverted]);
     story.then(Fault::SlowTime { node: laggard, lag: secs(1_000), length: ahead_for + secs(4) });
@@ -550,6 +575,8 @@ fn a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine() {
     for deaf_for in [Span::ZERO, secs(1_100)] {
         assert_eq!(with_steps_that_the_peer_has_missed(secs(8), deaf_for, false), Ok(true));
     }
+    let story = Story::begin(3, 3, Options { without: "meeting".parse().ok(), trace: 0 }).unwrap();
+    assert!(miss_steps(story, secs(8), Span::ZERO, false).is_err());
 }
 
 #[test]
@@ -591,6 +618,35 @@ fn nor_if_the_servers_are_stock_ones() {
     for nodes in [3, 4, 6] {
         assert_eq!(with_missed_steps_of_stock_servers(nodes, secs(10)), Ok(true), "{nodes} nodes");
     }
+}
+
+/// No frame of the peer's is ever on time, and its masters bear them all out.
+#[test]
+fn nor_if_the_peer_is_behind_a_slow_link() -> Ending {
+    for stock_masters in [false, true] {
+        let mut story = begin(3, 1, stock_masters)?;
+        let [leader, reverted, laggard] = story.nodes();
+        story.then(Fault::Wander { node: laggard, ppb: 0 });
+        story.then(Fault::SlowTime { node: laggard, lag: secs(1_000), length: secs(12) });
+        step(&mut story, secs(4));
+        story.wait(secs(3))?;
+        story.part(&[laggard], &[leader, reverted]);
+        story.wait(secs(5))?;
+        let revert_at = story.world.now() + secs(4);
+        let has_waited = put_at_stake(story, |story, node| {
+            step(story, Span::ZERO);
+            story.wait(revert_at - story.world.now())?;
+            if !stock_masters {
+                story.then(Fault::SlowTime { node, lag: secs(10_000), length: secs(8) });
+            }
+            story.then(Fault::Revert { node });
+            let sickness = Sickness::Late(millis(200));
+            story.then(Fault::Sick { node: laggard, sickness, length: secs(10) });
+            Ok(())
+        });
+        assert_eq!(has_waited, Ok(true), "stock servers: {stock_masters}");
+    }
+    Ok(())
 }
 
 /// The machine has long been unable to compare its counter with that peer's.
@@ -685,6 +741,19 @@ fn a_rebooted_node_is_met_although_masters_are_dead_or_slow() -> Ending {
         story.end(&[])?;
     }
     Ok(())
+}
+
+/// Its two referees differ, so the lead on the one that has jumped is never renewed.
+#[test]
+fn under_stock_servers_a_peer_whose_counter_has_jumped_is_met_beside_a_dead_node() -> Ending {
+    let mut story = begin(3, 1, true)?;
+    let [absent, restarted, jumped] = story.nodes();
+    story.then(Fault::Jump { node: jumped, by: secs(2) });
+    story.wait(secs(20))?;
+    story.stop(absent);
+    story.wait(secs(3))?;
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(1) });
+    goes_on_without(story, &[absent])
 }
 
 /// Its peers are its referees, and they are 60 ms away.

@@ -35,8 +35,8 @@ const UNDONE_MAX: u64 = 1 << 42;
 /// Of one skip, and of all together. Another boot's numbers must stay unlikely to be among ours.
 const SKIPPED_MAX: u64 = 1 << 56;
 const SKIPPED_TO_MAX: Sequence = 3 << 62;
-/// Up to this age a frame needs only its sender's word. To wait at both ends would all but stop a long link.
-const SLIGHTLY_LATE: Span = Span::from_millis(200);
+/// More than a peer makes in one poll of our masters. One that finds no room is made again.
+const CLAIMS_MAX: usize = 16;
 /// For each peer, and for all of them together. What comes beyond it is lost.
 const HELD_BYTES_MAX: usize = 32 << 20;
 const ALL_HELD_BYTES_MAX: usize = 4 * HELD_BYTES_MAX;
@@ -143,8 +143,6 @@ pub struct LateFrame {
     pub has_news: bool,
     pub bytes: usize,
     pub arrived: Monotonic,
-    /// How long before that it seems to have left, if both ends have a time.
-    pub age: Option<Span>,
 }
 
 /// The late frames of one boot of a peer, in the order of their numbers.
@@ -158,8 +156,8 @@ pub struct Held {
     /// Until then our frames say that we find the peer's late.
     pub doubts_until: Monotonic,
     pinged_at: Monotonic,
-    /// Under stock servers: our counter when the peer bore out the frames before that number.
-    claim: Option<(Monotonic, Sequence)>,
+    /// Under stock servers: our counter each time that the peer bore out the frames before a higher number.
+    claims: VecDeque<(Monotonic, Sequence)>,
     /// The number in the last such claim after which our own masters have answered.
     confirmed: Sequence,
 }
@@ -183,17 +181,18 @@ impl Held {
 
     /// How far a claim counts as yet. Had the sources stepped back before it was made, we would by then
     /// know of the old line, on which the peer's frames bear out nothing.
-    fn confirm(&mut self, claimed: Sequence, age: Option<Span>, own: &Own) -> Sequence {
-        if !own.has_stock_masters || age.is_some_and(|it| it < SLIGHTLY_LATE) {
+    fn confirm(&mut self, claimed: Sequence, own: &Own) -> Sequence {
+        if !own.has_stock_masters {
             return claimed;
         }
         // The counter has jumped back, and our masters would not be past that reading for as long.
-        self.claim.take_if(|it| it.0 > own.counter);
-        if let Some((_, before)) = self.claim.take_if(|it| Some(it.0) < own.checked_at) {
+        self.claims.retain(|it| it.0 <= own.counter);
+        while let Some((_, before)) = self.claims.pop_front_if(|it| Some(it.0) < own.checked_at) {
             self.confirmed = before;
         }
-        if claimed > self.confirmed {
-            self.claim.get_or_insert((own.counter, claimed));
+        let highest = self.claims.back().map_or(self.confirmed, |it| it.1);
+        if claimed > highest && self.claims.len() < CLAIMS_MAX {
+            self.claims.push_back((own.counter, claimed));
         }
         claimed.min(self.confirmed)
     }
@@ -207,7 +206,7 @@ impl Held {
         {
             return Vec::new();
         }
-        let confirmed = self.confirm(presence.checked_before(sequence), frame.age, own);
+        let confirmed = self.confirm(presence.checked_before(sequence), own);
         let checked = self.count_before(confirmed);
         let (mut first, mut previous) = (if checked > 0 { at } else { 0 }, presence.previous);
         while first > 0 && Presence::tag(self.frames[first - 1].header.sequence) == previous {
@@ -364,15 +363,7 @@ fn late_frames_from_many_peers_share_one_limit() {
     let header = Header::split(&[0; Header::BYTES]).unwrap().0;
     for node in 1..600 {
         let (messages, bytes) = (vec![], HELD_BYTES_MAX);
-        let frame = LateFrame {
-            header,
-            is_fresh: true,
-            messages,
-            has_news: true,
-            bytes,
-            arrived,
-            age: None,
-        };
+        let frame = LateFrame { header, is_fresh: true, messages, has_news: true, bytes, arrived };
         links.hold(Endpoint { node, lane: 0 }, frame);
         links.follow_up_held(arrived);
     }

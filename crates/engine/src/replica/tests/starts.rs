@@ -328,6 +328,32 @@ fn a_lane_that_meets_a_peer_gives_up_only_on_masters_that_it_hears() {
     assert!(gives_up_at(2_007, true));
 }
 
+/// A pause, or a cluster file with other referees, leaves the mark without an answer for a moment.
+#[test]
+fn a_peer_that_spoke_once_long_ago_stays_met_while_the_referees_are_asked_anew() {
+    use meridian_time::{Interval, Run, Timestamp};
+    let mut scene = Scene::new(&[ME, B, C], &[]);
+    scene.lane.referees.are_known = true;
+    scene.lane.reckoning.frame_left =
+        Some(Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO });
+    for (seconds, is_answered, speaks) in [(1, false, true), (9, true, false), (10, false, true)] {
+        let counter = Monotonic::ZERO + Span::from_secs(seconds);
+        let time = Timestamp::ZERO + Span::from_secs(seconds + 60);
+        scene.lane.note_unopposed(is_answered.then_some(counter));
+        scene.lane.begin_turn(crate::ports::Reading {
+            counter,
+            interval: Ok(Interval { earliest: time, latest: time }),
+            may_witness: true,
+            run: Run { fresh_until: counter, checked_at: counter, ..Run::default() },
+            load: Default::default(),
+        });
+        if speaks {
+            scene.lane.meet(1);
+        }
+    }
+    assert!(scene.lane.gives_up_on_referees().is_none());
+}
+
 /// It has answered the census, and may have the only good copy.
 #[test]
 fn a_start_waits_for_a_node_that_has_a_replica_and_is_not_listed() {
