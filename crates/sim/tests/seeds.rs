@@ -138,3 +138,14 @@ fn an_idle_node_sends_no_more_in_a_larger_cluster() {
     let (small, large) = (idle_frames(30), idle_frames(120));
     assert!(large <= small * 3 / 2, "{small} frames a second at 30 nodes, but {large} at 120");
 }
+
+#[test]
+fn a_transfer_costs_no_more_frames_in_a_larger_cluster() {
+    let frames = |nodes: u16| {
+        let run = LargeRun { nodes, groups: u32::from(nodes) * 3, rate: 1_000, seed: 1 };
+        let report = run.run().unwrap();
+        (report.loaded.frames.mean - report.idle.frames.mean) * u64::from(nodes)
+    };
+    let (small, large) = (frames(30), frames(120));
+    assert!(large <= small * 3 / 2, "{small} frames a second at 30 nodes, but {large} at 120");
+}

@@ -98,7 +98,8 @@ impl Nemesis {
         let mut others = other_voters(world, group, node);
         let is_short = others.len() == voters || self.dice.percent(40);
         others.retain(|&it| it != insider && it != outsider);
-        let to_spare = voters - (voters / 2 + 1);
+        // No voters are known before the group's first commit.
+        let to_spare = voters.saturating_sub(voters / 2 + 1);
         let unasked = self.dice.some(&others, (to_spare + usize::from(is_short)).saturating_sub(1));
         let mut faults = sever(&[node], &unasked, false, length);
         let to = Vec::from_iter((outsider != node).then_some(outsider));

@@ -30,12 +30,15 @@ pub struct Clients {
     due: Queue<(usize, u32)>,
     waiting: BTreeMap<CallId, usize>,
     pub(super) dispatchers: Option<Dispatchers>,
+    /// How many more transfers may be looked up at every node.
+    pub(super) lookups_left: usize,
 }
 
 impl Clients {
     pub fn new(dice: Dice) -> Self {
         let (jobs, waiting) = (BTreeMap::new(), BTreeMap::new());
-        Self { dice, jobs, submitted: 0, due: Queue::default(), waiting, dispatchers: None }
+        let (due, lookups_left) = (Queue::default(), usize::MAX);
+        Self { dice, jobs, submitted: 0, due, waiting, dispatchers: None, lookups_left }
     }
 
     pub fn submit(&mut self, at: Timestamp, request: Request, node: Option<NodeId>, insist: bool) {
@@ -112,7 +115,10 @@ impl Clients {
                 }
             }
             // Some node may not have heard yet, and must not deny it.
-            (Reply::Transfer(_), Request::Transfer(transfer)) if self.dice.percent(30) => {
+            (Reply::Transfer(_), Request::Transfer(transfer))
+                if self.lookups_left > 0 && self.dice.percent(30) =>
+            {
+                self.lookups_left -= 1;
                 let lookup = Request::Lookup(transfer.identity);
                 for node in world.node_ids().filter(|&node| world.is_up(node)) {
                     self.submit(world.now(), lookup.clone(), Some(node), false);

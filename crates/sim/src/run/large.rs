@@ -16,6 +16,8 @@ use crate::{Check, Fault, Loss, Options, Shape, Violation, World};
 const WALLETS_PER_GROUP: u64 = 50;
 const IDLE: Span = secs(5);
 const LOADED: Span = secs(1);
+/// Each is looked up at every node, which would bury the load if it were done for a share of all transfers.
+const LOOKED_UP: usize = 200;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LargeRun {
@@ -76,7 +78,8 @@ impl LargeRun {
         };
         let mut dice = Dice::new(self.seed);
         let world = World::new(shape, dice.seed(), Options::default());
-        let clients = Clients::new(Dice::new(dice.seed()));
+        let mut clients = Clients::new(Dice::new(dice.seed()));
+        clients.lookups_left = 0;
         let mut stage = Stage { world, clients, dice, transfers: 0 };
         let terms = Terms { currency: EUR, opening_balance: 1_000, overdraft_limit: 0 };
         for request in open(stage.world.topology.sharding, terms, 0..stage.wallets()) {
@@ -98,6 +101,7 @@ impl LargeRun {
         stage.measure(millis(500))?;
         let crashed = stage.world.now();
         stage.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: secs(5) });
+        stage.clients.lookups_left = LOOKED_UP;
         stage.settle()?;
         stage.world.judge()?;
         let mut answered = std::collections::BTreeMap::new();
