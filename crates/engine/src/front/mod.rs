@@ -402,7 +402,9 @@ impl Front {
             }
             return self.start(lane, id, at);
         };
-        let answer = answer.take().unwrap_or(Reply::Now(now));
+        // Only the stamp is sure to be remembered, and as much beyond it as a transfer's may be advanced.
+        let earliest = now.earliest.min(call.stamp + timing::ADVANCE_MAX);
+        let answer = answer.take().unwrap_or(Reply::Now(Interval { earliest, ..now }));
         if matches!(answer, Reply::Transfer(_)) {
             lane.counters.commit_wait_nanos += (lane.now - *since).as_nanos() as u64;
         }
