@@ -307,6 +307,7 @@ impl<D: Disk> Engine<D> {
             | Message::Welcome { .. }
             | Message::Replica { .. }
             | Message::Reckoning(_)
+            | Message::Heard { .. }
             | Message::Break(_) => {
                 unreachable!("they come only in frames")
             }

@@ -7,7 +7,7 @@ use meridian_time::{Interval, Timestamp};
 use super::{Engine, PREFETCH_BATCH};
 use crate::lane::{EraChange, LateFrame};
 use crate::ports::{Disk, Safeguard};
-use crate::wire::{self, Header, Message};
+use crate::wire::{self, Header, Message, Sequence};
 
 impl<D: Disk> Engine<D> {
     pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
@@ -82,8 +82,16 @@ impl<D: Disk> Engine<D> {
             return false;
         }
         lane.counters.frames_to_the_undone += 1;
-        if lane.links.is_since_break(header.heard) {
-            lane.links.break_above(header.heard);
+        self.recover_above(header.heard);
+        true
+    }
+
+    /// A peer has `heard` a frame that this boot sent in a time that was undone.
+    #[cold]
+    fn recover_above(&mut self, heard: Sequence) {
+        let lane = &mut self.lane;
+        if lane.links.is_since_break(heard) {
+            lane.links.break_above(heard);
             self.groups.each(|group| {
                 let (id, term) = (group.replica.group, group.replica.term());
                 lane.note(id, term, "recovering: a peer has heard what this node never sent");
@@ -91,7 +99,6 @@ impl<D: Disk> Engine<D> {
                 true
             });
         }
-        true
     }
 
     /// Most messages are for the inbox, so each is unpacked there. Returns whether there was one.
@@ -187,6 +194,12 @@ impl<D: Disk> Engine<D> {
             }
             Message::Reckoning(time) => lane.reckoning.frame_left = Some(time),
             Message::Break(line) => lane.links.hear_of_break(from, header, line),
+            Message::Heard { boot, sequence } => {
+                if lane.links.is_yet_to_come(boot, sequence) && lane.keeps(Safeguard::FutureFrames)
+                {
+                    self.recover_above(sequence);
+                }
+            }
             Message::Replica { .. } | Message::Welcome { .. }
                 if lane.is_frame_from_the_future() =>
             {

@@ -23,7 +23,7 @@ use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
 pub use presence::LateFrame;
-use presence::{Held, Own, Trail};
+use presence::{Held, Own, Trail, UNDONE_MAX};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -203,6 +203,10 @@ impl Links {
         }
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
+            let (boot, sequence) = link.heard;
+            if sequence - header.sequence > UNDONE_MAX / 2 {
+                self.send(from, &Message::Heard { boot, sequence });
+            }
             return false;
         }
         link.trail.is_doubted = header.presence.doubts;

@@ -32,6 +32,7 @@ impl Message {
             | Self::Ping
             | Self::Reckoning(_)
             | Self::Break(_)
+            | Self::Heard { .. }
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)

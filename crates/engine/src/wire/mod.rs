@@ -236,6 +236,12 @@ pub enum Message {
         epoch: u32,
         groups: Vec<GroupId>,
     },
+    /// The newest frame that came from that boot, if later ones have numbers far below it. A header names no
+    /// boot, so such a number would pass for another's.
+    Heard {
+        boot: BootId,
+        sequence: Sequence,
+    },
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.

@@ -126,6 +126,23 @@ fn a_restored_node_is_heard_again_however_much_it_had_sent() -> Ending {
     story.end(&[])
 }
 
+/// In the undone time it found that its counter had lost days, and skipped their numbers.
+#[test]
+fn a_restored_node_is_heard_again_although_it_had_skipped_far_ahead() -> Ending {
+    let mut story = with_a_snapshot(1, |_| Ok(()))?;
+    let [leader, restored, third] = story.nodes();
+    for days in [-3, 3] {
+        story.then(Fault::Jump { node: restored, by: secs(days * 86_400) });
+        story.wait(secs(5))?;
+    }
+    story.then(Fault::Revert { node: restored });
+    story.wait(secs(5))?;
+    story.stop(third);
+    assert!(story.pay(leader, 2, secs(3))?, "the restored node has not rejoined");
+    story.start(third);
+    story.end(&[])
+}
+
 /// To the follower that was cut off, its frames are merely late.
 #[test]
 fn no_follower_takes_a_restored_leaders_second_entry() -> Ending {

@@ -28,7 +28,7 @@ use crate::wire::{BootId, Header, Message, Presence, Sequence};
 /// Of a peer that names none of them. Older ones are taken on trust.
 const TRAIL_MAX: usize = 4_096;
 /// A number this far beyond our own, or less, is of this boot. Another boot's is there once in two million.
-const UNDONE_MAX: u64 = 1 << 42;
+pub const UNDONE_MAX: u64 = 1 << 42;
 /// Of one skip, and of all together. Another boot's numbers must stay unlikely to be among ours.
 const SKIPPED_MAX: u64 = 1 << 56;
 const SKIPPED_TO_MAX: Sequence = 3 << 62;
@@ -218,6 +218,11 @@ impl Links {
     pub fn answers_the_undone(&self, from: Endpoint, header: &Header) -> bool {
         (self.boot / 2 + 1..self.sequence + UNDONE_MAX).contains(&header.heard)
             && !self.has_sent(from, header.heard)
+    }
+
+    /// Whether this boot can have used that number only in a time that was undone.
+    pub fn is_yet_to_come(&self, boot: BootId, sequence: Sequence) -> bool {
+        boot == self.boot && sequence > self.sequence
     }
 
     /// Whether another node has taken this frame or a later one to be from the present.
