@@ -55,7 +55,10 @@ pub fn words_for(
 ) -> Vec<Fault> {
     let is_lost = |&node: &NodeId| {
         let is_in_quarantine = world.book(node, group).is_some_and(|it| it.quarantined().is_some());
-        let is_empty = world.last_commit_on(node, group) == 0 || is_in_quarantine;
+        // The founding entry is in no log, and may be all that the group has.
+        let has_all = world.logs[group as usize].commit_index() == 1
+            && world.disk(node).state(group).is_some();
+        let is_empty = world.last_commit_on(node, group) == 0 && !has_all || is_in_quarantine;
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
     let is_due =

@@ -312,7 +312,12 @@ impl Watch<'_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
             others.filter(|&it| self.ever_had(log, group, it, index)).collect()
         };
-        if !is_damaged {
+        // A former leader that recovers forgets the entries of its term that it has not seen committed, and
+        // they stay on its disk until something takes their place. Most of the replicas must still have them.
+        let is_own_tail = kept >= state.commit.max(1)
+            && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
+            && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
+        if !is_damaged && !is_own_tail {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
             let removed_at = log.whole_without(ReplicaId(state.replica));
             let others = removed_at.map_or(Vec::new(), |index| others_with(index.min(had)));
