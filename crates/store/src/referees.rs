@@ -250,7 +250,10 @@ impl Comparisons {
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
         if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
-            record.lead = is_prompt.then_some(lead).or(record.lead);
+            // If it is only its delay that sets it apart, no later answer would be like it.
+            let is_vaguer = finding == Finding::Unsure
+                && record.lead.is_some_and(|then| then.error + drift(then, lead) < error);
+            record.lead = (is_prompt && !is_vaguer).then_some(lead).or(record.lead);
         }
         let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
         let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
@@ -282,9 +285,13 @@ impl Comparisons {
     }
 }
 
+fn drift(then: Lead, now: Lead) -> i64 {
+    (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN
+}
+
 fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
     let lost = now.by.saturating_sub(then.by);
-    let drift = (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN;
+    let drift = drift(then, now);
     match lost.saturating_abs() {
         apart if apart <= SLACK.as_nanos() => Finding::Alike,
         apart if apart <= SLACK.as_nanos() + now.error => Finding::Unsure,
@@ -294,4 +301,24 @@ fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
         }
         _ => Finding::Ahead,
     }
+}
+
+/// The slow answer had waited for its referee to start, so its middle is far from when it was given.
+#[test]
+fn a_slow_answer_does_not_spoil_a_good_lead() {
+    let referees = Referees { ids: vec![1, 2], are_masters: false, needed: 2, fewest: 1 };
+    let at = |millis| Monotonic::ZERO + Span::from_millis(millis);
+    let mut comparisons = Comparisons::new(1, at(0));
+    for (asked, answered, keeps_leads) in [(0, 30, false), (250, 455, false), (600, 630, true)] {
+        let question = comparisons.question(at(asked), Span::ZERO).unwrap();
+        let (counter, time) = (at(answered), Timestamp::ZERO);
+        let arrival =
+            Arrival { referee: 1, at: at(answered + 30), is_on_our_line: true, keeps_leads };
+        comparisons.hear(
+            &referees,
+            arrival,
+            CounterAnswer { question, first_count: 0, counter, time },
+        );
+    }
+    assert_eq!(comparisons.count(|it| it == Finding::Alike), 1);
 }
