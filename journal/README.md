@@ -147,6 +147,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
@@ -161,6 +162,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
@@ -207,6 +209,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
+- [slow-answer-spoils-a-lead](slow-answer-spoils-a-lead.md): one slow answer of a referee stopped a group at the next step.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.

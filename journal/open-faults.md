@@ -6,6 +6,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 
 ## Suspected, or seen once, with no test
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
+- By reading: a former leader forgets its tail if one voter has that only in a checkpoint. Of five replicas, only two may then hold such a commit for a moment, while an older checkpoint or a partial append replaces it.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - With 250 ms or more each way between regions, one simulated story confirmed nothing. The cause was not sought.
