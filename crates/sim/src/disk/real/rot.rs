@@ -71,7 +71,11 @@ impl RealStore {
         let (file, one) = (tree.inode(file), [1 << dice.below(8)]);
         let flips =
             if self.setup.without == Some(StoreSafeguard::Checksums) { &UNSEEN[..] } else { &one };
-        file.rot(dice.below(file.bytes.len().checked_sub(flips.len())? + 1), flips);
+        let at = dice.below(file.bytes.len().checked_sub(flips.len())? + 1);
+        // A second flip could undo the first, and the file would be sound.
+        if !(file.is_rotten && file.rotted_at.contains(&at)) {
+            file.rot(at, flips);
+        }
         self.count("store: rotten runs");
         Some(())
     }

@@ -32,6 +32,8 @@ pub struct Inode {
     /// When it leaves the page cache, all of it at once.
     pub cached_until: Duration,
     pub is_rotten: bool,
+    /// Where bits were flipped.
+    pub rotted_at: Vec<usize>,
 }
 
 impl Inode {
@@ -61,6 +63,7 @@ impl Inode {
         let bytes = Arc::make_mut(&mut self.bytes)[at..].iter_mut();
         bytes.zip(flips).for_each(|(byte, flip)| *byte ^= flip);
         self.is_rotten = true;
+        self.rotted_at.push(at);
     }
 
     /// Returns whether anything was at risk.
