@@ -6,11 +6,14 @@
 Copies came faster than that. Soon every try was for a caller that had left.
 
 **The fix.** After a rejection the newest copy goes first (`reply` in `crates/engine/src/leader/transfers.rs`). Copies can arrive in any order, so no promise rests on theirs.
+That alone left the older copies to end as `unknown`, and a client with one such try cannot pass a rejection on. One seed in 1,000 with a lasting fault failed so.
 
-**What it costs.** An older copy waits for as long as newer ones keep coming.
+So a rejection now also answers each copy with the same content that was waiting before the try began, and has no later stamp (`speaks_for`). A copy that came later may have been sent after the wallet was opened, so it gets the next try.
+Each is logged as rejected, in one entry, so that none takes effect if it reaches the leader again.
 
-**What is still open.** Those older copies end as `unknown`. The Rust client sends a second copy after 2 s, and while one is unanswered it cannot pass a rejection on. So with tries that slow its caller may still get only `unknown`.
-One seed in 1,000 with a lasting fault failed so. `known_bug_every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks` shows it.
-One rejection might answer all copies with the same content and an earlier stamp. It would have to be logged for each, so that none takes effect later. That has not been tried.
+**What it costs.** Up to 16 more records in that entry, of a kind that there already was.
 
-**The test** is `a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried` in `crates/sim/tests/slow_disks.rs`.
+**What it does not change.** A copy waits for the try under way and then for its own, and a request ends as `unknown` after 5 s. A try takes two syncs, or up to four on disks that are busy with other work.
+On a quiet cluster every copy was rejected with syncs of 1.2 s, and with 1.5 s about two in three were.
+
+**The tests** are the last three in `crates/sim/tests/slow_disks.rs`.

@@ -2,7 +2,7 @@
 
 use meridian_engine::Limits;
 use meridian_model::*;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_sim::{CallId, Cut, Fault, Loss, Options, Shape, Violation, Weather, World};
 use meridian_time::Span;
 
 const SECOND: Span = Span::from_secs(1);
@@ -169,36 +169,129 @@ fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Viol
     Ok(())
 }
 
-/// A rejection is not kept, so each copy of the request has a try of its own, which takes several syncs.
-/// Returns, for the later half of the copies, whether each was rejected.
-fn copies_rejected() -> Result<Vec<bool>, Violation> {
-    let mut world = World::new(Shape { groups: 6, ..Shape::default() }, 1, Options::default());
-    world.run_for(SECOND * 8)?;
-    let sharding = world.topology().sharding;
-    let caller = (0..).find(|it| sharding.group_of(2 * it) != sharding.group_of(2 * it + 1));
-    let (caller, front) = (caller.unwrap(), Endpoint { node: 2, lane: 0 });
-    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
-    world.ask(front, Request::Open { terms, wallets: vec![2 * caller] });
-    world.run_for(SECOND * 2)?;
-    (0..3).for_each(|node| world.inject(slow(node, 660)));
-    for _ in 0..60 {
-        world.ask(front, payment(caller, 0));
-        world.run_for(Span::from_millis(500))?;
-    }
-    world.run_for(SECOND * 6)?;
-    let replies = world.calls()[30..].iter().map(|it| it.reply());
-    Ok(replies.map(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))).collect())
+/// Copies of one payment, sent more often than it can be tried.
+struct Copies {
+    world: World,
+    front: Endpoint,
+    caller: u64,
+    sent: Vec<CallId>,
 }
 
-#[test]
-fn a_transfer_to_an_unknown_wallet_is_rejected_though_it_is_sent_more_often_than_tried() {
-    assert!(copies_rejected().unwrap().contains(&true));
+impl Copies {
+    /// With no balance for the payee, that has no wallet.
+    fn new(lanes: u16, payee: Option<i64>, is_in_one_group: bool) -> Result<Self, Violation> {
+        let shape = Shape { groups: 6, lanes, ..Shape::default() };
+        let mut world = World::new(shape, 1, Options::default());
+        world.run_for(SECOND * 8)?;
+        let sharding = world.topology().sharding;
+        let is_local = |it: &u64| sharding.group_of(2 * it) == sharding.group_of(2 * it + 1);
+        let caller = (0..).find(|it| is_local(it) == is_in_one_group).unwrap();
+        let mut copies = Self { world, front: Endpoint { node: 2, lane: 0 }, caller, sent: vec![] };
+        copies.open(2 * caller, 100);
+        payee.inspect(|&balance| copies.open(2 * caller + 1, balance));
+        copies.world.run_for(SECOND * 2)?;
+        Ok(copies)
+    }
+
+    fn leader_of(&self, wallet: WalletId) -> Endpoint {
+        let group = self.world.topology().sharding.group_of(wallet);
+        self.world.topology().endpoint(self.world.leader_of(group).expect("it is led"), group)
+    }
+
+    fn on_slow_disks(mut self) -> Self {
+        (0..3).for_each(|node| self.world.inject(slow(node, 660)));
+        self
+    }
+
+    fn open(&mut self, wallet: WalletId, opening_balance: i64) {
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance, overdraft_limit: 0 };
+        self.world.ask(self.front, Request::Open { terms, wallets: vec![wallet] });
+    }
+
+    fn send_one(&mut self) {
+        self.sent.extend(self.world.ask(self.front, payment(self.caller, 0)));
+    }
+
+    /// A front refuses a share of the requests for a slow leader at once. Those are sent again.
+    fn send_until_admitted(&mut self) -> Result<(), Violation> {
+        for _ in 0..20 {
+            self.send_one();
+            self.world.run_for(Span::from_micros(100))?;
+            let reply = self.world.calls().last().and_then(|it| it.reply());
+            if !matches!(reply, Some(Reply::Failed(Failure::Refused(_)))) {
+                return Ok(());
+            }
+            self.sent.pop();
+        }
+        panic!("it is always refused")
+    }
+
+    fn rejected(&mut self) -> Result<Vec<bool>, Violation> {
+        self.world.run_for(SECOND * 6)?;
+        let replies = self.sent.iter().map(|&it| self.world.calls()[it].reply());
+        Ok(replies.map(|it| matches!(it, Some(Reply::Failed(Failure::Invalid(_))))).collect())
+    }
 }
 
 /// A client that has one try without an answer must say `unknown`, whatever its others were told.
 #[test]
-#[should_panic(expected = "a copy was not rejected in time")]
-fn known_bug_every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks() {
-    let rejected = copies_rejected().unwrap();
-    assert!(!rejected.contains(&false), "a copy was not rejected in time");
+fn every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks() -> Result<(), Violation> {
+    for (payee, is_in_one_group) in [(None, false), (Some(i64::MAX), false), (Some(i64::MAX), true)]
+    {
+        let mut copies = Copies::new(1, payee, is_in_one_group)?.on_slow_disks();
+        for _ in 0..60 {
+            copies.send_until_admitted()?;
+            copies.world.run_for(Span::from_millis(500))?;
+        }
+        let rejected = copies.rejected()?;
+        assert!(!rejected.contains(&false), "a copy was not rejected in time: {rejected:?}");
+        copies.world.judge()?;
+    }
+    Ok(())
+}
+
+/// The word that the wallet is unknown is held up, and meanwhile it is opened and a second copy is sent.
+#[test]
+fn a_copy_does_not_share_a_rejection_that_is_older_than_itself() -> Result<(), Violation> {
+    let (mut copies, ms) = (Copies::new(1, None, false)?, Span::from_millis);
+    let payee = 2 * copies.caller + 1;
+    let (owner, other) = (copies.leader_of(payee - 1).node, copies.leader_of(payee).node);
+    copies.front.node = 3 - owner - other;
+    let cut = Cut { from: vec![other], to: vec![owner], delays: true };
+    copies.world.inject(Fault::Cut { cut, length: ms(80) });
+    copies.send_one();
+    copies.world.run_for(ms(20))?;
+    copies.open(payee, 0);
+    copies.world.run_for(ms(30))?;
+    assert!(matches!(copies.world.calls().last().unwrap().reply(), Some(Reply::Opened { .. })));
+    copies.send_one();
+    assert_eq!(copies.rejected()?, [true, false]);
+    assert_eq!(copies.world.coverage()["joins"], 1);
+    copies.world.judge()
+}
+
+/// Each request reaches the leader again after the payee has made room.
+#[test]
+fn no_copy_that_shared_a_rejection_takes_effect_later() -> Result<(), Violation> {
+    for is_in_one_group in [false, true] {
+        let mut copies = Copies::new(2, Some(i64::MAX), is_in_one_group)?;
+        let (payer, payee) = (2 * copies.caller, 2 * copies.caller + 1);
+        // Only what passes between two lanes is echoed.
+        let leader = copies.leader_of(payer);
+        copies.front = Endpoint { lane: 1 - leader.lane, ..leader };
+        let (ms, front) = (Span::from_millis, copies.front);
+        let weather = Weather { echo: Some(ms(80)), ..Weather::default() };
+        copies.world.inject(Fault::Weather { weather, length: ms(20) });
+        (0..4).for_each(|_| copies.send_one());
+        copies.world.run_for(ms(40))?;
+        let legs = [Leg { wallet: payer, change: 5 }, Leg { wallet: payee, change: -5 }];
+        let refund = Transfer::new(9, None, legs.into_iter().collect(), None, "".into());
+        let refund = copies.world.ask(front, Request::Transfer(refund.unwrap())).unwrap();
+        copies.world.run_for(ms(30))?;
+        assert!(matches!(copies.world.calls()[refund].reply(), Some(Reply::Transfer(_))));
+        assert_eq!(copies.rejected()?, [true; 4]);
+        copies.world.judge()?;
+        assert!(copies.world.coverage()["rejections_repeated"] >= 4);
+    }
+    Ok(())
 }

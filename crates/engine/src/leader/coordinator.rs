@@ -300,15 +300,15 @@ impl<B: Book> Leader<'_, B> {
         let verdict = match ending {
             Ending::Declined(outcome) => {
                 let transfer = underway.transfer.clone();
-                Some(Record::Decline(Decision { transfer, outcome, attempt: serial }))
+                vec![Record::Decline(Decision { transfer, outcome, attempt: serial })]
             }
-            Ending::Invalid(why) => Some(underway.rejection(serial, why)),
-            Ending::Retry | Ending::Lost | Ending::Passed => None,
+            Ending::Invalid(why) => underway.rejections(serial, why),
+            Ending::Retry | Ending::Lost | Ending::Passed => vec![],
         };
-        // Both go in one entry, so they commit together.
+        // All go in one entry, so they commit together.
         let abort = Record::Abort { prepare: attempt.prepare };
         self.tenure.log_then(&abort, Rare::Aborted(serial));
-        verdict.inspect(|record| self.tenure.attach(record));
+        verdict.iter().for_each(|record| self.tenure.attach(record));
     }
 
     pub(super) fn aborted(&mut self, serial: Serial) {

@@ -51,8 +51,10 @@ pub struct Underway {
     pub currency: Option<Currency>,
     pub postings: Few<Posting>,
     pub place: Place,
-    /// Later requests with this identity. Their content is judged only against a final outcome.
+    /// Other requests with this identity. Their content conflicts only with a final outcome.
     joiners: Vec<(Caller, Timestamp, Transfer)>,
+    /// How many of those, from the first, were here before it was looked at.
+    early_joiners: usize,
 }
 
 impl Underway {
@@ -82,6 +84,7 @@ impl Underway {
             postings,
             place: Place::default(),
             joiners: vec![],
+            early_joiners: 0,
         }
     }
 
@@ -105,9 +108,19 @@ impl Underway {
         self.caller.is_none()
     }
 
-    pub fn rejection(&self, serial: Serial, why: Invalid) -> Record {
+    /// Whether a rejection holds for the joiner at this place too. One that came later, or has a later
+    /// stamp, may have been sent after the missing wallet was opened.
+    fn speaks_for(&self, place: usize) -> bool {
+        let (_, stamp, transfer) = &self.joiners[place];
+        place < self.early_joiners && *stamp <= self.stamp && *transfer == self.transfer
+    }
+
+    /// One for each request that will be told so, since a late copy of any must not take effect.
+    pub fn rejections(&self, serial: Serial, why: Invalid) -> Vec<Record> {
         let caller = self.caller.expect("only the tenure that began a transfer finds it invalid");
-        Record::Reject { serial, stamp: self.stamp, call: caller.call, why }
+        let joiners = self.joiners.iter().enumerate().filter(|it| self.speaks_for(it.0));
+        let requests = joiners.map(|(_, it)| (it.0, it.1)).chain([(caller, self.stamp)]);
+        requests.map(|(it, stamp)| Record::Reject { serial, stamp, call: it.call, why }).collect()
     }
 
     pub fn fronts(&self) -> impl Iterator<Item = Endpoint> {
@@ -118,7 +131,9 @@ impl Underway {
 
 impl<B: Book> Leader<'_, B> {
     pub(super) fn transfer(&mut self, caller: Caller, stamp: Timestamp, transfer: &Transfer) {
-        self.take_transfer(caller, stamp, None, transfer);
+        if let Some(underway) = self.take_transfer(caller, stamp, None, transfer) {
+            self.rule_on_own(underway);
+        }
     }
 
     /// This may be a late copy of a request that has since been rejected, under a later stamp.
@@ -127,10 +142,15 @@ impl<B: Book> Leader<'_, B> {
             && !self.ledger.state.rejections.any_since(stamp);
         match self.lane.second_clock_for(transfer).filter(|_| is_sound) {
             None => self.answer(caller, stamp, Answer::NeedsWitness),
-            second_clock => self.take_transfer(caller, stamp, second_clock, transfer),
+            second_clock => {
+                if let Some(underway) = self.take_transfer(caller, stamp, second_clock, transfer) {
+                    self.rule_on_own(underway);
+                }
+            }
         }
     }
 
+    /// Returns it if it needs a try of its own.
     #[inline]
     fn take_transfer(
         &mut self,
@@ -138,34 +158,40 @@ impl<B: Book> Leader<'_, B> {
         stamp: Timestamp,
         second_clock: Option<GroupId>,
         transfer: &Transfer,
-    ) {
+    ) -> Option<Box<Underway>> {
         let (identity, is_hasty) = (transfer.identity, second_clock.is_some());
         if let Some(underway) = self.tenure.transfers.get_mut(&identity) {
             if underway.caller == Some(caller) || underway.joiners.iter().any(|j| j.0 == caller) {
-                return;
+                return None;
             } else if is_hasty {
-                return self.answer(caller, stamp, Answer::NeedsWitness);
+                self.answer(caller, stamp, Answer::NeedsWitness);
             } else if underway.joiners.len() >= JOINERS_MAX {
-                return self.answer(caller, stamp, Answer::Again);
+                self.answer(caller, stamp, Answer::Again);
+            } else {
+                self.lane.counters.joins += 1;
+                underway.joiners.push((caller, stamp, transfer.clone()));
             }
-            self.lane.counters.joins += 1;
-            return underway.joiners.push((caller, stamp, transfer.clone()));
+            return None;
         }
         let Ok(decided) = self.ledger.book.decision(identity) else {
-            return self.answer(caller, stamp, Answer::NotLeader);
+            self.answer(caller, stamp, Answer::NotLeader);
+            return None;
         };
         if let Some(decision) = decided {
             self.lane.counters.replays += 1;
             let same = decision.transfer == *transfer;
             let answer = if same { Answer::Outcome(decision.outcome) } else { Answer::Conflict };
-            return self.answer(caller, decision.outcome.timestamp, answer);
+            self.answer(caller, decision.outcome.timestamp, answer);
+            return None;
         }
         if let Some(answer) = self.ledger.state.rejections.recall(stamp, caller.call) {
             self.lane.counters.rejections_repeated += 1;
-            return self.answer(caller, stamp, answer);
+            self.answer(caller, stamp, answer);
+            return None;
         }
         if self.is_full() {
-            return self.answer(caller, stamp, Answer::Again);
+            self.answer(caller, stamp, Answer::Again);
+            return None;
         }
         let (sharding, group) = (self.lane.config.topology.sharding, self.group());
         let own_legs = transfer.legs.iter().filter(|leg| sharding.group_of(leg.wallet) == group);
@@ -177,7 +203,7 @@ impl<B: Book> Leader<'_, B> {
                 underway.since = self.tenure.seniority.since(identity, stamp);
                 self.lane.counters.ages_kept += u64::from(underway.since < stamp);
                 (underway.currency, underway.second_clock) = (currency, second_clock);
-                self.rule_on_own(underway);
+                return Some(underway);
             }
             Err(_) if is_hasty => self.answer(caller, stamp, Answer::NeedsWitness),
             Err(Unfit::NotYet) => self.answer(caller, stamp, Answer::Again),
@@ -187,6 +213,7 @@ impl<B: Book> Leader<'_, B> {
                 self.tenure.log_then(&Record::Close(stamp), then);
             }
         }
+        None
     }
 
     pub(super) fn retry_own(&mut self, identity: Identity) {
@@ -266,10 +293,10 @@ impl<B: Book> Leader<'_, B> {
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
                 let why = Invalid::Overflow { wallet };
-                let record = underway.rejection(self.next_serial(), why);
+                let records = underway.rejections(self.next_serial(), why);
                 // Like a decline it is a read at `stamp`, below which no debit may now make room.
-                self.tenure.log(&Record::Close(stamp));
-                self.tenure.log_then(&record, Rare::Rejected(identity, why));
+                self.tenure.log_then(&Record::Close(stamp), Rare::Rejected(identity, why));
+                records.iter().for_each(|record| self.tenure.attach(record));
             }
         }
         self.tenure.transfers.insert(identity, underway);
@@ -366,22 +393,32 @@ impl<B: Book> Leader<'_, B> {
         self.reply(underway, stamp, Answer::Invalid(why));
     }
 
-    /// Answers the first caller. Each joiner starts afresh: it finds the outcome, or makes its own try.
+    /// Answers the first caller, and the joiners that were rejected with it. The others start afresh:
+    /// they find the outcome, or one makes a try and the rest join that.
     pub(super) fn reply(&mut self, mut underway: Box<Underway>, after: Timestamp, answer: Answer) {
         if matches!(answer, Answer::Again) {
             self.tenure.seniority.keep(underway.transfer.identity, underway.since, self.lane.now);
         }
-        let mut joiners = std::mem::take(&mut underway.joiners);
-        // Each is likely to need a whole try, and the callers of the oldest to have left before its end.
-        if matches!(answer, Answer::Invalid(_)) {
-            joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
+        if let Answer::Invalid(why) = answer {
+            for place in (0..underway.joiners.len()).rev() {
+                if underway.speaks_for(place) {
+                    let (caller, ..) = underway.joiners.remove(place);
+                    self.answer(caller, after, Answer::Invalid(why));
+                }
+            }
+            // Only the try of the newest can answer them all.
+            underway.joiners.sort_by_key(|it| std::cmp::Reverse(it.1));
         }
+        let mut joiners = std::mem::take(&mut underway.joiners).into_iter();
         if let Some(caller) = underway.caller {
             self.answer(caller, after, answer);
         }
         self.tenure.spare_transfers.give_back(underway);
-        for (caller, stamp, transfer) in joiners {
-            self.transfer(caller, stamp, &transfer);
+        while let Some((caller, stamp, transfer)) = joiners.next() {
+            if let Some(mut next) = self.take_transfer(caller, stamp, None, &transfer) {
+                (next.early_joiners, next.joiners) = (joiners.len(), joiners.collect());
+                return self.rule_on_own(next);
+            }
         }
     }
 }
