@@ -106,11 +106,20 @@ fn it_is_not_handed_its_group_back() -> Result<(), Violation> {
     Ok(())
 }
 
-/// Its followers go by its own word that it is sick, which waits in the same queue.
+/// Its followers go by its own word that it is sick, which waits in the same queue. So they give it up at
+/// different times, and split the vote.
 #[test]
-#[should_panic(expected = "transfers fail for too long")]
-fn known_bug_a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds() {
+fn a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds() {
     for micros in [150, 180, 240] {
         all_is_served_from(5, shape(3, 5, 3), micros, &[]);
     }
+}
+
+/// The follower with the better log comes into the next term as an heir, or by the other's candidacy.
+#[test]
+fn its_lag_holds_up_no_election_in_a_later_term() {
+    for micros in [100, 112, 125] {
+        all_is_served_from(5, shape(3, 6, 6), micros, &[]);
+    }
+    all_is_served_from(5, shape(1, 3, 2), 180, &[]);
 }

@@ -143,7 +143,11 @@ impl Replica {
     /// the votes that are on their way, and a group that is slow enough would never get a leader.
     fn awaits_votes(&self, lane: &Lane) -> bool {
         let doubled = timing::LOYALTY * ((1 << self.failed_candidacies) - 1);
-        let extra = || doubled + self.lag(lane) * (1 + 2 * self.place_in_line(lane));
+        // A slower voter is not needed, and after a split vote the group would stand still for its lag.
+        // An heir has had no pre-votes.
+        let backer = self.last_backer.filter(|it| it.1 == self.term());
+        let lag = || backer.map_or(lane.links.lags.usual(), |it| self.lag_of(lane, it.0));
+        let extra = || doubled + (lag() + self.disk_lag(lane)) * (1 + 2 * self.place_in_line(lane));
         self.raft.raft.state == StateRole::Candidate && lane.now < self.election_at + extra()
     }
 
@@ -301,8 +305,17 @@ impl Replica {
             None if awaited == self.id => Span::ZERO,
             None => self.lag_of(lane, awaited) + self.disk_lag(lane),
         };
-        let stagger = (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane);
-        self.election_at = lane.now + timing::ELECTION + lag * 2 + stagger;
+        self.election_at = lane.now + self.election_timeout(lane, lag);
+    }
+
+    fn election_timeout(&self, lane: &Lane, lag: Span) -> Span {
+        timing::ELECTION + lag * 2 + (timing::ELECTION_STAGGER + lag) * self.place_in_line(lane)
+    }
+
+    /// The seconds that a late leader was granted end with its term. Ours may be the only log that can win.
+    pub(super) fn enter_term(&mut self, lane: &Lane) {
+        let timeout = self.election_timeout(lane, lane.links.lags.usual() + self.disk_lag(lane));
+        self.election_at = self.election_at.min(lane.now + timeout);
     }
 
     /// After a start there may be no leader to wait for, so the first in line tries at once. If
@@ -357,6 +370,12 @@ impl Replica {
                 self.await_leader(lane);
             }
             MessageType::MsgRequestVote if self.raft.raft.vote == from.0 => self.await_leader(lane),
+            MessageType::MsgRequestPreVoteResponse
+                if self.raft.raft.state == StateRole::Candidate
+                    && self.last_backer.is_none_or(|it| it.1 != term) =>
+            {
+                self.last_backer = Some((from, term));
+            }
             MessageType::MsgAppendResponse | MessageType::MsgHeartbeatResponse => {
                 self.heard.retain(|(id, _)| id.node() != from.node());
                 self.heard.push((from, lane.now));

@@ -113,6 +113,8 @@ pub struct Replica {
     taking_over_until: Monotonic,
     /// The last heir that asked for our vote, and in which term.
     backed_heir: Option<(ReplicaId, u64)>,
+    /// The voter whose pre-vote completed our majority, and for which term.
+    last_backer: Option<(ReplicaId, u64)>,
     /// When each follower last answered.
     heard: Vec<(ReplicaId, Monotonic)>,
 }
@@ -202,6 +204,7 @@ impl Replica {
             handover: None,
             taking_over_until: Monotonic::ZERO,
             backed_heir: None,
+            last_backer: None,
             heard: vec![],
         };
         replica.pass_unsaved_term();
@@ -332,9 +335,13 @@ impl Replica {
             }
             _ => {}
         }
-        let (kind, term, led) = (message.msg_type, message.term, self.leads());
+        let (kind, term) = (message.msg_type, message.term);
+        let (own_term, led) = (self.term(), self.leads());
         // It fails only for messages that are to be ignored, such as a removed peer's answer.
         let _ = self.raft.step(message);
+        if self.term() > own_term {
+            self.enter_term(lane);
+        }
         self.heard_from(lane, from, kind, term);
         if led && !self.leads() {
             self.leader_heard_at = Some(lane.now);
