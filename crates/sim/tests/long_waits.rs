@@ -101,11 +101,10 @@ fn so_does_an_heir_that_dies_at_any_step_of_a_handover() -> Result<(), Violation
     Ok(())
 }
 
-/// For five seconds its followers cannot tell that its silence is not another lost packet. In a steady
-/// stream that comes to just about the limit, so the kill also falls at other moments, and under less load.
+/// For five seconds its followers cannot tell that its silence is not another lost packet. The kill falls
+/// at many moments, in a steady stream and between heartbeats.
 #[test]
-#[should_panic(expected = "a kill after lost packets costs over 250 ms")]
-fn known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second() {
+fn a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of_a_second() {
     let runs = [(100.0, 13), (500.0, 13), (500.0, 0)];
     for (seed, (rate, step)) in (1..=24).flat_map(|seed| runs.map(|run| (seed, run))) {
         let lossy = Fault::Sick { node: 0, sickness: Sickness::Lossy(5), length: ms(500) };
@@ -113,6 +112,18 @@ fn known_bug_a_node_that_is_killed_soon_after_it_lost_packets_costs_a_quarter_of
         let report = six(1, (rate, 4.0), seed as u64, faults);
         let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
         assert!(longest <= 250.0, "a kill after lost packets costs over 250 ms: {longest} ms");
+    }
+}
+
+#[test]
+fn so_does_one_that_is_killed_soon_after_all_lost_packets() {
+    for (seed, rate) in (1..=8).flat_map(|seed| [(seed, 100.0), (seed, 2_000.0)]) {
+        let lossy = |node| Fault::Sick { node, sickness: Sickness::Lossy(5), length: ms(500) };
+        let mut faults = Vec::from_iter((0..6).map(|node| (ms(1_000), lossy(node))));
+        faults.push((ms(3_100 + 13 * seed), killed(Span::MAX, 0)));
+        let report = six(1, (rate, 4.0), seed as u64, faults);
+        let longest = report.timeline[3..].iter().filter_map(|it| it.max_ms).fold(0.0, f64::max);
+        assert!(longest <= 250.0, "{longest} ms at {rate}/s, seed {seed}");
     }
 }
 

@@ -68,6 +68,8 @@ pub struct Trips {
     theirs: [Brief; WINDOWS],
     /// A bit for each window in which either end said that it had lately stood still itself.
     pauses: u32,
+    /// Whether it has lately stalled in a way that no such pause explains.
+    pub is_unsteady: bool,
 }
 
 impl Trips {
@@ -119,17 +121,13 @@ impl Trips {
                 self.distance = middle(means, true).min(Some(crept));
             }
         }
+        self.is_unsteady = self.stalls() & !self.pauses != 0;
     }
 
     /// Zero unless the link has lately stood still for about as long as TCP waits to send again.
     pub fn longest_stall(&self) -> Span {
         let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
-    }
-
-    /// Whether it has stalled in a way that no pause of either end explains.
-    pub fn is_unsteady(&self) -> bool {
-        self.stalls() & !self.pauses != 0
     }
 
     fn excess(&self, trip: Brief) -> Span {

@@ -219,8 +219,10 @@ impl Links {
             link.fit_since = Some(now);
         }
         link.heard_at = now;
-        link.due =
-            self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
+        // A link that loses packets cannot keep the promise of a sequel. Were it held to that, a network
+        // that loses them everywhere would unseat one leader after another.
+        let has_sequel = header.has_sequel && !link.trips.is_unsteady;
+        link.due = self.listened + if has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
         link.trips
@@ -394,10 +396,6 @@ impl Links {
 
     pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &Trips)> {
         self.links.iter().map(|(&peer, link)| (peer, &link.trips))
-    }
-
-    pub fn has_stalled(&self, peer: Endpoint) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.trips.is_unsteady())
     }
 
     pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {

@@ -105,9 +105,7 @@ impl Replica {
 
     pub(super) fn patience_left_with(&self, lane: &Lane, peer: ReplicaId) -> Option<Span> {
         let peer = lane.endpoint(peer.node(), self.group)?;
-        // Otherwise a network that loses packets everywhere would unseat one leader after another.
-        let stall = if lane.links.has_stalled(peer) { timing::OVERDUE } else { Span::ZERO };
-        let patience = timing::OVERDUE + stall + lane.links.lag(peer, lane.now) * 2;
+        let patience = timing::OVERDUE + lane.links.lag(peer, lane.now) * 2;
         Some(patience - lane.links.overdue(peer))
     }
 
