@@ -16,8 +16,17 @@ A node beside busy loops is not like this: it falls silent between its turns, an
 
 **What it costs.** A sick leader that is 1.5 s late loses its groups by election, even to another region. A lane that has work for a sick and late leader sends each other replica a question every 800 ms.
 
-**What is still open.** Followers go by the leader's own word that it is sick, and that can come late. At 4 kB a second across regions, a group has stood still for 17 s, where 5 are promised.
-`known_bug_a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds` shows it.
+**Two more causes** kept a group still for up to 17 s, where 5 are promised. Followers go by the leader's own word that it is sick, which is late too, so they give it up at different times and the first election often fails. The second then waited for the starved node's lag.
+
+| Cause | Fix |
+|---|---|
+| After a split vote, a candidate waited up to five times the lag of its slowest voter. | It goes by the voter whose pre-vote completed its majority, and an heir by the usual lag (`awaits_votes`). |
+| A follower kept the 6 s that it had granted the late leader into the next term, though only its log could win. | A new term cuts the timer to what the usual lag warrants (`enter_term`). |
+
+In 2,240 simulated runs, of five layouts and 62 to 400 µs a byte, none then had a stretch of failures that reached past the fifth second.
+Six had a lone refusal or two later on. One that we read was the trial that a sick node gets after its probation, and in two a front had been left with the old leader.
+The cost is that an heir that needs one slow voter may give up its first candidacy, and stand again.
+
 To go by the lag alone was not tried, since it would also unseat a leader that is only overloaded by a busy group, and then each of its successors.
 
 The seeds' lasting starvations have the whole range, 20 to 1,000 µs a byte, and allow 30 s.
