@@ -8,4 +8,6 @@
 
 **What it costs.** `whole` takes one commit longer after a change of the file.
 
+`status` may still name a replaced node among those that a held group waits for, and says why: it may have a copy, so a write-off must name it. `release` goes by the same list.
+
 **The tests** are `a_power_cut_during_a_move_does_not_wait_for_a_node_that_was_retired_before` and `a_spare_that_was_drained_is_not_waited_for` in `crates/sim/tests/membership/searches.rs`.

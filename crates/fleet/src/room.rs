@@ -22,6 +22,18 @@ impl Survey<'_> {
             .or_else(|| (0..).take(self.nodes.len()).find_map(|node| self.lack_of_disk(next, node)))
     }
 
+    /// A copy that has stopped for want of disk, in words. It goes on by itself once there is room.
+    pub(crate) fn copy_without_room(&self) -> Option<String> {
+        let replicas = (0..self.cluster.groups).flat_map(|group| self.replicas(group));
+        let lacks =
+            replicas.filter_map(|(node, it)| Some((it.copy?.disk_lacking_bytes, node, it.group)));
+        let (bytes, node, group) = lacks.max().filter(|it| it.0 > 0)?;
+        let (name, more) = (self.name(node), bytes.div_ceil(1 << 20));
+        Some(format!(
+            "The copy of group {group} on {name} waits until {more} MiB more of its disk are free"
+        ))
+    }
+
     /// All that is to come must fit, and the largest twice, since merges write a book once more.
     fn lack_of_disk(&self, next: &Topology, node: NodeId) -> Option<String> {
         let room = self.nodes[usize::from(node)].as_ref().ok()?.disk_room_bytes?;
@@ -38,7 +50,7 @@ impl Survey<'_> {
 
 #[cfg(test)]
 mod tests {
-    use meridian_api::pb::{GroupStatus, NodeStatus};
+    use meridian_api::pb::{CopyProgress, GroupStatus, NodeStatus};
     use meridian_cluster::{Change, LocalLayout, Shape};
 
     use super::*;
@@ -71,6 +83,37 @@ mod tests {
         survey.lack_of_room(
             &cluster.with(&Change { retire, ..Change::default() }).unwrap().topology(),
         )
+    }
+
+    #[test]
+    fn a_copy_that_waits_for_the_disk_is_named() {
+        let shape = Shape { shards: 1, groups: Some(1), ..Shape::default() };
+        let cluster =
+            LocalLayout { shape, nodes: 3, ..LocalLayout::default() }.found(".".as_ref(), 1000);
+        let topology = cluster.topology();
+        let shortfall = |disk_lacking_bytes| {
+            let status = |node| {
+                let copy = CopyProgress { disk_lacking_bytes, ..CopyProgress::default() };
+                let copy = (node == 2).then_some(copy);
+                let groups = vec![GroupStatus { copy, ..GroupStatus::default() }];
+                let (epoch, history_digest) = (cluster.epoch, cluster.history_digest());
+                Ok(NodeStatus {
+                    serving: true,
+                    epoch,
+                    history_digest,
+                    groups,
+                    ..NodeStatus::default()
+                })
+            };
+            let nodes = (0..3).map(status).collect();
+            Survey { cluster: &cluster, topology: &topology, nodes }
+                .shortfall(crate::Goal::Whole)
+                .unwrap()
+        };
+        assert!(
+            shortfall(5 << 20).ends_with("on node2 waits until 5 MiB more of its disk are free")
+        );
+        assert!(!shortfall(0).contains("disk"));
     }
 
     #[test]

@@ -299,11 +299,12 @@ impl Survey<'_> {
             };
             let room = self.lack_of_room(self.topology).filter(|_| goal >= Goal::Whole);
             let room = room.map_or(String::new(), |lack| format!(". {lack}: add nodes"));
+            let copy = self.copy_without_room().map_or(String::new(), |it| format!(". {it}"));
             // What will not mend by itself comes first.
             let stopped = short.iter().find(|&&group| self.is_stopped_by_damage(group));
             let example = self.describe(*stopped.or(short.first())?);
             Some(format!(
-                "{} of {} groups {lack}, such as {example}{room}",
+                "{} of {} groups {lack}, such as {example}{room}{copy}",
                 short.len(),
                 self.cluster.groups
             ))

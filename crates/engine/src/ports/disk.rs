@@ -307,6 +307,15 @@ pub struct CopyProgress {
     pub total_bytes: u64,
 }
 
+impl CopyProgress {
+    /// How much more must be free on the disk before it goes on. A full disk stops the node, so a copy
+    /// leaves an eighth of its size free.
+    pub fn disk_lacking(&self, free_bytes: u64) -> u64 {
+        let rest = self.total_bytes.saturating_sub(self.bytes);
+        rest.saturating_add(self.total_bytes / 8 + 1).saturating_sub(free_bytes)
+    }
+}
+
 /// The calls that a lane makes on its node's disk directly. All are rare or served from cache.
 pub trait Disk: Send + 'static {
     type Book: Book;

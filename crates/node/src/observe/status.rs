@@ -270,8 +270,10 @@ impl Node {
             address: address(&source.name).unwrap_or_default(),
             ..master_status(source, &clock)
         };
+        let free_bytes = self.store.disk().free_bytes();
         let group_status = |(it, stalled): (&GroupStatus, bool)| {
-            group_status(it, stalled, self.store.copy_progress(it.group))
+            let copy = self.store.copy_progress(it.group);
+            group_status(it, stalled, copy.map(|copy| copy_status(copy, free_bytes)))
         };
         pb::NodeStatus {
             name: node.name.clone(),
@@ -287,9 +289,7 @@ impl Node {
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
             wallets_max: self.wallets_max,
-            disk_room_bytes: Some(
-                self.store.disk().free_bytes().saturating_sub(Limits::default().unsaved_bytes),
-            ),
+            disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             disk_hung: disk.is_hung(),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
@@ -349,7 +349,17 @@ fn master_status(source: &SourceDiagnostics, clock: &Diagnostics) -> pb::MasterS
     }
 }
 
-fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) -> pb::GroupStatus {
+fn copy_status(copy: CopyProgress, free_bytes: u64) -> pb::CopyProgress {
+    let CopyProgress { from, bytes, total_bytes } = copy;
+    let disk_lacking_bytes = copy.disk_lacking(free_bytes);
+    pb::CopyProgress { source: from.into(), bytes, total_bytes, disk_lacking_bytes }
+}
+
+fn group_status(
+    group: &GroupStatus,
+    stalled: bool,
+    copy: Option<pb::CopyProgress>,
+) -> pb::GroupStatus {
     use pb::group_status::Role as Wire;
     let role = match group.role {
         Role::Damaged => Wire::Damaged,
@@ -379,11 +389,7 @@ fn group_status(group: &GroupStatus, stalled: bool, copy: Option<CopyProgress>) 
         open_prepares: group.open_prepares as u64,
         records: group.records,
         on_loan: group.on_loan,
-        copy: copy.map(|CopyProgress { from, bytes, total_bytes }| pb::CopyProgress {
-            source: from.into(),
-            bytes,
-            total_bytes,
-        }),
+        copy,
         stalled,
         stand_ins: widen(&group.stand_ins),
         written_off: widen(&group.written_off),

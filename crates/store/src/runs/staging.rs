@@ -255,13 +255,10 @@ impl Staging {
         Ok(run)
     }
 
-    /// A full disk stops the node, so a copy leaves an eighth of its size free. This is asked for each
-    /// piece, since other copies take from the same disk.
+    /// This is asked for each piece, since other copies take from the same disk.
     fn rest_fits(&self) -> bool {
-        let CopyProgress { bytes, total_bytes, .. } =
-            self.progress().expect("a round is under way");
-        let needed = total_bytes.saturating_sub(bytes).saturating_add(total_bytes / 8);
-        self.folder.free_bytes() > needed
+        let progress = self.progress().expect("a round is under way");
+        progress.disk_lacking(self.folder.free_bytes()) == 0
     }
 
     /// The outer error is this disk's. After the inner, what has come is kept.

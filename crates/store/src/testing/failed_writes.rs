@@ -81,6 +81,7 @@ fn a_copy_waits_while_the_disk_has_no_room_for_it() {
     };
     assert!(copy_with(book.saved_bytes()).is_err(), "a copy took the last of the disk");
     assert_eq!(store.stats().copy_bytes_received, 0);
+    assert!(store.copy_progress(GROUP).unwrap().disk_lacking(book.saved_bytes()) > 0);
     let copy = copy_with(book.saved_bytes() * 2).unwrap();
     let last = decisions_of(0).pop().unwrap();
     assert_eq!(copy.decision(last.transfer.identity), Ok(Some(last)));
