@@ -127,6 +127,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
+- [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.

@@ -8,15 +8,13 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
-- With 250 ms or more each way between regions, one simulated story confirmed nothing. The cause was not sought.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
-- A repair needs an eighth of its book free on disk even if little is missing, and `status` does not name that wait. A lane asks for the free room itself, which could block on a network file system that hangs.
+- A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs that are made at nearly the same reading of the clock are kept apart only by chance.
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
 - One quiet window can make a lane with a hot group lend it.
-- `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
 ## Checks that are missing or weak

@@ -218,6 +218,8 @@ pub struct Health {
     /// What it tells its peers.
     pub vitals: Vitals,
     pub sickness: Option<Sickness>,
+    /// The usual round trip to the nearest other region, or zero.
+    pub nearest_region: Span,
     window_ends: Monotonic,
     ticks: Ticks,
     /// A bit for each window in which it was flat out, with the newest lowest.
@@ -370,6 +372,8 @@ impl Lane {
         self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
 
         let health = &mut self.health;
+        let distances = self.links.all_trips().filter_map(|it| it.1.distance());
+        health.nearest_region = distances.filter(|&it| it > Span::ZERO).min().unwrap_or(Span::ZERO);
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);

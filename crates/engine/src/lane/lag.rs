@@ -187,6 +187,14 @@ impl super::Lane {
         self.delay_at(leader) - ours > bearable
     }
 
+    /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
+    /// it and the trip of its commit to another region, each of them twice where frames are held.
+    pub fn delay_beyond_distance(&self, leader: Endpoint) -> Span {
+        let to_leader = self.links.trips(leader, self.now).and_then(|it| it.distance());
+        let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
+        self.delay_at(leader) - self.links.lags.excess(distance) * 4
+    }
+
     /// How much longer than usual a leader takes to answer what it must first commit.
     pub fn delay_at(&self, leader: Endpoint) -> Span {
         if leader == self.config.me {

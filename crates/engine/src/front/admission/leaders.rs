@@ -49,7 +49,7 @@ fn draw(lane: &mut Lane, request: &Request, is_full: bool) -> bool {
     let mut delay_of = |wallet: WalletId| {
         let group = lane.config.topology.sharding.group_of(wallet);
         lane.check_route(group);
-        lane.routes.leader(group).map_or(Span::ZERO, |leader| lane.delay_at(leader))
+        lane.routes.leader(group).map_or(Span::ZERO, |leader| lane.delay_beyond_distance(leader))
     };
     let worst = match request {
         Request::Transfer(transfer) => transfer.legs.iter().map(|leg| delay_of(leg.wallet)).max(),
