@@ -24,7 +24,7 @@ A node beside busy loops is not like this: it falls silent between its turns, an
 | A follower kept the 6 s that it had granted the late leader into the next term, though only its log could win. | A new term cuts the timer to what the usual lag warrants (`enter_term`). |
 
 In 2,240 simulated runs, of five layouts and 62 to 400 µs a byte, none then had a stretch of failures that reached past the fifth second.
-Six had a lone refusal or two later on. One that we read was the trial that a sick node gets after its probation, and in two a front had been left with the old leader.
+Six had failures in one later second. In the three that we read these were one or two refusals for a `slow_leader`: once as the sick node was tried again after its probation, and twice for a cause that was not sought.
 The cost is that an heir that needs one slow voter may give up its first candidacy, and stand again.
 
 To go by the lag alone was not tried, since it would also unseat a leader that is only overloaded by a busy group, and then each of its successors.

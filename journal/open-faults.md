@@ -14,6 +14,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs that are made at nearly the same reading of the clock are kept apart only by chance.
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
+- Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
