@@ -123,12 +123,14 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
 - [counter-set-forward](counter-set-forward.md): a restore whose host sets the counter forward.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
+- [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path makes nodes refuse.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -146,6 +148,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [held-frames-of-many-peers](held-frames-of-many-peers.md): held frames had no limit but one for each peer.
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
+- [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
@@ -173,6 +176,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
+- [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
@@ -203,11 +207,13 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
+- [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -225,6 +231,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
 - [status-no-witness](status-no-witness.md): status counted no shard as stopped while none could commit.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [step-back-on-slow-links](step-back-on-slow-links.md): a step back stopped a cluster with slow links.
 - [stopped-after-a-long-cut](stopped-after-a-long-cut.md): a long cut beside a lost majority stopped every group for good.
 - [stranger-log](stranger-log.md): a stranger could fill the log.
 - [stranger-memory](stranger-memory.md): a stranger could run a node out of memory.
