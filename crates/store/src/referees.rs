@@ -276,7 +276,10 @@ impl Comparisons {
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
-        if is_prompt && arrival.is_on_our_line && !arrival.keeps_leads {
+        // If it is only its delay that sets it apart, no later answer would be like it.
+        let is_vaguer = finding == Finding::Unsure
+            && record.lead.is_some_and(|then| then.error + drift(then, lead) < error);
+        if is_prompt && !is_vaguer && arrival.is_on_our_line && !arrival.keeps_leads {
             if !is_against_us || is_outvoted {
                 (record.lead, record.jumped_by) = (Some(lead), 0);
             } else if showed_it && last.is_some_and(|it| alike_for_fewest_at >= Some(it.1)) {
@@ -318,6 +321,10 @@ impl Comparisons {
     }
 }
 
+fn drift(then: Lead, now: Lead) -> i64 {
+    (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN
+}
+
 /// The latest of the moments that `count` of them have reached.
 fn reached_by(count: usize, moments: impl Iterator<Item = Monotonic>) -> Option<Monotonic> {
     let mut moments = Vec::from_iter(moments);
@@ -327,7 +334,7 @@ fn reached_by(count: usize, moments: impl Iterator<Item = Monotonic>) -> Option<
 
 fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
     let lost = now.by.saturating_sub(then.by);
-    let drift = (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN;
+    let drift = drift(then, now);
     match lost.saturating_abs() {
         apart if apart <= SLACK.as_nanos() => Finding::Alike,
         apart if apart <= SLACK.as_nanos() + now.error => Finding::Unsure,
@@ -361,4 +368,24 @@ fn a_peer_whose_jump_was_forgiven_still_shows_a_later_restore() {
     for _ in 0..5 {
         assert!(!is_unopposed(&[(2, 3)]));
     }
+}
+
+/// The slow answer had waited for its referee to start, so its middle is far from when it was given.
+#[test]
+fn a_slow_answer_does_not_spoil_a_good_lead() {
+    let referees = Referees { ids: vec![1, 2], are_masters: false, needed: 2, fewest: 1 };
+    let at = |millis| Monotonic::ZERO + Span::from_millis(millis);
+    let mut comparisons = Comparisons::new(1, at(0));
+    for (asked, answered, keeps_leads) in [(0, 30, false), (250, 455, false), (600, 630, true)] {
+        let question = comparisons.question(at(asked), Span::ZERO).unwrap();
+        let (counter, time) = (at(answered), Timestamp::ZERO);
+        let arrival =
+            Arrival { referee: 1, at: at(answered + 30), is_on_our_line: true, keeps_leads };
+        comparisons.hear(
+            &referees,
+            arrival,
+            CounterAnswer { question, first_count: 0, counter, time },
+        );
+    }
+    assert_eq!(comparisons.count(|it| it == Finding::Alike), 1);
 }

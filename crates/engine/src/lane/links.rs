@@ -23,7 +23,7 @@ use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
 pub use presence::LateFrame;
-use presence::{Held, Own, Trail};
+use presence::{Held, Own, Trail, UNDONE_MAX};
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -208,6 +208,10 @@ impl Links {
         }
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
+            let (boot, sequence) = link.heard;
+            if sequence - header.sequence > UNDONE_MAX / 2 {
+                self.send(from, &Message::Heard { boot, sequence });
+            }
             return false;
         }
         link.trail.is_doubted = header.presence.doubts;
@@ -224,8 +228,10 @@ impl Links {
             link.fit_since = Some(now);
         }
         link.heard_at = now;
-        link.due =
-            self.listened + if header.has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
+        // A link that loses packets cannot keep the promise of a sequel. Were it held to that, a network
+        // that loses them everywhere would unseat one leader after another.
+        let has_sequel = header.has_sequel && !link.trips.is_unsteady;
+        link.due = self.listened + if has_sequel { timing::SEQUEL } else { timing::HEARTBEAT };
         link.pinged = None;
         link.heard = (header.from_boot, header.sequence);
         link.trips
@@ -405,10 +411,6 @@ impl Links {
 
     pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &Trips)> {
         self.links.iter().map(|(&peer, link)| (peer, &link.trips))
-    }
-
-    pub fn has_stalled(&self, peer: Endpoint) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.trips.is_unsteady())
     }
 
     pub fn end_window(&mut self, is_far: impl Fn(NodeId) -> bool, own: Vitals) {
