@@ -141,6 +141,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
 - [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.

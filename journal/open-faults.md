@@ -6,7 +6,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 
 ## Suspected, or seen once, with no test
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
-- **A commit was lost** in seed 11036306 at `e51c76c7`. A restarted leader forgets its tail if one voter has that only in a checkpoint (`is_past` in `replica/tail.rs`). That voter then came back on an old disk, the third had never had the entry, and the group went on without it.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.

@@ -258,7 +258,7 @@ impl Replica {
             return;
         }
         // The leader that committed a change may be gone, and the voters that it needed before too.
-        if !self.leads() && !self.is_tail_unheard(lane) {
+        if !self.leads() && !self.is_tail_unheard(lane) && !self.is_tail_overtaken(lane) {
             let Members { changed_at, changed_in, .. } = report.members;
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.

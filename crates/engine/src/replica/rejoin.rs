@@ -68,6 +68,7 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
+        nodes.extend(self.behind_our_tail(lane, rejoin));
         if self.is_searching(lane) {
             nodes.extend(self.unsearched(lane));
         }
@@ -95,6 +96,16 @@ impl Replica {
             |it: &&Report| self.allows_two_bad_disks(lane) && !rounds.contains(&it.round);
         let early = rejoin.binding(&self.members).filter(is_early);
         early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// The voters that must catch up before we forget an overtaken tail, or they and we would be a majority without it.
+    /// They need no vote of ours for that. A damaged one would, but it counts as a bad disk until it has caught up.
+    fn behind_our_tail(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
+        let is_behind = |it: &&Report| it.log < self.log_end() && !it.is_damaged;
+        let behind = rejoin.binding(&self.members).filter(is_behind);
+        let behind: Vec<_> = behind.map(|it| it.from.node()).collect();
+        let are_many = 2 * (behind.len() + 1) > self.known_members().voters.len();
+        if are_many && self.is_tail_overtaken(lane) { behind } else { vec![] }
     }
 
     /// Otherwise either ours is good, and any bar will do, or all the others are.
@@ -233,6 +244,9 @@ impl Replica {
             let members = rejoin.members(&self.members);
             let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
             let is_sole_voter = members.voters == [self.id] && has_peers;
+            if self.is_tail_overtaken(lane) && !self.forget_tail(lane, 0) {
+                return;
+            }
             if self.is_recovering() && is_sole_voter {
                 self.skip_lost_terms(lane);
             }

@@ -7,7 +7,9 @@
 //! - It lets no later leader build on its tail until a peer has taken a frame that left after it.
 //! - When it recovers, it forgets those for which it knows that nobody has counted its copy.
 //! - It counts a node's reports only once that node has compared the rest with its own entries.
-//!   If they differ, ours are the second ones, and it forgets them. So too if that node has them only in a checkpoint.
+//!   If they differ, ours are the second ones, and it forgets them.
+//! - If that node has them only in a checkpoint, they are *overtaken*: they may be the second ones, or one of only
+//!   two copies of a commit. It goes on recovering until enough others have them, and forgets them then.
 //! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
 //!
 //! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
@@ -34,6 +36,8 @@ pub struct Tail {
     pub announced: Option<u64>,
     /// The nodes that have compared it since this start.
     pub compared: Vec<NodeId>,
+    /// Those of them that had it only in a checkpoint, each with the life in which it said so.
+    pub overtaken_by: Vec<(NodeId, u64)>,
     /// The disk still has it, until the next entry takes its place.
     pub is_forgotten: bool,
 }
@@ -98,6 +102,10 @@ impl Replica {
         if !self.forget_uncounted(lane) {
             return false;
         }
+        // It may have come back on an old disk, and then nobody can go on without our copy.
+        if self.tail.overtaken_by.iter().any(|it| it.0 == node && it.1 != report.life) {
+            self.tail.compared.retain(|&it| it != node);
+        }
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
         let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
         let differs = self.overlap(theirs.found).checksum != theirs.checksum;
@@ -109,14 +117,22 @@ impl Replica {
             && report.log >= self.log_end()
             && !report.is_damaged
             && self.known_members().voters.contains(&report.from);
-        if self.log().is_damaged.get() || (differs || is_past) && !self.forget_tail(lane, 0) {
+        if self.log().is_damaged.get() || differs && !self.forget_tail(lane, 0) {
             return false;
         } else if differs {
             lane.counters.tails_forgotten += 1;
             lane.note(self.group, self.term(), "dropping entries that it logged after a restore");
         }
+        self.tail.overtaken_by.retain(|it| it.0 != node);
+        if is_past {
+            self.tail.overtaken_by.push((node, report.life));
+        }
         self.tail.compared.push(node);
         true
+    }
+
+    pub(super) fn is_tail_overtaken(&self, lane: &Lane) -> bool {
+        !self.tail.overtaken_by.is_empty() && self.doubted_tail(lane).is_some()
     }
 
     pub(super) fn forget_uncounted(&mut self, lane: &Lane) -> bool {

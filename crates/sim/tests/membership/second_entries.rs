@@ -246,6 +246,68 @@ fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Endi
     with_a_tail_to_compare(limits, Options::default())
 }
 
+/// A transfer is confirmed while the third node is down, and the second keeps it only in its checkpoint. The leader
+/// reboots before it has saved that it was committed. Returns once the leader has had the second's report.
+fn with_an_overtaken_tail() -> Result<Story, Violation> {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::BackUp { node: second });
+    story.stop(third);
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(300))?;
+    story.stop(leader);
+    story.wait(secs(3))?;
+    story.start(leader);
+    story.wait(secs(3))?;
+    Ok(story)
+}
+
+#[test]
+fn a_former_leader_keeps_its_tail_while_only_one_peer_has_it() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [_, second, third] = story.nodes();
+    story.restart(second, Loss::SinceBackup);
+    story.wait(secs(1))?;
+    story.start(third);
+    story.end(&[])
+}
+
+#[test]
+fn so_it_does_when_an_operator_releases_it() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.mute(&[second], &[leader]);
+    story.then(Fault::Release { node: leader, group: 0 });
+    story.wait(ms(1))?;
+    story.restart(second, Loss::SinceBackup);
+    story.then(Fault::Mend);
+    story.start(third);
+    story.end(&[])
+}
+
+/// The third node reports, and dies before it has caught up.
+#[test]
+fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::Pause { node: second, length: secs(3) });
+    story.start(third);
+    story.wait(secs(2))?;
+    story.stop(third);
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [third]);
+    story.then(Fault::Release { node: leader, group: 0 });
+    story.wait(secs(5))?;
+    assert!(story.pay_from(leader, (3, 1), secs(5))?);
+    story.start(third);
+    story.end(&[])
+}
+
 /// To the two that are up, the leader has merely rebooted, and may have the last copy of a confirmed transfer.
 #[test]
 #[should_panic(expected = "OneLog")]
