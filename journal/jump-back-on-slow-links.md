@@ -6,6 +6,6 @@
 
 **The fix.** A reading that is ahead of the counter is forgotten, so the peer's next word begins the wait anew.
 
-**What it costs.** Nothing.
+**What it costs.** Nothing, since [the masters' last answer is forgotten too](check-before-a-jump-back.md).
 
 **The test** is `a_node_whose_counter_has_jumped_back_hears_its_peers_again` in `crates/sim/tests/clocks/slow_links.rs`.

@@ -17,5 +17,6 @@ That needs nothing more in the header. It costs another poll for each hop on a l
 With 110 ms one way between three simulated regions, a transfer between groups took 1.6 s and an election 2.6 s, against 1.1 s and 1.9 s under Meridian's own masters. No model has this rule.
 
 **What is left.** The follower is still deceived if its own stock servers take the step later than the leader's do, or if only the leader's region has stock servers.
+Three more ways round were found later: [a delay](old-line-behind-a-delay.md), [a jump back](check-before-a-jump-back.md), and [a reboot](old-line-after-a-reboot.md), part of which is open.
 
 **The tests** are `a_step_back_by_as_much_lets_no_second_entry_pass`, `nor_if_the_follower_has_missed_the_step`, `nor_if_that_follower_is_unheard_too` and `under_stock_servers_slow_links_still_carry_transfers` in `sim/tests/membership/second_entries.rs`.

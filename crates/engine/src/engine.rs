@@ -180,9 +180,10 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
-        (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
+        referees.are_awaited = standing.awaits_peers;
         referees.are_masters = !standing.has_stock_masters;
         reckoning.recall(standing.moment);
+        self.lane.take_old_line(standing.old_line);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 

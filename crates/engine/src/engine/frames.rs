@@ -45,6 +45,9 @@ impl<D: Disk> Engine<D> {
         if is_peer && !is_late {
             lane.meet(from.node);
         }
+        if is_peer && lane.reckoning.frame_left_on_old_line.is_some() {
+            lane.compare_steps(from.node);
+        }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
         lane.links.note_lead(from, lane.is_frame_ahead());

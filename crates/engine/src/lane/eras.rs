@@ -5,7 +5,8 @@
 //! seem to come from its future. So for a while they also say when they left on the *old line*. A lane that
 //! is behind that too takes them as from the future, until its referees have borne it out. If they do not,
 //! its replicas recover as from an old disk. Until then it names none of those frames, and so their sender
-//! goes on holding what it says.
+//! goes on holding what it says. A slow link can make that line seem no higher than ours, so a frame is also
+//! doubted if its two lines are further apart than ours.
 //!
 //! A peer that has missed a step forward and its reversal has no old line to tell. But its frames are on time
 //! only for a lane that has lost as much. So after a step forward, each peer's first such frame is doubted too.
@@ -18,7 +19,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::Lane;
-use super::reckoning::reckon;
+use super::reckoning::{DRIFT_ONE_IN, reckon};
 use crate::ports::{FormerEra, Reading, Safeguard};
 use crate::timing::{self, VERDICT_WAIT};
 use crate::wire::{Header, Message};
@@ -44,6 +45,10 @@ pub struct Referees {
     pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
+    /// The same for peers whose two lines were further apart than ours, and by how much they were.
+    larger_steps: BTreeMap<NodeId, (Monotonic, Span)>,
+    /// The highest of the peers' old lines against which we have been cleared.
+    inherited: Option<(Monotonic, Interval)>,
     pub are_masters: bool,
     /// Our counter at the last step forward, and at each peer's first frame that was on time since.
     met: Option<(Monotonic, BTreeMap<NodeId, Option<Monotonic>>)>,
@@ -55,6 +60,13 @@ pub struct Referees {
     pub answers: Vec<(NodeId, CounterAnswer)>,
     /// The highest that each peer has told us under its newest id, and the first.
     tallies: BTreeMap<NodeId, (Tally, u32)>,
+}
+
+impl Referees {
+    /// Whether the masters have kept the clock right for long after that reading of the counter.
+    fn have_had_their_chance(&self, at: Monotonic) -> bool {
+        self.masters_heard.is_some_and(|(since, until)| until > since.max(at) + MEETING_WAIT)
+    }
 }
 
 /// The lane may have missed some of the mark's changes, and then keeps less.
@@ -72,6 +84,7 @@ impl Lane {
             self.counters.eras_begun += 1;
             // The counter may have gone back.
             self.referees.lines_ahead.clear();
+            self.referees.larger_steps.clear();
             self.referees.recovered_at = None;
             self.census = Default::default();
             // A second future must not draw the incarnations of the first.
@@ -89,6 +102,16 @@ impl Lane {
             _ => [None; 2],
         };
         EraChange { is_new, carried }
+    }
+
+    /// A machine that has booted since an earlier step goes by its peers' line. Its own would be lower, and a
+    /// peer that has been put back could still reach that.
+    #[inline]
+    pub fn take_old_line(&mut self, own: Option<(Monotonic, Interval)>) {
+        let (now, it) = (self.counter(), &mut self.referees);
+        it.inherited.take_if(|line| own.is_none() && now - line.0 > MEETING);
+        let lines = own.map(|own| [own].into_iter().chain(it.inherited));
+        it.old_line = lines.and_then(|it| it.max_by_key(|&line| reckon(line, now).earliest));
     }
 
     #[inline]
@@ -112,7 +135,7 @@ impl Lane {
             && self.links.has_sent(from, header.heard);
         left.is_none_or(|left| now > left + timing::LOST_TIME_MAX)
             && !knows
-            && !self.has_sender_stepped_as_far(now)
+            && !self.has_sender_stepped_as_far()
             && self.keeps(Safeguard::FutureFrames)
     }
 
@@ -120,12 +143,40 @@ impl Lane {
     /// A restore that a step has hidden makes that step look smaller. So a late frame whose two lines are as
     /// far apart as ours is only late, and of any two lanes one finds that.
     #[cold]
-    fn has_sender_stepped_as_far(&self, now_on_old_line: Timestamp) -> bool {
-        let it = &self.reckoning;
-        let theirs = it.frame_left_on_old_line.zip(it.frame_left);
-        let ours = it.at(self.counter()).map(|now| now_on_old_line - now.earliest);
-        theirs.zip(ours).is_some_and(|((old, new), ours)| old - new.earliest + STEP_NOISE >= ours)
+    fn has_sender_stepped_as_far(&self) -> bool {
+        self.steps().is_some_and(|(theirs, ours)| theirs + STEP_NOISE >= ours)
             && self.is_frame_late()
+    }
+
+    /// How far the old line is above the present one, for the frame's sender and for us. No delay changes that.
+    fn steps(&self) -> Option<(Span, Span)> {
+        let (it, now) = (&self.reckoning, self.counter());
+        let theirs = it.frame_left_on_old_line? - it.frame_left?.earliest;
+        let present = it.at(now)?.earliest;
+        let old = self.referees.old_line.map_or(present, |line| reckon(line, now).earliest);
+        Some((theirs, old - present))
+    }
+
+    /// If the sender has stepped further than we have, we may have lost the difference. Or we are yet to hear of
+    /// that step, so silent masters are waited for.
+    #[cold]
+    pub fn compare_steps(&mut self, from: NodeId) {
+        let Some((theirs, ours)) = self.steps() else { return };
+        let (now, it) = (self.counter(), &mut self.referees);
+        // An old line is told by its earliest, which falls behind.
+        let covers = |&(at, step): &(Monotonic, Span)| {
+            let drift = Span::from_nanos((now - at).as_nanos() / DRIFT_ONE_IN);
+            at <= now && theirs + drift <= step + timing::LOST_TIME_MAX
+        };
+        let cleared_at = it.borne_out_at.max(it.recovered_at);
+        let cleared = it.larger_steps.values().filter(|step| Some(step.0) <= cleared_at);
+        if [&(now, ours)].into_iter().chain(cleared).any(covers) {
+            return;
+        }
+        let known = it.larger_steps.get(&from).copied().filter(covers).unwrap_or((now, theirs));
+        it.larger_steps.insert(from, known);
+        it.must_recover |= it.have_had_their_chance(known.0);
+        self.reckoning.is_old_line_ahead = true;
     }
 
     pub fn hear_old_line(&mut self, from: NodeId, time: Timestamp) {
@@ -135,10 +186,16 @@ impl Lane {
         let cleared_at = it.borne_out_at.max(it.recovered_at);
         let cleared = it.lines_ahead.values().filter(|line| Some(line.0) <= cleared_at);
         let own = self.reckoning.at(now).map(|time| (now, time));
-        if own.into_iter().chain(it.old_line).chain(cleared.copied()).any(reaches) {
+        if own.into_iter().chain(it.old_line).any(reaches) {
             return;
         }
         let heard = (now, Interval { earliest: time, latest: time });
+        if cleared.copied().any(reaches) {
+            // The newer of two that are alike, so that it lasts for as long as it is told.
+            let is_higher = |line: &_| reckon(*line, now).earliest > time + STEP_NOISE;
+            it.inherited = it.inherited.filter(is_higher).or(Some(heard));
+            return;
+        }
         let known = it.lines_ahead.entry(from).or_insert(heard);
         if known.0 > now || !reaches(*known) {
             *known = heard;
@@ -173,8 +230,7 @@ impl Lane {
         // The counter may have jumped back.
         *met_at = met_at.filter(is_open).map(|at| at.min(now));
         if let Some(at) = *met_at {
-            it.must_recover |=
-                it.masters_heard.is_some_and(|(since, until)| until > since.max(at) + MEETING_WAIT);
+            it.must_recover |= it.have_had_their_chance(at);
             self.reckoning.is_old_line_ahead = true;
         } else if is_over && !peers.values().flatten().any(is_open) {
             it.met = None;

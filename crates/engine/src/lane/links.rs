@@ -241,6 +241,7 @@ impl Links {
     /// `passed` is the time since the last turn. A lane that runs has one in every tick.
     pub fn begin_turn(&mut self, counter: Monotonic, passed: Span) {
         self.own.counter = counter;
+        self.own.drop_stale_check();
         self.sequence += passed.as_nanos() as u64;
         self.listened += passed.min(timing::TICK);
     }
@@ -383,6 +384,11 @@ impl Links {
 
     pub fn heard_at(&self, peer: Endpoint) -> Monotonic {
         self.links.get(&peer).map_or(Monotonic::ZERO, |link| link.heard_at)
+    }
+
+    /// When it last showed that it hears us.
+    pub fn named_at(&self, peer: Endpoint) -> Monotonic {
+        self.links.get(&peer).map_or(Monotonic::ZERO, |link| link.named_at)
     }
 
     pub fn was_pinged(&self, peer: Endpoint) -> bool {

@@ -15,7 +15,7 @@ use crate::timing;
 use crate::wire::{Message, Sequence};
 
 /// More than any healthy counter drifts from the time.
-const DRIFT_ONE_IN: i64 = 1_000;
+pub(super) const DRIFT_ONE_IN: i64 = 1_000;
 
 #[derive(Default)]
 pub struct Reckoning {

@@ -19,6 +19,8 @@ pub struct Twin {
     /// What has come due for it.
     pub(super) events: Vec<Event>,
     since: Timestamp,
+    /// The sources had stepped before a story took it, so its clock is excused already.
+    keeps_clock: bool,
 }
 
 /// A seed is played up to its first snapshot, only to get a copy of that process, and then again.
@@ -47,7 +49,8 @@ impl World {
         let copy = self.disk_after(id, loss, 0);
         let node = &mut self.nodes[usize::from(id)];
         let disk = std::mem::replace(&mut node.disk, copy);
-        node.twin = Some(Twin { process, disk, life: node.life, events: vec![], since: self.now });
+        let (life, since) = (node.life, self.now);
+        node.twin = Some(Twin { process, disk, life, events: vec![], since, keeps_clock: false });
         self.start(id);
     }
 
@@ -56,7 +59,9 @@ impl World {
     pub fn take_snapshot_from(&mut self, id: NodeId, mut copy: World) {
         assert_eq!((self.now, self.turns), (copy.now, copy.turns), "the worlds are alike");
         copy.set_aside(id);
-        self.keep_as_snapshot(id, copy.give_up(id).expect("the node is up"));
+        let keeps_clock = self.machines[self.machine_of(id)].broken_until == Timestamp::MAX;
+        let twin = copy.give_up(id).expect("the node is up");
+        self.keep_as_snapshot(id, Twin { keeps_clock, ..twin });
     }
 
     pub(super) fn set_aside(&mut self, id: NodeId) {
@@ -95,13 +100,14 @@ impl World {
         std::mem::swap(&mut node.disk, &mut twin.disk);
         std::mem::swap(&mut node.life, &mut twin.life);
         let since = std::mem::replace(&mut twin.since, self.now);
+        let keeps_clock = std::mem::take(&mut twin.keeps_clock);
         let file = node.own_file.clone().unwrap_or_else(|| self.topology.clone());
         for event in std::mem::take(&mut twin.events) {
             self.schedule_for(id, self.now, event);
         }
         self.tell_of_file(id, file, self.now);
         // The world has not followed what a broken oscillator did to the frozen one's clock.
-        if self.machines[self.machine_of(id)].broken_until >= since {
+        if self.machines[self.machine_of(id)].broken_until >= since && !keeps_clock {
             self.process(id).clock = self.new_clock(id);
             self.poll_masters(id);
         }

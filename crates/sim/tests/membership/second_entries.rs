@@ -3,7 +3,7 @@
 
 use meridian_engine::{Limits, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
-use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
+use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
 
 use crate::story::{Ending, Story, secs, without};
@@ -21,8 +21,12 @@ fn one_group() -> Shape {
 /// The leader has confirmed a transfer that the third node missed, and is about to be put back. Another was
 /// on its way all the while, and will come 10 ms later. So will a request from any node that has no replica.
 fn on_the_brink(shape: Shape, options: Options) -> Result<Story, Violation> {
+    on_the_brink_of(|| Story::begin_in(shape, options))
+}
+
+fn on_the_brink_of(begin: impl Fn() -> Result<Story, Violation>) -> Result<Story, Violation> {
     let tell = || {
-        let mut story = Story::begin_in(shape, options)?;
+        let mut story = begin()?;
         let nodes @ [leader, _, third] = story.nodes();
         story.read(leader);
         story.wait(ms(20))?;
@@ -173,6 +177,90 @@ fn nor_if_the_follower_has_missed_the_step() -> Ending {
 #[test]
 fn nor_if_that_follower_is_unheard_too() -> Ending {
     [true, false].into_iter().try_for_each(|is_stock| with_an_equal_step(is_stock, true, false))
+}
+
+/// Its masters last answered at a reading that now lies ahead, and so would seem later than the leader's word.
+#[test]
+fn nor_if_the_counter_of_that_follower_jumps_back() -> Ending {
+    for after in [ms(1), ms(300)] {
+        let shape = Shape { stock_masters: true, ..one_group() };
+        let mut story = on_the_brink(shape, Options::default())?;
+        let [leader, second, third] = story.nodes();
+        story.stop(second);
+        story.wait(ms(1))?;
+        story.then(Fault::Mend);
+        story.mute(&[third], &[leader]);
+        story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
+        story.then(Fault::SlowTime { node: third, lag: secs(100), length: secs(4) });
+        let fault = Box::new(Fault::Jump { node: third, by: secs(-2) });
+        story.then(Fault::Later { after, fault });
+        revert_and_step_back(&mut story, leader)?;
+        story.wait(secs(5))?;
+        story.start(second);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// The sources have lately stepped back by so much, and the third node may have rebooted since.
+fn after_a_step_back(by: Span, has_rebooted: bool) -> Result<Story, Violation> {
+    on_the_brink_of(|| {
+        let mut story = Story::begin_in(one_group(), Options::default())?;
+        let [_, _, third] = story.nodes();
+        story.then(Fault::StepSources { offset: by * -1, within: Span::ZERO });
+        story.wait(secs(20))?;
+        if has_rebooted {
+            story.restart(third, Loss::Unsynced);
+        }
+        story.wait(secs(20))?;
+        story.read(third);
+        story.wait(secs(1)).map(|()| story)
+    })
+}
+
+/// The leader hears no master, and nothing from the follower until that has taken the step.
+fn with_a_hidden_restore(mut story: Story, earlier_step: Span, delay: Span) -> Ending {
+    let [leader, second, third] = story.nodes();
+    story.stop(second);
+    story.wait(ms(1))?;
+    story.then(Fault::Mend);
+    let cut = Cut { from: vec![third], to: vec![leader], delays: false };
+    story.then(Fault::Cut { cut, length: ms(300) });
+    story.then(Fault::Sick { node: third, sickness: Sickness::Late(delay), length: secs(10) });
+    story.then(Fault::SlowTime { node: leader, lag: secs(100), length: secs(8) });
+    story.then(Fault::Revert { node: leader });
+    let step = |offset| Fault::StepSources { offset, within: Span::ZERO };
+    story.then(step((earlier_step + UNDONE) * -1));
+    story.then(Fault::Later { after: secs(20), fault: Box::new(step(Span::ZERO)) });
+    await_second_entry(&mut story, leader)?;
+    story.wait(secs(12))?;
+    story.start(second);
+    story.end(&[])
+}
+
+/// By the time that they arrive, the follower's old line is no longer ahead of the leader's clock.
+#[test]
+fn nor_if_the_followers_frames_take_as_long_as_was_undone() -> Ending {
+    with_a_hidden_restore(on_the_brink(one_group(), Options::default())?, Span::ZERO, UNDONE)?;
+    with_a_hidden_restore(after_a_step_back(secs(5), false)?, secs(5), UNDONE)
+}
+
+/// The leader's old line is from that step, and is above the follower's own even after the restore.
+#[test]
+fn nor_if_the_follower_has_rebooted_since_an_earlier_step() -> Ending {
+    [UNDONE, secs(5)]
+        .into_iter()
+        .try_for_each(|by| with_a_hidden_restore(after_a_step_back(by, true)?, by, Span::ZERO))
+}
+
+/// What it had learnt of the leader's old line went with its process.
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_follower_that_has_rebooted_and_then_restarted_takes_a_second_entry() {
+    let mut story = after_a_step_back(secs(5), true).unwrap();
+    let [_, _, third] = story.nodes();
+    story.then(Fault::Kill { node: third, loss: Loss::Unsynced, length: Span::ZERO });
+    with_a_hidden_restore(story, secs(5), Span::ZERO).unwrap();
 }
 
 /// The leader logs two entries and is restarted, and so are its peers. None is elected meanwhile.

@@ -79,6 +79,8 @@ pub struct Own {
     pub counter: Monotonic,
     /// The [`Run`](meridian_time::Run)'s, as of the last turn that could look for lost time.
     pub checked_at: Option<Monotonic>,
+    /// One that was ahead of the counter, which has therefore jumped back. It would pass for later than it is.
+    stale_check: Option<Monotonic>,
     has_stock_masters: bool,
     owing: Vec<Endpoint>,
 }
@@ -89,9 +91,18 @@ impl Own {
         named: 0,
         counter: Monotonic::ZERO,
         checked_at: None,
+        stale_check: None,
         has_stock_masters: false,
         owing: Vec::new(),
     };
+
+    #[inline]
+    pub fn drop_stale_check(&mut self) {
+        if self.checked_at > Some(self.counter) {
+            self.stale_check = self.checked_at;
+        }
+        self.checked_at.take_if(|at| Some(*at) == self.stale_check);
+    }
 
     /// For a frame that is leaving. One with no `news` has nothing that could be held.
     #[inline]
@@ -251,6 +262,7 @@ impl Links {
     #[inline]
     pub fn note_check(&mut self, checked_at: Monotonic) {
         self.own.checked_at = Some(checked_at);
+        self.own.drop_stale_check();
     }
 
     #[inline]
