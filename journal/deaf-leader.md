@@ -11,6 +11,4 @@ It keeps its route until one of them says that it does.
 
 **What it costs.** One such round of questions for each group and lane in 800 ms, while a question waits on that leader.
 
-**What is left.** A node that only sends is not silent for [healing](self-healing.md) either, so it gets no stand-in.
-
 **The test** is `a_lane_that_missed_an_election_does_not_go_on_asking_a_leader_that_hears_nothing` in `crates/sim/tests/cut_links.rs`.

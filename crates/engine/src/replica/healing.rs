@@ -58,10 +58,12 @@ impl Replica {
         line
     }
 
+    /// Since it last showed that it hears us, for a node that only sends is of no more use than a dead one.
     /// Voters send each other their digests, so a new leader already knows this.
     fn silence_of(&self, lane: &Lane, peer: ReplicaId) -> Span {
         let peer = lane.endpoint(peer.node(), self.group);
-        peer.map_or(Span::ZERO, |peer| lane.silence_of(peer))
+        let other = peer.filter(|it| it.node != self.id.node());
+        other.map_or(Span::ZERO, |peer| lane.now - lane.links.named_at(peer))
     }
 
     fn is_absent(&self, lane: &Lane, peer: ReplicaId) -> bool {

@@ -279,3 +279,18 @@ fn a_dead_nodes_groups_scatter_within_its_region_and_a_lane_fills_one_at_a_time(
     assert!(story.world.node_ids().filter(stands_in).count() > 1);
     Ok(())
 }
+
+/// As behind a firewall that lets nothing in. It goes on polling its peers.
+#[test]
+fn a_node_that_sends_and_hears_nothing_gets_a_stand_in() -> Ending {
+    for place in 0..3 {
+        let mut story = begin(4)?;
+        let deaf = story.nodes::<3>()[place];
+        story.mute(&Vec::from_iter((0..4).filter(|&it| it != deaf)), &[deaf]);
+        story.wait(AMPLE)?;
+        let voters = story.voters_of(0);
+        assert!(voters.len() == 3 && !voters.contains(&deaf), "{voters:?}");
+        story.end(&[])?;
+    }
+    Ok(())
+}
