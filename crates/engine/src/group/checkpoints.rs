@@ -12,6 +12,7 @@ use crate::lane::Lane;
 use crate::ledger::{Ledger, State, check_saved_history};
 use crate::ports::{Book, CopyProgress, Damage, Effect, LogWrite, ReplicaState, Stored};
 use crate::replica::{Base, EntryReader, FOUNDING, Replica};
+use crate::timing;
 use crate::wire::{Members, ReplicaId, ReplicaMessage};
 
 #[derive(Default)]
@@ -89,6 +90,13 @@ impl<B: Book> Group<B> {
     /// The age of the checkpoint that is under way.
     pub fn saving_for(&self, now: Monotonic) -> Span {
         self.checkpoints.saving.as_ref().map_or(Span::ZERO, |it| now - it.since)
+    }
+
+    /// A new replica begins with a checkpoint, and only a leader that has one can offer it.
+    pub fn keeps_a_learner_waiting(&self, now: Monotonic) -> bool {
+        self.saving_for(now) > timing::SAVING_SLOW
+            && !self.replica.log().has_checkpoint
+            && !self.replica.members.learners.is_empty()
     }
 
     pub fn checkpoint(&mut self, now: Monotonic) {

@@ -336,10 +336,12 @@ impl<D: Disk> Groups<D> {
             lane.end_window(fellows, others, &led);
         }
         let saving = self.iter().map(|group| group.saving_for(lane.now)).max();
-        let books = saving.filter(|_| lane.books > Books::Current).unwrap_or(Span::ZERO);
+        let holds_up_a_move = self.iter().any(|group| group.keeps_a_learner_waiting(lane.now));
+        let is_behind = lane.books > Books::Current || holds_up_a_move;
+        let books = saving.filter(|_| is_behind).unwrap_or(Span::ZERO);
         lane.examine(Examination {
             writes: books.max(lane.disk_wait()),
-            is_store_stalled: lane.books >= Books::Overflowing,
+            is_store_stalled: lane.books >= Books::Overflowing || holds_up_a_move,
             is_returning: lane.is_catching_up() && !self.leads_any(),
         });
     }

@@ -413,3 +413,17 @@ fn a_sole_survivor_leads_only_once_its_log_is_saved() -> Ending {
     [leader, other].into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
+
+/// The new replica needs a checkpoint, and the group is too young to have one.
+#[test]
+fn a_leader_that_cannot_save_its_first_checkpoint_does_not_block_a_move() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, _, third] = story.nodes();
+    story.then(Fault::StuckBooks { node: leader, length: secs(70) });
+    let new = story.replace(third);
+    let has_moved = |it: &Story| {
+        it.replica(new).is_some_and(|it| it.voters.contains(&new) && !it.voters.contains(&third))
+    };
+    assert!(story.wait_until(secs(60), has_moved)?, "the move waits for the leader's checkpoint");
+    story.end(&[])
+}
