@@ -312,7 +312,11 @@ impl Watch<'_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
             others.filter(|&it| self.ever_had(log, group, it, index)).collect()
         };
-        if !is_damaged {
+        // A former leader drops its tail when it is vouched for, and the disk keeps that until it is replaced.
+        // The vouch stands for a majority of others, which is checked below.
+        let led = disk.last_durable(group, |it| it.term == state.led && log.is_committed(it));
+        let is_own_tail = kept > 0 && state.commit <= kept && led == Some(had);
+        if !is_damaged && !is_own_tail {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
             let removed_at = log.whole_without(ReplicaId(state.replica));
             let others = removed_at.map_or(Vec::new(), |index| others_with(index.min(had)));

@@ -1,11 +1,12 @@
 //! A machine is put back to a snapshot of a process that ran on, so the same boot, term and numbers
 //! have a second future. Outside a seed, `Fault::Snapshot` plays the first with a new process.
 
+use meridian_engine::Limits;
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
 
-use crate::story::{Ending, Story, secs};
+use crate::story::{BRIEFLY, Ending, Story, secs};
 
 const UNDONE: Span = secs(3);
 
@@ -196,4 +197,43 @@ fn a_machine_that_had_never_told_the_time_does_not_miss_its_restore() {
     story.wait(secs(3)).unwrap();
     let ending = with_the_only_copy_undone(story, |_| {});
     assert_eq!(ending, Ok(()), "a node with no time misses its restore");
+}
+
+/// The dropped entries are committed, and stay on its disk until the copy takes their place.
+#[test]
+fn a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail() -> Ending {
+    let ms = Span::from_millis;
+    let limits = Limits { unsaved_bytes: 100, retained_bytes: 0, ..Limits::default() };
+    let shape =
+        Shape { nodes: 4, groups: 1, limits, checkpoint_delay: BRIEFLY, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    let front = Endpoint { node: story.world.topology().placement[0].spares[0], lane: 0 };
+    story.read(front.node);
+    story.wait(ms(20))?;
+    // It logs three entries before the first commits, so its disk knows of no commit. Two commit later.
+    for node in [second, third] {
+        story.then(Fault::Sick { node, sickness: Sickness::Late(ms(80)), length: ms(200) });
+    }
+    story.then(Fault::StuckBooks { node: leader, length: ms(400) });
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+    for wallet in 4..=6 {
+        if wallet == 6 {
+            story.mute(&[second, third], &[leader]);
+        }
+        story.world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+        story.wait(ms(25))?;
+    }
+    story.wait(ms(250))?;
+    for node in [second, third] {
+        story.then(Fault::StuckBooks { node, length: secs(1) });
+    }
+    story.stop(leader);
+    story.then(Fault::Mend);
+    story.wait(ms(500))?;
+    story.part(&[leader], &[if story.world.leader_of(0) == Some(second) { third } else { second }]);
+    story.start(leader);
+    story.wait(secs(5))?;
+    assert!(story.count("vouches") > 0 && story.count("copies fetched") > 0);
+    story.end(&[])
 }

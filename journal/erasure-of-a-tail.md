@@ -1,0 +1,9 @@
+# The check of erasures objected to a dropped tail
+
+**How it showed.** One seed on slow links said that a sound copy was destroyed. A former leader had been vouched for, and had [dropped its tail](two-futures-of-a-term.md). It then installed a checkpoint from within that tail.
+
+**The cause** was in the check. The dropped entries stay on disk until something replaces them, and they had been committed meanwhile. But a vouch says that a majority of the others has them, and in that seed it did. Nothing was lost.
+
+**The fix.** If all that an install destroys is the replica's own tail, the check asks only that a majority of others has it. It asked that before, and also that the replica had been removed.
+
+**The test** is `a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail` in `crates/sim/tests/membership/second_futures.rs`.
