@@ -117,6 +117,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
+- [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
@@ -124,6 +125,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [counter-set-forward](counter-set-forward.md): a restore whose host sets the counter forward.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
+- [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -131,10 +133,12 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path makes nodes refuse.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
 - [false-overflow](false-overflow.md): payments that were called an overflow.
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
+- [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
@@ -168,6 +172,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
+- [old-line-after-a-reboot](old-line-after-a-reboot.md): a follower that had rebooted told too low an old line.
+- [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -217,6 +223,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
+- [slow-referees](slow-referees.md): peers that are far away bear out no step.
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
 - [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
 - [small-step-after-a-restart](small-step-after-a-restart.md): nodes that restarted did not see a small step.

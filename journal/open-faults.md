@@ -15,9 +15,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md).
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
-- A leader whose checkpoints hang while its log works keeps a group that has never saved one, so a move of that group waits until the node is stopped.
-- A node that [sends and hears nothing](deaf-leader.md) gets no stand-in.
-- Under stock servers, with over 130 ms each way between regions, a step beside a dead node held its groups in four simulated runs. The referees' answers are probably too slow to tell it from a restore.
 - One quiet window can make a lane with a hot group lend it.
 - `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
@@ -25,7 +22,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
 - The simulator does a store's errands at once, so no seed crashes between an install and the batch behind it. [Stories](hang-during-an-install.md) check that nothing is said meanwhile.
-- The simulator's check of erasures objects if a replica that was vouched for has dropped its tail, and then installs a copy from before that tail's end. A majority has those entries by then. It was seen once, on slow links.
 - No seed has been seen to reach a restored leader whose tail differs. [Stories](two-futures-of-a-term.md) do.
 
 ## Aims that are missed

@@ -2,7 +2,7 @@
 //! machines' counters tell them apart: the first must stop no group, and the second must lose nothing.
 
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
 
 use crate::snapshots::{is_recovering, put_at_stake, restart_process, with_the_only_copy_at_stake};
@@ -553,4 +553,31 @@ fn a_node_that_was_borne_out_against_an_old_line_stays_so_after_a_pause() -> End
     story.stop(absent);
     story.then(Fault::Pause { node, length: secs(1) });
     goes_on_without(story, &[absent])
+}
+
+/// An answer that takes over 250 ms could hide a restore, so no peer bears out the step.
+#[test]
+#[should_panic(expected = "a step of the sources has stopped the group")]
+fn known_bug_a_step_beside_a_dead_node_on_slow_links_holds_its_groups() {
+    with_far_referees(millis(140)).unwrap();
+}
+
+#[test]
+fn peers_that_answer_within_a_quarter_of_a_second_bear_out_a_step() -> Ending {
+    with_far_referees(millis(90))
+}
+
+fn with_far_referees(wan_delay: Span) -> Ending {
+    let shape = Shape { nodes: 4, regions: 3, groups: 3, wan_delay, ..Shape::default() };
+    let world = World::new(Shape { stock_masters: true, ..shape }, 1, Options::default());
+    let mut story = Story { world };
+    story.wait(secs(25))?;
+    let [_, _, absent] = story.nodes();
+    story.stop(absent);
+    story.wait(secs(10))?;
+    assert!(story.world.leader_of(0).is_some());
+    step(&mut story, secs(3));
+    story.wait(secs(60))?;
+    assert!(story.world.leader_of(0).is_some(), "a step of the sources has stopped the group");
+    Ok(())
 }
