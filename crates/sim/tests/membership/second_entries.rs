@@ -229,13 +229,17 @@ fn nor_if_the_counter_of_that_follower_jumps_back() -> Ending {
         story.stop(second);
         story.wait(ms(1))?;
         story.then(Fault::Mend);
-        story.mute(&[third], &[leader]);
+        story.then(Fault::Sick {
+            node: third,
+            sickness: Sickness::Late(secs(1)),
+            length: secs(10),
+        });
         story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
-        story.then(Fault::SlowTime { node: third, lag: secs(100), length: secs(4) });
+        story.then(Fault::SlowTime { node: third, lag: secs(100), length: secs(8) });
         let fault = Box::new(Fault::Jump { node: third, by: secs(-2) });
         story.then(Fault::Later { after, fault });
         revert_and_step_back(&mut story, leader)?;
-        story.wait(secs(5))?;
+        story.wait(secs(12))?;
         story.start(second);
         story.end(&[])?;
     }
