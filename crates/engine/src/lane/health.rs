@@ -68,6 +68,8 @@ pub struct Trips {
     theirs: [Brief; WINDOWS],
     /// A bit for each window in which either end said that it had lately stood still itself.
     pauses: u32,
+    /// Whether it has lately stalled in a way that no such pause explains.
+    pub is_unsteady: bool,
 }
 
 impl Trips {
@@ -119,17 +121,13 @@ impl Trips {
                 self.distance = middle(means, true).min(Some(crept));
             }
         }
+        self.is_unsteady = self.stalls() & !self.pauses != 0;
     }
 
     /// Zero unless the link has lately stood still for about as long as TCP waits to send again.
     pub fn longest_stall(&self) -> Span {
         let worst = self.ours.iter().chain(&self.theirs).max().map(|&it| self.excess(it));
         worst.filter(|&it| it > STALL).unwrap_or(Span::ZERO)
-    }
-
-    /// Whether it has stalled in a way that no pause of either end explains.
-    pub fn is_unsteady(&self) -> bool {
-        self.stalls() & !self.pauses != 0
     }
 
     fn excess(&self, trip: Brief) -> Span {
@@ -220,6 +218,8 @@ pub struct Health {
     /// What it tells its peers.
     pub vitals: Vitals,
     pub sickness: Option<Sickness>,
+    /// The usual round trip to the nearest other region, or zero.
+    pub nearest_region: Span,
     window_ends: Monotonic,
     ticks: Ticks,
     /// A bit for each window in which it was flat out, with the newest lowest.
@@ -372,6 +372,8 @@ impl Lane {
         self.links.end_window(|peer| region(peer) != region(me), self.health.vitals);
 
         let health = &mut self.health;
+        let distances = self.links.all_trips().filter_map(|it| it.1.distance());
+        health.nearest_region = distances.filter(|&it| it > Span::ZERO).min().unwrap_or(Span::ZERO);
         // Early by half a tick, so that it is always as many ticks.
         health.window_ends = self.now + WINDOW - Span::from_nanos(timing::TICK.as_nanos() / 2);
         let ticks = std::mem::take(&mut health.ticks);
