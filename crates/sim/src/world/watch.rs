@@ -312,10 +312,11 @@ impl Watch<'_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
             others.filter(|&it| self.ever_had(log, group, it, index)).collect()
         };
-        // A former leader drops its tail when it is vouched for, and the disk keeps that until it is replaced.
-        // The vouch stands for a majority of others, which is checked below.
-        let led = disk.last_durable(group, |it| it.term == state.led && log.is_committed(it));
-        let is_own_tail = kept > 0 && state.commit <= kept && led == Some(had);
+        // A former leader that recovers forgets the entries of its term that it has not seen committed, and
+        // they stay on its disk until something takes their place. Most of the replicas must still have them.
+        let is_own_tail = kept >= state.commit.max(1)
+            && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
+            && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
         if !is_damaged && !is_own_tail {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
             let removed_at = log.whole_without(ReplicaId(state.replica));
