@@ -324,6 +324,7 @@ impl Reference {
             waited: pledge.and_then(|pledge| self.waits[pledge.to]),
             outvoted: self.outvoted,
             can_draw_line: self.can_draw_line(now),
+            is_torn: self.is_torn(now),
             under_way: self.is_under_way(),
             steady: self.steady_links(now),
             links: self.count_links(now),

@@ -32,6 +32,11 @@ fn is_usable(time: Option<Interval>) -> bool {
     time.is_some_and(|time| time.error_bound() <= DOUBT_MAX)
 }
 
+fn is_torn_between(third: Interval, a: Interval, b: Interval) -> bool {
+    let meet = |a, b| overlap(a, b).is_some();
+    !meet(a, b) && meet(third, a) && meet(third, b) && third.error_bound() > IN_TOUCH
+}
+
 impl Reference {
     pub(super) fn backs(&self, place: usize) -> bool {
         self.state.pledge.is_some_and(|pledge| pledge.to == place)
@@ -46,17 +51,24 @@ impl Reference {
     /// Whether a peer contradicts it, and the third is too unsure to say which of the two is wrong.
     /// That one would follow neither. But it is right whichever is, so it should lead.
     fn is_contested(&self, now: Monotonic) -> bool {
+        // A slow path between the two hides that from both, for longer than the third can serve.
+        let says_so = |it: Heard| it.status.is_torn && it.status.can_draw_line;
+        self.peers.iter().filter_map(|it| it.fresh(now)).any(says_so)
+            || self.three_opinions(now).is_some_and(|[own, first, second]| {
+                is_torn_between(first, own, second) || is_torn_between(second, own, first)
+            })
+    }
+
+    /// The others then give up the lead, so only one whose links are fit for it says so.
+    pub(super) fn is_torn(&self, now: Monotonic) -> bool {
+        self.count_links(now) == 2
+            && self.three_opinions(now).is_some_and(|[own, a, b]| is_torn_between(own, a, b))
+    }
+
+    /// Its own first.
+    fn three_opinions(&self, now: Monotonic) -> Option<[Interval; COUNT]> {
         let [first, second] = self.others().map(|peer| self.opinion_of(peer, now));
-        let (Some(own), Some(first), Some(second)) = (self.own(now), first, second) else {
-            return false;
-        };
-        let meet = |a, b| overlap(a, b).is_some();
-        [(first, second), (second, first)].into_iter().any(|(rival, third)| {
-            !meet(own, rival)
-                && meet(own, third)
-                && meet(rival, third)
-                && third.error_bound() > IN_TOUCH
-        })
+        Some([self.own(now)?, first?, second?])
     }
 
     pub(super) fn is_under_way(&self) -> bool {

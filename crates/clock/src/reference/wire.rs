@@ -39,6 +39,8 @@ pub struct Status {
     pub outvoted: u32,
     /// Whether it has a time to lead from, which another reference has lately borne out.
     pub can_draw_line: bool,
+    /// Whether the other two contradict each other, and it cannot say which is wrong.
+    pub is_torn: bool,
     /// Whether the cold start that it waits for has been backed for a while.
     pub under_way: bool,
     /// By place: whether that one's answers have long been coming quickly, and with no gap.

@@ -128,10 +128,9 @@ fn standbys_follow_an_active_reference_whose_answers_are_slow() {
     }
 }
 
-/// The slow path hides the drift from one standby, and the other cannot tell which of the two is right.
+/// The slow path hides the drift from both its ends, and the third cannot tell which of the two is right.
 #[test]
-#[should_panic(expected = "one host stopped the others")]
-fn known_bug_a_drift_behind_a_slow_path_stops_no_node() {
+fn a_drift_behind_a_slow_path_stops_no_node() {
     for (seed, drift) in (0..4).flat_map(|seed| [450, 650, 900].map(|drift| (seed, drift))) {
         let mut run = Run::new(seed, crate::Options::default());
         run.recover().expect("time begins");
@@ -143,9 +142,26 @@ fn known_bug_a_drift_behind_a_slow_path_stops_no_node() {
         for (machine, ppm) in [(active, drift), (far, 0), (near, 200)] {
             run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
         }
-        let failed = run.run_for(LONG * 2).err().map(|it| it.check);
-        assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
-        assert_eq!(failed, None);
+        assert_eq!(run.run_for(LONG * 2), Ok(()), "seed {seed}, {drift} ppm");
+    }
+}
+
+/// A counter that is slow hides behind a slow path to its host, as one that is fast does behind a path from it.
+#[test]
+fn nor_does_a_standbys_drift_behind_a_slow_path() {
+    for sign in [1, -1] {
+        tell(2, |run| {
+            let ([active, victim, near], raw) = (run.cast(), run.hosts.raw());
+            run.only_victim = Some(victim);
+            run.break_clock(victim, None);
+            run.hosts.machines[victim].cut_from = !0b111;
+            let (from, to) = if sign > 0 { (victim, active) } else { (active, victim) };
+            run.hosts.machines[from].lag_to[to] = millis(6);
+            for (machine, ppm) in [(victim, 700), (active, -100), (near, 100)] {
+                run.hosts.machines[machine].oscillator.set_drift(raw, sign * ppm * 1_000);
+            }
+            run.run_for(LONG)
+        });
     }
 }
 
