@@ -215,13 +215,20 @@ impl GroupLog {
 
     /// It excuses nothing while most voters are left. A voter still counts if only the lost know of
     /// its removal, which `known` tells: the voters of the survivor that has applied most.
-    pub fn write_off(&mut self, lost: &[NodeId], known: &[NodeId]) {
+    ///
+    /// When the survivors are written off in turn, the nodes that are `back` count again. Else nobody would be
+    /// left whose commits a leader must have.
+    pub fn write_off(&mut self, lost: &[NodeId], known: &[NodeId], back: &[NodeId]) {
         let voters: Vec<_> = self.members.voters.iter().map(|it| it.node()).collect();
         let missed_a_removal = voters.iter().all(|it| known.contains(it));
         let are_all_lost = voters.iter().all(|it| lost.contains(it));
         let voters = if missed_a_removal && !are_all_lost { known } else { &voters };
         // The survivors of an earlier one commit by themselves, also before they have removed anyone.
-        let is_in_turn = voters.iter().all(|it| lost.contains(it) || self.written_off.contains(it));
+        let mut left = self.members.voters.iter().filter(|it| !self.is_lost(it)).peekable();
+        let is_in_turn = left.peek().is_some() && left.all(|it| lost.contains(&it.node()));
+        if is_in_turn {
+            self.written_off.retain(|it| !back.contains(it));
+        }
         if is_in_turn || 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
             self.written_off.extend(lost);
             self.written_off_at = self.commit_index();
@@ -234,10 +241,11 @@ impl GroupLog {
     }
 
     pub fn voters_left_of(&self, members: &Members) -> usize {
-        let is_lost = |it: &ReplicaId| {
-            self.written_off.contains(&it.node()) && it.added_at() <= self.written_off_at
-        };
-        members.voters.iter().filter(|it| !is_lost(it)).count()
+        members.voters.iter().filter(|it| !self.is_lost(it)).count()
+    }
+
+    fn is_lost(&self, replica: &ReplicaId) -> bool {
+        self.written_off.contains(&replica.node()) && replica.added_at() <= self.written_off_at
     }
 
     pub fn last_removal_from(&self, node: NodeId) -> Option<u64> {

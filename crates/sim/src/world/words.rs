@@ -35,9 +35,11 @@ impl World {
             self.nodes[usize::from(gone)].is_written_off |= self.is_gone(gone);
         }
         let survivors = self.node_ids().filter(|it| !lost.contains(it));
+        let has_copy = |&it: &NodeId| self.is_running(it) && self.last_commit_on(it, group) > 0;
+        let back: Vec<_> = survivors.clone().filter(has_copy).collect();
         let replicas = survivors.flat_map(|it| self.replicas_on(it)).filter(|it| it.group == group);
         let known = replicas.max_by_key(|it| it.applied_index).map_or(vec![], |it| it.voters);
-        self.logs[group as usize].write_off(&lost, &known);
+        self.logs[group as usize].write_off(&lost, &known, &back);
         self.say(node, group, lost);
     }
 

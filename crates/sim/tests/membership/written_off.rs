@@ -486,5 +486,5 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
         })
     };
     assert_eq!(tell(Options::default()), Ok(()));
-    assert_eq!(without(Safeguard::FarSkips, tell), Some(Check::Progress));
+    assert_eq!(without(Safeguard::FarSkips, tell), Some(Check::WriteOff));
 }
