@@ -128,7 +128,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
-- [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path makes nodes refuse.
+- [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -235,6 +235,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
+- [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.

@@ -25,8 +25,9 @@ use crate::wire::{LogEnd, Members, ReplicaId, Report, Takeover};
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
 /// Where the time does not keep two write-offs apart, they skip by chance up to so many. Terms within half a
-/// skip of each other pass for one history.
-const TERMS_SKIPPED_MAX: u64 = 1 << 32;
+/// skip of each other pass for one history. But the time must soon overtake them: other groups ignore the
+/// attempts of a later write-off whose term is lower.
+const TERMS_SKIPPED_MAX: u64 = 1 << 24;
 /// In microseconds. Without a step back, the terms are never so far ahead of the time.
 const LEAD_MAX: u64 = 1_000_000;
 /// More than the survivors hold between their takeover and the last removal.

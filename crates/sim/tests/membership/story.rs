@@ -40,14 +40,16 @@ impl Story {
     pub fn open(world: World) -> Result<Self, Violation> {
         let mut story = Self { world };
         story.wait(secs(3))?;
-        let currency = Currency(*b"EUR");
-        let terms = Terms { currency, opening_balance: 1_000, overdraft_limit: 0 };
-        for wallet in 1..=3 {
-            story.ask(0, Request::Open { terms, wallets: vec![wallet] });
-        }
+        (1..=3).for_each(|wallet| story.open_wallet(wallet));
         story.wait(secs(1))?;
         assert_eq!(story.world.unsettled(), None);
         Ok(story)
+    }
+
+    pub fn open_wallet(&mut self, wallet: WalletId) {
+        let currency = Currency(*b"EUR");
+        let terms = Terms { currency, opening_balance: 1_000, overdraft_limit: 0 };
+        self.ask(0, Request::Open { terms, wallets: vec![wallet] });
     }
 
     /// Where the group is wanted, its leader first.

@@ -1,7 +1,7 @@
 //! A term has one leader and logs match even after a write-off, when no survivor knows what the lost did.
 
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Step};
+use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -135,4 +135,63 @@ fn a_sole_voter_that_has_forgotten_its_election_takes_a_higher_term() -> Ending 
     }
     assert!(terms[0] < terms[1]);
     story.end(&[])
+}
+
+/// Group 0 has `count` write-offs, the last of them in turn. During the `early` one the sources are two minutes back.
+/// Returns whether it can then still pay into group 1, which remembers the attempts of the first survivor.
+fn pays_abroad_after_write_offs(count: usize, early: Option<usize>) -> Result<bool, Violation> {
+    let shape = Shape { nodes: 6, groups: 2, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    let sharding = story.world.topology().sharding;
+    let wallets = |group| (10..).filter(move |&it| sharding.group_of(it) == group).take(3);
+    let pairs: Vec<_> = wallets(0).zip(wallets(1)).collect();
+    wallets(0).chain(wallets(1)).for_each(|it| story.open_wallet(it));
+    story.wait(secs(1))?;
+    let write_off = |story: &mut Story, which, nodes: &[NodeId], lost: &[NodeId]| {
+        let step = |offset| Fault::StepSources { offset, within: Span::ZERO };
+        story.then(step(if early == Some(which) { secs(-120) } else { Span::ZERO }));
+        story.wait(secs(10))?;
+        assert!(story.write_off(nodes, lost)?);
+        story.wait(secs(3))?;
+        story.then(step(Span::ZERO));
+        Ok(())
+    };
+    // This one brings the terms up to the time.
+    if count == 3 {
+        gone.into_iter().for_each(|node| lose(&mut story, node));
+        write_off(&mut story, count - 2, &[survivor], &gone)?;
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(20))?;
+    }
+
+    gone.into_iter().for_each(|node| story.stop(node));
+    write_off(&mut story, count - 1, &[survivor], &gone)?;
+    story.part(&gone, &[survivor]);
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(40))?;
+    // The second tells group 1 that the first is over.
+    for &pair in &pairs[..2] {
+        assert!(story.pay_from(survivor, pair, secs(5))?);
+        story.wait(secs(2))?;
+    }
+
+    lose(&mut story, survivor);
+    write_off(&mut story, count, &gone, &[survivor])?;
+    story.wait(secs(120))?;
+    story.pay_from(gone[0], pairs[2], secs(60))
+}
+
+#[test]
+fn a_skip_by_chance_does_not_outrun_the_next_write_off() {
+    for early in [None, Some(2)] {
+        assert_eq!(pays_abroad_after_write_offs(3, early), Ok(true));
+    }
+}
+
+#[test]
+#[should_panic(expected = "group 1 takes its attempts for old ones")]
+fn known_bug_a_group_whose_terms_have_gone_back_pays_into_others() {
+    let has_paid = pays_abroad_after_write_offs(2, Some(2)).unwrap();
+    assert!(has_paid, "group 1 takes its attempts for old ones");
 }
