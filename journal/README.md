@@ -130,6 +130,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
+- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.

@@ -165,6 +165,27 @@ fn nor_does_a_standbys_drift_behind_a_slow_path() {
     }
 }
 
+/// The wrong one is never outvoted, and the other two widen with each takeover.
+#[test]
+#[should_panic(expected = "one host stopped the others")]
+fn known_bug_a_drift_that_keeps_the_lead_moving_stops_no_node() {
+    for seed in 0..20 {
+        let mut run = Run::new(seed, crate::Options::default());
+        run.recover().expect("time begins");
+        let ([active, near, far], raw) = (run.cast(), run.hosts.raw());
+        run.only_victim = Some(active);
+        run.break_clock(active, None);
+        run.hosts.machines[active].cut_from = !0b111;
+        run.hosts.machines[active].lag_to[far] = crate::dice::micros(8_500);
+        for (machine, ppm) in [(active, 400), (far, -180), (near, -200)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        let failed = run.run_for(LONG * 4).err().map(|it| it.check);
+        assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
+        assert_eq!(failed, None);
+    }
+}
+
 /// Its links fail, slow down and mend at about the pace of the ranking's own waits, which could keep
 /// the lead moving. Its disk and its counter may be bad too.
 fn shuffle_links(run: &mut Run, seed: u64) -> Story {
