@@ -128,6 +128,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
+- [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
@@ -138,8 +139,10 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
+- [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
 - [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
@@ -151,6 +154,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
@@ -165,6 +169,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
@@ -173,6 +178,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
@@ -213,7 +219,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
+- [slow-answer-spoils-a-lead](slow-answer-spoils-a-lead.md): one slow answer of a referee stopped a group at the next step.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -225,6 +233,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
+- [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.

@@ -8,18 +8,17 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
-- With 250 ms or more each way between regions, one simulated story confirmed nothing. The cause was not sought.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
-- A repair needs an eighth of its book free on disk even if little is missing, and `status` does not name that wait. A lane asks for the free room itself, which could block on a network file system that hangs.
+- A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md).
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
+- Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - A leader whose checkpoints hang while its log works keeps a group that has never saved one, so a move of that group waits until the node is stopped.
 - A node that [sends and hears nothing](deaf-leader.md) gets no stand-in.
 - Under stock servers, with over 130 ms each way between regions, a step beside a dead node held its groups in four simulated runs. The referees' answers are probably too slow to tell it from a restore.
 - One quiet window can make a lane with a hot group lend it.
-- `status` can name a node that was replaced among those that a held group waits for.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
 ## Checks that are missing or weak

@@ -7,7 +7,7 @@ use meridian_time::{Interval, Timestamp};
 use super::{Engine, PREFETCH_BATCH};
 use crate::lane::{EraChange, LateFrame};
 use crate::ports::{Disk, Safeguard};
-use crate::wire::{self, Header, Message};
+use crate::wire::{self, Header, Message, Sequence};
 
 impl<D: Disk> Engine<D> {
     pub(super) fn take_frame(&mut self, from: Endpoint, frame: &[u8]) {
@@ -47,7 +47,8 @@ impl<D: Disk> Engine<D> {
         }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
-        lane.links.note_lead(from, lane.is_frame_ahead());
+        let age = lane.age_of_frame();
+        lane.links.note_lead(from, lane.is_frame_ahead(), age);
         if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
             self.take_held(from, held);
@@ -67,7 +68,8 @@ impl<D: Disk> Engine<D> {
             // A few bytes on the wire can be a whole message here.
             let unpacked = size_of::<LateFrame>() + messages.capacity() * size_of::<Message>();
             let (bytes, arrived) = (frame.len() + unpacked, self.lane.now);
-            let frame = LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived };
+            let frame =
+                LateFrame { header, is_fresh: fresh, messages, has_news, bytes, arrived, age };
             self.lane.counters.frames_held += 1;
             let held = self.lane.links.hold(from, frame);
             self.take_held(from, held);
@@ -82,8 +84,16 @@ impl<D: Disk> Engine<D> {
             return false;
         }
         lane.counters.frames_to_the_undone += 1;
-        if lane.links.is_since_break(header.heard) {
-            lane.links.break_above(header.heard);
+        self.recover_above(header.heard);
+        true
+    }
+
+    /// A peer has `heard` a frame that this boot sent in a time that was undone.
+    #[cold]
+    fn recover_above(&mut self, heard: Sequence) {
+        let lane = &mut self.lane;
+        if lane.links.is_since_break(heard) {
+            lane.links.break_above(heard);
             self.groups.each(|group| {
                 let (id, term) = (group.replica.group, group.replica.term());
                 lane.note(id, term, "recovering: a peer has heard what this node never sent");
@@ -91,7 +101,6 @@ impl<D: Disk> Engine<D> {
                 true
             });
         }
-        true
     }
 
     /// Most messages are for the inbox, so each is unpacked there. Returns whether there was one.
@@ -180,6 +189,9 @@ impl<D: Disk> Engine<D> {
 
     fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
         let lane = &mut self.lane;
+        if let Message::Welcome { mark_id, .. } = message {
+            lane.hear_mark_id(from.node, mark_id);
+        }
         match message {
             Message::Replica { .. } if !fresh => {
                 lane.counters.frames_fenced += 1;
@@ -187,16 +199,20 @@ impl<D: Disk> Engine<D> {
             }
             Message::Reckoning(time) => lane.reckoning.frame_left = Some(time),
             Message::Break(line) => lane.links.hear_of_break(from, header, line),
+            Message::Heard { boot, sequence } => {
+                if lane.links.is_yet_to_come(boot, sequence) && lane.keeps(Safeguard::FutureFrames)
+                {
+                    self.recover_above(sequence);
+                }
+            }
             Message::Replica { .. } | Message::Welcome { .. }
                 if lane.is_frame_from_the_future() =>
             {
                 lane.counters.frames_from_the_future += 1;
             }
             Message::Hello { challenge, is_urgent } => {
-                lane.send(
-                    from,
-                    Message::Welcome { challenge, is_urgent, wallets: lane.config.limits.wallets },
-                );
+                let (wallets, mark_id) = (lane.config.limits.wallets, lane.referees.mark_id);
+                lane.send(from, Message::Welcome { challenge, is_urgent, wallets, mark_id });
                 if !fresh {
                     lane.links.greet_with(from, lane.now, is_urgent);
                 }

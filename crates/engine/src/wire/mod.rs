@@ -173,6 +173,8 @@ pub enum Message {
         is_urgent: bool,
         /// The sender's [`Limits::wallets`](crate::Limits::wallets).
         wallets: u64,
+        /// The sender's [`Standing::mark_id`](crate::Standing::mark_id).
+        mark_id: u32,
     },
     /// Asks for a first-hand reading. `asker` is the asker's own, and comes back unchanged.
     Witness {
@@ -235,6 +237,12 @@ pub enum Message {
     Counted {
         epoch: u32,
         groups: Vec<GroupId>,
+    },
+    /// The newest frame that came from that boot, if later ones have numbers far below it. A header names no
+    /// boot, so such a number would pass for another's.
+    Heard {
+        boot: BootId,
+        sequence: Sequence,
     },
 }
 
