@@ -1,6 +1,6 @@
 # Three faults in how a lane meets a peer
 
-A lane hears a peer that it [has not met on its line](peer-with-no-old-line.md) only once its referees have answered. A review found three faults in that rule, none of them on real processes.
+A lane hears a peer that it [has not met on its line](peer-with-no-old-line.md) only once its referees have answered. A review found three faults in that rule, all without real processes.
 
 **A slow link got round it.** Only a frame that was on time began a meeting. Behind a link of 130 ms the peer's frames were all late, its masters bore them out, and a restored machine gave its vote. A confirmed transfer was lost.
 The lane now remembers how late a peer's frames were when it met that peer. One that is over 100 ms less late begins a new meeting, since that is what a restore does to the frames of a peer on a lower line. Until it ends, late frames are held.
