@@ -162,6 +162,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
+- [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.

@@ -16,9 +16,7 @@ A lane asks at once when its file changes, and each answer passes on what its se
 ## What it costs
 A clock's answer is 4 bytes longer, and each change of the file costs a round of questions. Nodes that are support only by a change which half of no earlier group has heard of refuse after 13 s. No group can have moved to them.
 
-## What is left
-A node that helped to establish a file may come back with the older one, as from a backup. With those that never had the new file it is then a quorum again, and the time goes back as before
-(`known_bug_a_node_that_is_restored_with_its_old_file_completes_a_quorum_that_missed_the_new`). No fix has been tried. One would be to establish a file only once it is held with a node to spare.
+A node that helped to establish a file may come back with the older one, as from a backup. That [needed a rule of its own](old-disk-begins-a-line.md).
 
 ## The tests
 `a_quorum_that_missed_a_new_cluster_file_forgets_no_time` and `a_new_place_is_support_once_the_old_one_has_the_file`, in `sim/tests/clocks/support.rs`.

@@ -3,7 +3,7 @@
 Retired nodes [go on telling the time](successors-not-started.md) while every other node says that it has never let their successors in. The successors then count as having saved that time.
 Each story here has all old nodes retired, and ends with their stop and a step of all sources back by 20 s. The successors then answer `Now` from below what the old nodes had told.
 
-## A sponsor that was restored: fixed
+## A sponsor that was restored
 
 **How it showed.** An old node let three successors in, and they stopped. Its machine was put back to a snapshot of its memory, and the old nodes served for 30 s more.
 
@@ -16,13 +16,15 @@ That includes nodes that it hears of later, since the snapshot may be from befor
 
 **The test** is `a_restored_sponsor_does_not_say_that_it_has_let_nobody_in` in `sim/tests/clocks/support.rs`. `models/sponsor.pml` has the rule as it has it for a restart.
 
-## A sponsor that has lost its disk: open
+## A sponsor that has lost its disk
 
-Both tests are in `sim/tests/clocks/known_bugs.rs`. Neither remedy has been tried.
+**How it showed.** The first successor let the others in while the old nodes could not hear them, and lost its disk. It could not tell that start from its first, and said that it had met neither.
 
-**The first successor lets the others in while the old nodes cannot hear them, and loses its disk** (`known_bug_a_successor_that_loses_its_disk_forgets_whom_it_let_in`). It cannot tell that start from its first, and says that it has met neither.
-It would be safe if every start counted as having met all nodes of its file. Payments would then stop from the first successor's start until the second's.
+**The fix.** Every start counts as having met all nodes that were added before it joined, by the newest file that it had then heard of (`known_up_to` in `engine/src/lane/newcomers.rs`).
+
+**What it costs.** If every old node is drained before the successors are started, payments stop from the first successor's start until the second's. `status` names those that are yet to start.
 To avoid that, the reports would have to say which boot of a node each has met.
 
-**An old node starts on an empty disk, beside successors that have never joined** (`known_bug_a_retired_founder_on_an_empty_disk_lets_successors_in_too_low`). A founder is a sponsor even with no proof, so it lets them in with no bar.
-The nodes that remember are retired, and nobody waits for them. A retired founder with no proof could count as a newcomer. An old disk would still pass, unless a newcomer needed two sponsors.
+**The test** is `a_successor_that_loses_its_disk_does_not_say_that_it_has_let_nobody_in` in `sim/tests/clocks/old_disks.rs`. `models/sponsor.pml` finds the bug with `EMPTY_START_HAS_MET_NOBODY`.
+
+An old node on an old or empty disk also let successors in too low. It is [no sponsor any more](old-disk-begins-a-line.md).

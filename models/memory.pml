@@ -7,7 +7,9 @@
  *
  * Those that begin may all have the older file, too. A machine that has said that it has the newer is then not among them.
  *
- * Left out: time itself.
+ * One of those that agree may be on an old disk, with an old file. It counts among those that begin only if nobody is missing.
+ *
+ * Left out: time itself, and machines without a replica, which cannot tell that their disk may be old.
  * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.
  */
 #define ACTIVE 31
@@ -19,7 +21,7 @@
 #define COUNTED ACTIVE
 #endif
 
-byte front, witness, saved, support, informed, beginners;
+byte front, witness, saved, support, informed, beginners, old;
 
 #define has(set, n) ((set) >> (n) & 1)
 #define size(set) (has(set, 0) + has(set, 1) + has(set, 2) + has(set, 3) + has(set, 4) + has(set, 5))
@@ -50,11 +52,23 @@ init {
     /* The disks matter only to those with the newer file, and who is informed only to the others. */
     atomic { any(support); if :: informed = ACTIVE :: saved = 0; any(informed) fi };
     is_support(support);
-    atomic { any(beginners) };
+    atomic {
+        any(beginners);
+        select(old : 0 .. 5);
+        old = ACTIVE & 1 << old;
+#ifndef OLD_DISK_COUNTS
+        beginners = (beginners == ACTIVE -> ACTIVE : beginners & ~old);
+#endif
+        informed = informed & ~old;
+        support = support & ~old;
+        front = saved != 0;
+        saved = saved & ~old;
+        old = 0
+    };
     if
     :: !(beginners & informed) && !is_old_support(~beginners) -> assert(beginners & support)
-    :: saved && size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
-    :: saved && !is_needed(~beginners) ->
+    :: front && size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
+    :: front && !is_needed(~beginners) ->
 #ifdef REACH
         assert(beginners & saved);
 #endif

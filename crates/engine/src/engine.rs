@@ -167,6 +167,21 @@ impl<D: Disk> Engine<D> {
         self.lane.note_saved_past(saved);
     }
 
+    /// What this lane can tell of its node's saved proof.
+    #[inline]
+    pub fn memory(&self) -> Memory {
+        if !self.lane.goes_by_its_disk() {
+            return Memory::Sound;
+        }
+        self.groups.iter().map(|it| it.replica.memory(&self.lane)).max().unwrap_or_default()
+    }
+
+    /// Before each turn: the greatest [`Self::memory`] of the node's lanes. One that is yet to say counts as doubted.
+    #[inline]
+    pub fn note_memory(&mut self, of_node: Memory) {
+        self.lane.note_memory(of_node);
+    }
+
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
     /// snapshot, so every replica recovers. It does so as after a start from an old disk, unless the former
     /// era is borne out.

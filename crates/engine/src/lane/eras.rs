@@ -65,6 +65,7 @@ impl Lane {
         let is_new = era != self.config.era;
         if is_new {
             self.counters.eras_begun += 1;
+            self.go_by_the_disk_again();
             // The counter may have gone back.
             self.referees.lines_ahead.clear();
             self.referees.recovered_at = None;
@@ -156,6 +157,7 @@ impl Lane {
     pub fn gives_up_on_referees(&mut self) -> Option<EraChange> {
         std::mem::take(&mut self.referees.must_recover).then(|| {
             self.referees.recovered_at = Some(self.counter());
+            self.go_by_the_disk_again();
             self.census = Default::default();
             self.links.break_after(UNDONE_AT_A_GUESS);
             EraChange { is_new: true, carried: [None; 2] }

@@ -16,7 +16,9 @@
 //! 4. It has only lost its support, and two machines agree that are support and have kept their line since
 //!    they joined. Any other line would have taken one of them away.
 //!
-//! A [newcomer](super::newcomers) also needs a sponsor.
+//! The second and third rules rest on what disks remember. So a node whose [`Memory`] is doubted counts for them
+//! only if no other is missing. And one that agrees must be a *sponsor*, whose memory is sound, unless even the
+//! retired all agree. A [newcomer](super::newcomers) is none.
 //!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
 //! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
@@ -27,7 +29,7 @@
 //! That rule does not wait for a retired node, so such a node's disk counts for nothing.
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
-//! rule leaves behind counts as wrong until it hears its masters.
+//! rule leaves behind counts as wrong until it hears its masters. And a node without replicas never doubts its disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -39,7 +41,7 @@ use super::newcomers::{Newcomers, Report, last_founding_epoch};
 use super::support::{
     Epochs, Supporters, are_two_machines, is_quorum, is_support, usual_supporters,
 };
-use crate::ports::{Proof, Reading, Safeguard};
+use crate::ports::{Memory, Proof, Reading, Safeguard};
 use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
 use crate::wire::{ClockAnswer, ClockQuestion, Message, Support};
@@ -55,7 +57,7 @@ struct Heard {
     hidden: Option<Span>,
     has_joined: bool,
     has_kept_line: bool,
-    is_sponsor: bool,
+    memory: Memory,
     doubt: Span,
     support: Support,
     settled_for: Span,
@@ -89,6 +91,10 @@ pub struct Joining {
     supporters: Supporters,
     epochs: Epochs,
     newcomers: Newcomers,
+    /// The worst that the replicas of any of our node's lanes say of its disk.
+    disk: Memory,
+    /// Since our start, or since we may last have been put back to a snapshot.
+    has_joined_in_era: bool,
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
@@ -140,7 +146,7 @@ impl Lane {
         if reading.run.number != joining.run.number {
             if joining.settled_at.is_some() {
                 // We may have been put back to a snapshot, from before any number of nodes were added.
-                joining.newcomers.known_before = usize::MAX;
+                joining.newcomers.stop_reporting();
             }
             (joining.run_began, joining.settled_at) = (self.now, None);
             (joining.supporters, joining.lapsed_in) = (Supporters::default(), None);
@@ -150,6 +156,7 @@ impl Lane {
             self.past.raise(joining.saved);
         }
         joining.run = reading.run;
+        joining.has_joined_in_era |= joining.has_joined;
         // The others do not wait for a retired node, so it must notice a step within their pause.
         if self.is_retired(self.config.me.node) && !self.is_fresh() && self.needs_joining() {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
@@ -200,23 +207,35 @@ impl Lane {
     }
 
     fn is_newcomer(&self) -> bool {
+        let (topology, me) = (&self.config.topology, self.config.me.node);
         !self.joining.newcomers.has_past
-            && !self.is_sponsor(self.config.me.node, self.joining.saved)
+            && self.joining.saved == Timestamp::ZERO
+            && topology.nodes[usize::from(me)].joined > last_founding_epoch(topology)
             && self.needs_joining()
     }
 
-    fn is_sponsor(&self, node: NodeId, saved: Timestamp) -> bool {
-        let topology = &self.config.topology;
-        saved > Timestamp::ZERO
-            || topology.nodes[usize::from(node)].joined <= last_founding_epoch(topology)
+    /// Whether our bar is only as good as our disk, since we have yet to join a line.
+    #[inline]
+    pub fn goes_by_its_disk(&self) -> bool {
+        !self.joining.has_joined_in_era && !self.has_joined()
     }
 
-    /// Whether we need no sponsor, or one agrees that has been above its bar for so long.
-    fn is_let_in(&self, wait: Span) -> bool {
-        let mut recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
-        !self.is_newcomer()
-            || self.config.me.lane == 0
-                && recent.any(|(_, it)| it.counts() && it.is_sponsor && it.settled_for >= wait)
+    fn memory(&self) -> Memory {
+        match self.joining.disk {
+            _ if !self.goes_by_its_disk() => Memory::Sound,
+            Memory::Sound if self.is_newcomer() => Memory::Unchecked,
+            disk => disk,
+        }
+    }
+
+    #[inline]
+    pub fn note_memory(&mut self, disk: Memory) {
+        self.joining.disk = disk;
+    }
+
+    /// We may have been put back to a snapshot.
+    pub(super) fn go_by_the_disk_again(&mut self) {
+        self.joining.has_joined_in_era = false;
     }
 
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
@@ -227,10 +246,7 @@ impl Lane {
 
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.past.recall(saved, counter);
-        if self.is_sponsor(self.config.me.node, saved.time) {
-            self.joining.newcomers.has_past = true;
-            self.joining.newcomers.known_before = self.config.topology.nodes.len();
-        }
+        self.joining.newcomers.has_past = saved.time > Timestamp::ZERO;
     }
 
     #[inline]
@@ -366,6 +382,7 @@ impl Lane {
             reading,
             has_joined: self.has_joined() && reading.is_some(),
             has_kept_line: self.joining.is_sure() || self.joining.lapsed_in.is_some(),
+            memory: self.memory(),
             is_fresh: self.is_fresh(),
             doubt: self.joining.doubt,
             support: self.joining.supporters.support(),
@@ -402,7 +419,7 @@ impl Lane {
             hidden: self.hidden_by(own, answer),
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
-            is_sponsor: self.is_sponsor(from, answer.saved),
+            memory: answer.memory,
             doubt: answer.doubt,
             support: answer.support,
             settled_for: answer.settled_for,
@@ -413,7 +430,8 @@ impl Lane {
         if self.joining.has_joined {
             self.joining.doubt = self.joining.doubt.min(doubt);
         } else if self.count_support(own) {
-            self.joining.newcomers.has_past = true;
+            let newest = self.joining.epochs.newest();
+            self.joining.newcomers.join(newest);
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
             self.joining.asking_since = None;
             self.past.end_wait();
@@ -504,7 +522,8 @@ impl Lane {
 
     /// The least doubt that any of the rules leaves, if one is met.
     fn borne_out_within(&mut self, own: Interval) -> Option<Span> {
-        if !self.is_let_in(Span::ZERO) {
+        // Only first lanes keep count of whom they have let in.
+        if self.is_newcomer() && self.config.me.lane != 0 {
             return None;
         }
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
@@ -531,11 +550,26 @@ impl Lane {
         Some(doubt)
     }
 
+    /// Which of us and `agreed` count towards a new line. None if it lacks a sponsor.
+    fn those_that_count(&self, agreed: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
+        let theirs = agreed.iter().map(|it| (*it, self.joining.heard[it].memory));
+        let all: BTreeMap<_, _> = theirs.chain([(self.config.me.node, self.memory())]).collect();
+        let has_sponsor = all.values().any(|&it| it == Memory::Sound)
+            || all.len() == self.config.topology.nodes.len();
+        let are_all_here = self.missing(agreed).next().is_none();
+        let counted = all.into_iter().filter(|it| are_all_here || it.1 != Memory::Doubted);
+        has_sponsor.then(|| counted.map(|it| it.0).collect())
+    }
+
     fn all_but_one_agree_within(&self) -> Option<Span> {
         let nodes = &self.config.topology.nodes;
         let agreed = self.joining.agreed(timing::JOINING_ROUND, self.counter());
+        let counted = self.those_that_count(&agreed)?;
+        let doubted = agreed.iter().copied().chain([self.config.me.node]);
+        let doubted = doubted.filter(|&it| !counted.contains(&it) && !self.is_retired(it));
+        let lacking = self.missing(&agreed).chain(doubted);
         let are_enough = agreed.iter().any(|&node| self.is_other_machine(node))
-            && !are_two_machines(self.missing(&agreed).map(|it| nodes[usize::from(it)].machine));
+            && !are_two_machines(lacking.map(|it| nodes[usize::from(it)].machine));
         let hidden = agreed.iter().filter_map(|node| self.joining.heard[node].hidden);
         are_enough.then(|| hidden.max()).flatten()
     }
@@ -569,10 +603,9 @@ impl Lane {
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let waited = recent.filter(|it| it.1.counts() && it.1.settled_for >= wait);
         let waited: BTreeSet<_> = waited.map(|it| it.0).collect();
-        let is_member = |node| node == self.config.me.node || waited.contains(&node);
+        let Some(counted) = self.those_that_count(&waited) else { return false };
         waited.iter().any(|&node| self.is_other_machine(node))
-            && is_quorum(&self.config.topology, is_member)
-            && self.is_let_in(wait)
+            && is_quorum(&self.config.topology, |node| counted.contains(&node))
     }
 
     /// They must be two machines that are not retired, or the second rule could have done without them.
@@ -590,8 +623,14 @@ impl Lane {
 
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
     pub fn clock_waits_for(&self) -> Option<Vec<NodeId>> {
-        let agreed = || self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
-        (self.clock == Err(ClockRefusal::NotJoined)).then(|| self.missing(&agreed()).collect())
+        (self.clock == Err(ClockRefusal::NotJoined)).then(|| {
+            let agreed = self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
+            if self.those_that_count(&agreed).is_some() {
+                return self.missing(&agreed).collect();
+            }
+            let all = 0..self.config.topology.nodes.len() as NodeId;
+            all.filter(|it| *it != self.config.me.node && !agreed.contains(it)).collect()
+        })
     }
 }
 

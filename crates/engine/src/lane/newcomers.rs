@@ -1,13 +1,11 @@
 //! A *newcomer* is a node that was added to a cluster, and has never joined or has lost its disk since.
 //!
 //! Old nodes may be retired before their successors are started. No new line waits for the retired, so they
-//! could then tell no time. But a newcomer joins only beside a *sponsor*, which is any node that is none.
+//! could then tell no time. But a newcomer joins only beside a [sponsor](super::joining), and is none itself.
 //! So while every other node says that it has never answered certain newcomers, no line can begin below
 //! what all of those others have saved. The newcomers then count as having saved and supported that much.
 //!
 //! Only a node's first lane is let in or lets others in, so that one lane can speak for the node.
-//!
-//! Known gap: a node that has lost its disk may have been a sponsor, or be a poor one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,8 +24,9 @@ pub struct Report {
 pub struct Newcomers {
     /// Whether our node has ever had a time, as far as it can tell.
     pub has_past: bool,
-    /// An earlier boot, or a future that was undone, may have answered this many of the file's first nodes.
-    pub known_before: usize,
+    /// An earlier boot, or a future that was undone, may have answered the nodes that were added up to
+    /// this epoch. None until we have joined, since our file may be as old as our disk.
+    known_up_to: Option<u32>,
     met: BTreeSet<NodeId>,
     reports: BTreeMap<NodeId, Report>,
 }
@@ -39,18 +38,25 @@ pub fn last_founding_epoch(topology: &Topology) -> u32 {
 }
 
 impl Newcomers {
+    /// `newest` is the newest cluster file that we have, or that any answer has told of.
+    pub fn join(&mut self, newest: u32) {
+        self.has_past = true;
+        self.known_up_to.get_or_insert(newest);
+    }
+
+    pub fn stop_reporting(&mut self) {
+        self.known_up_to = Some(u32::MAX);
+    }
+
     pub fn meet(&mut self, node: NodeId) {
         self.met.insert(node);
     }
 
     /// The nodes that need a sponsor, and that we cannot have let in.
     pub fn unmet(&self, topology: &Topology) -> Vec<NodeId> {
-        let founded = last_founding_epoch(topology);
-        let later = (0..).zip(&topology.nodes).skip(self.known_before);
-        later
-            .filter(|it| it.1.joined > founded && !self.met.contains(&it.0))
-            .map(|it| it.0)
-            .collect()
+        let known = self.known_up_to.unwrap_or(u32::MAX).max(last_founding_epoch(topology));
+        let later = (0..).zip(&topology.nodes).filter(|it| it.1.joined > known);
+        later.map(|it| it.0).filter(|it| !self.met.contains(it)).collect()
     }
 
     pub fn forget_reports(&mut self) {

@@ -53,6 +53,10 @@ impl Epochs {
         self.established
     }
 
+    pub fn newest(&self) -> u32 {
+        self.each.values().copied().max().unwrap_or_default()
+    }
+
     pub fn establish(&mut self, epoch: u32) {
         self.established = self.established.max(epoch);
     }

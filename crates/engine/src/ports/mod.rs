@@ -81,6 +81,19 @@ pub struct Config {
     pub former: Option<FormerEra>,
 }
 
+/// Whether a node's saved proof is known to be the last that it saved. Its replicas find that out.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
+pub enum Memory {
+    /// It has no replica.
+    #[default]
+    Unchecked,
+    Sound,
+    /// The disk may be an old or an empty one.
+    Doubted,
+}
+
 /// What the node's mark says of its disk and memory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Standing {

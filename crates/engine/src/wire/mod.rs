@@ -16,7 +16,7 @@ use meridian_model::{
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::ports::{Incarnations, Serial};
+use crate::ports::{Incarnations, Memory, Serial};
 pub use header::Presence;
 pub use packed::{put, take};
 pub use replication::*;
@@ -266,6 +266,7 @@ pub struct ClockAnswer {
     pub has_joined: bool,
     /// It has joined without doubt in its present run, though it may have lost support since.
     pub has_kept_line: bool,
+    pub memory: Memory,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Config, Effect, Engine, Input, LogBatch, Proof, Reading, Standing, Stored};
+use meridian_engine::{
+    Config, Effect, Engine, Input, LogBatch, Memory, Proof, Reading, Standing, Stored,
+};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
 use meridian_time::Monotonic;
@@ -48,6 +50,7 @@ pub struct Driver {
     batches: Vec<LogBatch>,
     has_replied: bool,
     awaits_backers: bool,
+    memory: Memory,
     standing: Known,
     turns: u64,
     busy: Duration,
@@ -77,6 +80,7 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
+        self.engine.note_memory(lanes.memory.of_node());
         let wait = self.engine.turn(reading, inputs, &mut effects);
         for (node, answer) in self.engine.take_referees_answers() {
             self.node.mark.hear_referee(node.into(), answer, clock.counter);
@@ -85,6 +89,7 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
         lanes.period.set(self.engine.period());
+        lanes.memory.change(&mut self.memory, self.engine.memory());
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = self.engine.proved_past().max(*proof);
@@ -149,6 +154,7 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
+            memory: Memory::Doubted,
             awaits_backers: true,
             standing: Known::default(),
             turns: 0,

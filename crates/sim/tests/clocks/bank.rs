@@ -178,6 +178,33 @@ impl Bank {
         }
     }
 
+    /// Their machines run on, so their marks will prove their disks.
+    pub fn end_processes(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            self.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+        }
+    }
+
+    /// They bring no time with them, but are no longer missing.
+    pub fn start_empty(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        for node in nodes {
+            self.world.inject(Fault::Start { node, loss: Loss::Everything });
+        }
+    }
+
+    /// As an operator must after a power cut that `lost` have not come back from. It takes 8 s, which is
+    /// less than the wait for missing machines.
+    pub fn write_off(&mut self, lost: &[NodeId]) -> Result<(), Violation> {
+        self.world.run_for(ms(8_000))?;
+        for node in self.world.node_ids() {
+            for replica in self.world.replicas_on(node) {
+                let (group, lost) = (replica.group, lost.to_vec());
+                self.world.inject(Fault::WriteOff { node, group, lost });
+            }
+        }
+        Ok(())
+    }
+
     /// Node 0 is 40 s ahead for a moment. What it sent then reaches node 1 when it is right again,
     /// and node 1 is 40 s ahead in its turn.
     pub fn go_wrong_in_turn(&mut self) -> Result<(), Violation> {

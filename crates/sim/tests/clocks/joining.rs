@@ -165,7 +165,7 @@ fn nodes_whose_disks_hung_do_not_pass_for_nodes_that_remember() -> Result<(), Vi
     Ok(())
 }
 
-/// Nodes 0 and 1 serve a higher line that node 2 never sees. Node 0 then dies for good, node 1 and
+/// Nodes 0 and 1 serve a higher line that node 2 never sees. Node 0 then loses its disk, node 1 and
 /// node 2 restart, and the sources step back.
 #[test]
 fn a_higher_line_is_on_two_disks_before_it_is_served() -> Result<(), Violation> {
@@ -180,6 +180,7 @@ fn a_higher_line_is_on_two_disks_before_it_is_served() -> Result<(), Violation> 
         bank.step(Span::ZERO);
         bank.restart([1])?;
         bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
+        bank.start_empty([0]);
         let told = bank.insist(1, &Request::Now)?;
         assert!(told > said, "phase {phase}: {} below", said - told);
     }
@@ -206,11 +207,11 @@ fn a_restart_does_not_make_a_node_forget_a_higher_line() -> Result<(), Violation
     Ok(())
 }
 
-/// With a region lost, a step or a restart of all costs the holdover, and needs no operator.
+/// With a region lost, a step or a restart of all costs the holdover. Only a reboot needs an operator.
 #[test]
 fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
 -> Result<(), Violation> {
-    for restarts in [false, true] {
+    for fault in ["step", "restart", "reboot"] {
         let mut bank = Bank::open(Shape { regions: 3, nodes: 6, ..Shape::default() }, None)?;
         let said = bank.insist(0, &bank.payment(1, 2))?;
         let nodes = (0..).zip(&bank.world.topology().nodes);
@@ -218,16 +219,22 @@ fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
         let [lost, left] =
             [lost, left].map(|all| Vec::<NodeId>::from_iter(all.iter().map(|it| it.0)));
         bank.kill(lost.clone());
-        if restarts {
-            bank.restart(left.clone())?;
-        } else {
-            bank.step(ms(-2_000));
+        let end = bank.world.now() + ms(55_200);
+        match fault {
+            "step" => bank.step(ms(-2_000)),
+            "restart" => left.iter().for_each(|&node| {
+                bank.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: ms(1) })
+            }),
+            _ => {
+                bank.restart(left.clone())?;
+                bank.write_off(&lost)?;
+            }
         }
         bank.world.run_for(ms(200))?;
-        assert_eq!(bank.try_for(ms(55_000), left[0], &Request::Now)?, None);
+        assert_eq!(bank.try_for(end - bank.world.now(), left[0], &Request::Now)?, None);
         let waits_for = bank.world.lanes_of(left[0]).next().unwrap().clock_waits_for;
         assert_eq!(waits_for, Some(lost));
-        assert!(bank.try_for(ms(5_000), left[0], &Request::Now)? > Some(said));
+        assert!(bank.try_for(ms(5_000), left[0], &Request::Now)? > Some(said), "{fault}");
     }
     Ok(())
 }

@@ -6,6 +6,7 @@ mod far_ahead;
 mod frozen;
 mod joining;
 mod known_bugs;
+mod old_disks;
 mod old_lines;
 mod small_steps;
 mod support;

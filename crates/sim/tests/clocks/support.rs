@@ -25,8 +25,8 @@ fn a_time_that_only_two_missing_machines_told_is_not_forgotten() -> Result<(), V
         bank.kill(if disks_hang { 0..5 } else { 3..5 });
         bank.step(ms(-70_000));
         (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-        bank.world.run_for(ms(10))?;
-        let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
+        bank.write_off(&[3, 4])?;
+        let told = bank.try_for(ms(57_000), 0, &Request::Now)?;
         assert!(said.is_some() && told > said, "{disks_hang}: {told:?} after {said:?}");
     }
     Ok(())
@@ -139,7 +139,7 @@ fn what_is_left_of_a_cluster_goes_on_while_no_line_could_begin_without_it() -> R
     Ok(())
 }
 
-/// Node 4 is retired, so the three miss only one machine, and begin their line without a wait.
+/// Node 4 is retired, and node 3 loses its disk. So nobody is missing, and the line begins without a wait.
 #[test]
 fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Result<(), Violation> {
     for (alone, back) in [(6_000, 4_000), (30_000, 20_000)] {
@@ -152,6 +152,7 @@ fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Resul
         bank.kill([3, 4]);
         bank.step(ms(-back));
         (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+        bank.start_empty([3]);
         bank.world.run_for(ms(10))?;
         let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
         assert!(said.is_some() && told > said, "{told:?} after {said:?}");
@@ -164,7 +165,7 @@ fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Resul
 fn a_time_that_two_machines_told_by_an_old_cluster_file_is_not_forgotten() -> Result<(), Violation>
 {
     let mut bank = Bank::with_two_spare_nodes(None)?;
-    bank.kill(2..5);
+    bank.end_processes(2..5);
     bank.world.run_for(ms(80_000))?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill(0..2);
@@ -175,6 +176,7 @@ fn a_time_that_two_machines_told_by_an_old_cluster_file_is_not_forgotten() -> Re
     bank.world.run_for(ms(10))?;
     assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?, None, "{said:?}");
     bank.world.inject(Fault::Start { node: 0, loss: Loss::Unsynced });
+    bank.start_empty([1]);
     assert!(bank.insist(2, &Request::Now)? > said);
     Ok(())
 }
@@ -208,29 +210,39 @@ pub fn before_the_successors(regions: u16) -> Result<Bank, Violation> {
     Ok(bank)
 }
 
+/// But for the time in which only one runs. It may have let the others in, and have lost its disk since.
 #[test]
 fn retired_nodes_go_on_while_their_successors_are_started_one_by_one() -> Result<(), Violation> {
     for regions in [1, 3] {
         let mut bank = before_the_successors(regions)?;
         bank.kill(3..6);
         bank.world.inject(Fault::Mend);
+        let mut lost = 0;
         for next in 3..6 {
             bank.world.run_for(ms(15_000))?;
             for (node, lane) in (0..next).flat_map(|node| [(node, 0), (node, 1)]) {
                 let call = bank.world.ask(Endpoint { node, lane }, bank.payment(1, 2)).unwrap();
                 bank.world.run_for(ms(1_000))?;
                 let reply = bank.world.calls()[call].reply();
-                assert!(
+                assert_eq!(
                     matches!(reply, Some(Reply::Transfer(_))),
+                    next != 4,
                     "{regions}, {next}, {node}.{lane}: {reply:?}"
                 );
             }
+            if next == 4 {
+                let waits_for = bank.world.lanes_of(0).next().unwrap().clock_waits_for;
+                assert_eq!(waits_for, Some(vec![4, 5]));
+            } else {
+                assert_eq!(bank.world.coverage()["support_lost"], lost);
+            }
+            lost = bank.world.coverage()["support_lost"];
             bank.world.inject(Fault::Start { node: next, loss: Loss::Unsynced });
         }
         bank.world.run_for(ms(30_000))?;
         bank.kill(0..3);
         bank.insist(5, &bank.payment(1, 2))?;
-        assert_eq!(bank.world.coverage()["support_lost"], 0);
+        assert_eq!(bank.world.coverage()["support_lost"], lost);
         bank.world.judge_timing()?;
     }
     Ok(())
@@ -248,6 +260,7 @@ fn successors_that_have_never_joined_begin_no_line_by_themselves() -> Result<(),
     assert_eq!(bank.try_for(ms(65_000), 3, &Request::Now)?, None, "{said:?}");
     bank.world.inject(Fault::Mend);
     bank.world.inject(Fault::Start { node: 0, loss: Loss::Unsynced });
+    bank.start_empty(1..3);
     bank.world.run_for(ms(10))?;
     assert!(said.is_some() && Some(bank.insist(3, &Request::Now)?) > said);
     Ok(())
@@ -271,6 +284,7 @@ pub fn outlasts_its_sponsor(
     bank.kill(0..=sponsor);
     bank.step(ms(-20_000));
     new.for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.start_empty(0..=sponsor);
     bank.world.run_for(ms(10))?;
     Ok(Some(bank.insist(4, &Request::Now)?) > said)
 }
@@ -320,7 +334,7 @@ fn clocks_that_have_kept_to_their_line_need_not_wait_again_after_a_long_cut()
 #[test]
 fn a_quorum_that_missed_a_new_cluster_file_forgets_no_time() -> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
-    bank.kill([0, 1, 4]);
+    bank.end_processes([0, 1, 4]);
     for node in [0, 1, 4] {
         bank.world.inject(Fault::StaleFile { node, length: ms(600_000) });
     }

@@ -1,0 +1,119 @@
+//! A node that may have forgotten the time does not stand in for the machines that remember it.
+//! Each story ends with a step of all sources far back.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Shape, Violation};
+use meridian_time::Timestamp;
+
+use crate::bank::{Bank, ms};
+use crate::support::{before_the_successors, last_time_told, outlasts_its_sponsor};
+
+/// No lane of `node` tells the time while `missing` are down, and it says that it waits for them.
+/// Once they are back, its time is above what was said.
+fn waits_for(
+    mut bank: Bank,
+    node: NodeId,
+    missing: &[NodeId],
+    said: Option<Timestamp>,
+) -> Result<(), Violation> {
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(65_000), node, &Request::Now)?;
+    assert!(said.is_some() && told.is_none(), "time goes back: {told:?} after {said:?}");
+    for lane in bank.world.lanes_of(node) {
+        assert_eq!(lane.clock_waits_for.as_deref(), Some(missing));
+    }
+    missing.iter().for_each(|&node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    assert!(Some(bank.insist(node, &Request::Now)?) > said);
+    Ok(())
+}
+
+/// Nodes 0 and 1 tell the time while node 2 is down. The second lanes have no replica.
+#[test]
+fn a_node_on_an_old_or_empty_disk_begins_no_line_beside_a_missing_one() -> Result<(), Violation> {
+    for loss in [Loss::SinceBackup, Loss::Everything] {
+        let mut bank = Bank::open(Shape { groups: 1, lanes: 2, ..Shape::default() }, None)?;
+        bank.world.inject(Fault::BackUp { node: 0 });
+        bank.kill([2]);
+        let said = last_time_told(&mut bank, 0, ms(80_000))?;
+        bank.kill([0, 1]);
+        bank.step(ms(-70_000));
+        bank.world.inject(Fault::Start { node: 0, loss });
+        bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
+        waits_for(bank, 2, &[1], said)?;
+    }
+    Ok(())
+}
+
+/// Node 0 establishes the file by which nodes 2 and 3 are support, and is then restored with the one before.
+#[test]
+fn a_node_that_is_restored_with_its_old_file_completes_no_quorum_that_missed_the_new()
+-> Result<(), Violation> {
+    let (mut bank, length) = (Bank::with_two_spare_nodes(None)?, ms(600_000));
+    bank.world.inject(Fault::BackUp { node: 0 });
+    bank.kill([1, 4]);
+    [1, 4].into_iter().for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
+    bank.world.inject(Fault::Pin { group: 0, node: 3 });
+    bank.world.run_for(ms(6_000))?;
+    bank.kill([0]);
+    let said = last_time_told(&mut bank, 3, ms(80_000))?;
+    bank.kill([2, 3]);
+    bank.step(ms(-70_000));
+    bank.world.inject(Fault::FileFromBackup { node: 0, number: 0, length });
+    for (node, loss) in [(0, Loss::SinceBackup), (1, Loss::Unsynced), (4, Loss::Unsynced)] {
+        bank.world.inject(Fault::Start { node, loss });
+    }
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(65_000), 1, &Request::Now)?;
+    assert!(said.is_some() && told.is_none(), "time goes back: {told:?} after {said:?}");
+    Ok(())
+}
+
+/// Nodes 0 and 1 remember the time, but are retired, so they do not count as missing.
+#[test]
+fn a_retired_founder_on_an_old_or_empty_disk_lets_no_successor_in() -> Result<(), Violation> {
+    for loss in [Loss::Everything, Loss::SinceBackup] {
+        let mut bank = before_the_successors(1)?;
+        bank.kill(3..6);
+        bank.world.inject(Fault::Mend);
+        bank.world.inject(Fault::BackUp { node: 2 });
+        let said = last_time_told(&mut bank, 0, ms(80_000))?;
+        bank.kill(0..3);
+        bank.step(ms(-70_000));
+        bank.world.inject(Fault::Start { node: 2, loss });
+        (3..6).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+        waits_for(bank, 3, &[0, 1], said)?;
+    }
+    Ok(())
+}
+
+/// Node 3 is the first successor. On an empty disk it cannot know that it has met the others.
+#[test]
+fn a_successor_that_loses_its_disk_does_not_say_that_it_has_let_nobody_in() -> Result<(), Violation>
+{
+    for loss in [Loss::Unsynced, Loss::Everything] {
+        let mut bank = before_the_successors(1)?;
+        bank.kill(3..6);
+        bank.world.inject(Fault::Mend);
+        bank.world.inject(Fault::Start { node: 3, loss: Loss::Unsynced });
+        bank.world.run_for(ms(5_000))?;
+        let crash = Fault::Crash { node: 3, loss, length: ms(1) };
+        assert!(outlasts_its_sponsor(bank, 3, crash)?, "time goes back: {loss:?}");
+    }
+    Ok(())
+}
+
+/// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other
+/// three are all the nodes that there are, but none of them can tell that its disk is no old one.
+#[test]
+fn draining_two_missing_machines_begins_no_line_while_no_replica_has_recovered()
+-> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.kill(2..5);
+    bank.world.run_for(ms(80_000))?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill(0..2);
+    bank.step(ms(-70_000));
+    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    waits_for(bank, 2, &[0, 1], Some(said))
+}
