@@ -214,13 +214,17 @@ impl GroupLog {
     }
 
     /// It excuses nothing while most voters are left. A voter still counts if only the lost know of
-    /// its removal, which `known` tells: the voters of the survivor that has applied most.
+    /// its removal, which `known` tells: the voters of the survivor that has applied most. Voters that
+    /// an earlier write-off gave up are not left, so a survivor can be written off in turn.
     pub fn write_off(&mut self, lost: &[NodeId], known: &[NodeId]) {
         let voters: Vec<_> = self.members.voters.iter().map(|it| it.node()).collect();
         let missed_a_removal = voters.iter().all(|it| known.contains(it));
         let are_all_lost = voters.iter().all(|it| lost.contains(it));
         let voters = if missed_a_removal && !are_all_lost { known } else { &voters };
-        if 2 * voters.iter().filter(|it| lost.contains(it)).count() >= voters.len() {
+        let is_lost = |it: &&NodeId| lost.contains(it);
+        let left = Vec::from_iter(voters.iter().filter(|it| !self.written_off.contains(it)));
+        let are_the_last = !left.is_empty() && left.iter().all(is_lost);
+        if are_the_last || 2 * voters.iter().filter(is_lost).count() >= voters.len() {
             self.written_off.extend(lost);
             self.written_off_at = self.commit_index();
         }
