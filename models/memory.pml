@@ -9,7 +9,7 @@
  *
  * One of those that agree may be on an old disk, with an old file. It counts among those that begin only if nobody is missing.
  *
- * Left out: time itself, and machines without a replica, which cannot tell that their disk may be old.
+ * Left out: time itself, and machines with no replica that must wait for the missing, which take an old disk for a good one.
  * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.
  */
 #define ACTIVE 31

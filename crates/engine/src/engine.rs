@@ -173,6 +173,10 @@ impl<D: Disk> Engine<D> {
         if !self.lane.goes_by_its_disk() {
             return Memory::Sound;
         }
+        // An empty disk has no replica that would recover.
+        if !self.lane.has_ever_joined() && self.groups.lack_any(&self.lane) {
+            return Memory::Doubted;
+        }
         self.groups.iter().map(|it| it.replica.memory(&self.lane)).max().unwrap_or_default()
     }
 

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 use meridian_cluster::ClusterFile;
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Moment, Referees, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
@@ -205,6 +205,15 @@ impl MarkFile {
         if self.state.lock().mark.log != self.store.log_position() {
             self.look(|_| ());
         }
+    }
+
+    /// Must come between the saving of a proof and any lane's hearing of it.
+    pub fn keep_past(&self, saved: Proof) {
+        self.look(|it| it.mark.past = it.mark.past.followed_by(saved));
+    }
+
+    pub fn past_or(&self, on_disk: Proof) -> Proof {
+        self.state.lock().mark.past_or(on_disk)
     }
 
     /// Shows the mark a new reading, lets `then` change it, and saves it. Returns the reading and the version.

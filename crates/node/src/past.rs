@@ -13,6 +13,7 @@ use meridian_engine::{PROVED_SAVING, Proof, SAVING_LATE};
 use meridian_time::{Monotonic, Timestamp};
 
 use crate::lane::Lanes;
+use crate::mark::MarkFile;
 use crate::observe::DiskWatch;
 
 /// What the file holds, for the lanes.
@@ -57,8 +58,8 @@ impl PastFile {
     }
 
     fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
-        let body =
-            [proof.time.as_nanos(), proof.counter.as_nanos(), boot].map(i64::to_le_bytes).concat();
+        let words = [proof.time.as_nanos(), proof.counter.as_nanos(), boot, proof.era.into()];
+        let body = words.map(i64::to_le_bytes).concat();
         let checksum = crc32fast::hash(&[self.cluster.as_bytes(), &body].concat());
         [&body[..], &checksum.to_le_bytes()].concat()
     }
@@ -67,8 +68,11 @@ impl PastFile {
     pub fn read(&self) -> Proof {
         let bytes = fs::read(&self.path).unwrap_or_default();
         let word = |at: usize| bytes.as_chunks().0.get(at).map_or(0, |&it| i64::from_le_bytes(it));
-        let proof =
-            Proof { time: Timestamp::from_nanos(word(0)), counter: Monotonic::from_nanos(word(1)) };
+        let proof = Proof {
+            time: Timestamp::from_nanos(word(0)),
+            counter: Monotonic::from_nanos(word(1)),
+            era: word(3) as u32,
+        };
         if self.record(proof, word(2)) == bytes {
             let counter = if word(2) == self.boot { proof.counter } else { Monotonic::MAX };
             return Proof { counter, ..proof };
@@ -93,7 +97,12 @@ impl PastFile {
         file.insert(open).sync_data()
     }
 
-    pub fn keep_saving(self, lanes: Arc<Lanes>, watch: Arc<DiskWatch>) -> io::Result<()> {
+    pub fn keep_saving(
+        self,
+        lanes: Arc<Lanes>,
+        watch: Arc<DiskWatch>,
+        mark: Arc<MarkFile>,
+    ) -> io::Result<()> {
         let (mut file, mut saved, mut is_failing) = (None, self.read(), false);
         let save = move || {
             lanes.saved_past.saver.get_or_init(std::thread::current);
@@ -101,13 +110,18 @@ impl PastFile {
                 lanes.saved_past.nanos.store(saved.time.as_nanos(), Relaxed);
                 let wait = if is_failing { std::thread::sleep } else { std::thread::park_timeout };
                 wait(PROVED_SAVING.to_duration());
-                let proved = lanes.proved_past();
-                if proved.time <= saved.time {
+                let newest = lanes.proved_past();
+                let is_higher = newest.time > saved.time;
+                let proved = Proof { era: newest.era, ..if is_higher { newest } else { saved } };
+                if proved == saved {
                     continue;
                 }
                 let written = watch.time(|| self.write(&mut file, proved));
                 match &written {
-                    Ok(()) => saved = proved,
+                    Ok(()) => {
+                        mark.keep_past(proved);
+                        saved = proved;
+                    }
                     Err(_) if is_failing => {}
                     Err(error) => {
                         tracing::warn!(path = %self.path.display(), %error, "cannot save")
@@ -124,7 +138,8 @@ impl PastFile {
 fn only_an_intact_record_of_this_cluster_is_believed() {
     let folder = tempfile::tempdir().unwrap();
     let past = PastFile::new(folder.path(), "ours");
-    let proof = Proof { time: Timestamp::from_nanos(1 << 60), counter: Monotonic::from_nanos(7) };
+    let proof =
+        Proof { time: Timestamp::from_nanos(1 << 60), counter: Monotonic::from_nanos(7), era: 9 };
     assert_eq!(past.read(), Proof::default());
     past.write(&mut None, proof).unwrap();
     assert_eq!(past.read(), proof);

@@ -127,8 +127,8 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_serving: observe::Latest::new(),
     });
     let past = PastFile::new(&folder, &node.cluster.load().id);
-    start_lanes(&node, &topology, stored, &crew, &mark, past.read())?;
-    past.keep_saving(node.lanes.clone(), node.disk_watch.clone())?;
+    start_lanes(&node, &topology, stored, &crew, &mark, mark.past_or(past.read()))?;
+    past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
     service::start(&node, api, api_tls.clone())?;

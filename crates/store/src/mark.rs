@@ -13,7 +13,7 @@
 //! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
@@ -31,6 +31,8 @@ pub struct Mark {
     /// For [`Standing::mark_id`]: its first era.
     id: u32,
     pub log: LogPosition,
+    /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
+    pub past: Proof,
     /// Any recent one.
     pub moment: Option<Moment>,
     /// For [`Standing::absence`].
@@ -75,6 +77,7 @@ impl Mark {
             era,
             id: era,
             log,
+            past: Proof::default(),
             moment: None,
             absence: None,
             former: None,
@@ -110,6 +113,11 @@ impl Mark {
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
             absence: self.absence,
         })
+    }
+
+    /// The proof that a start goes by.
+    pub fn past_or(&self, on_disk: Proof) -> Proof {
+        if self.past.time > on_disk.time { self.past } else { on_disk }
     }
 
     pub fn former(&self) -> Option<FormerEra> {
@@ -168,7 +176,8 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        *self = Self { id: self.id, moment: self.moment, ..Self::new(self.log, now, fresh) };
+        let (id, past, moment) = (self.id, self.past, self.moment);
+        *self = Self { id, past, moment, ..Self::new(self.log, now, fresh) };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -243,6 +252,7 @@ impl Mark {
     pub fn move_forward(&mut self, by: Span) {
         self.moment.iter_mut().for_each(|it| it.counter += by);
         self.looked_at += by;
+        self.past.counter += by;
         if let Some((line, stepped_at)) = &mut self.old_line {
             (line.counter, *stepped_at) = (line.counter + by, *stepped_at + by);
         }

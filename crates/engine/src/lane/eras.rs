@@ -79,7 +79,6 @@ impl Lane {
         let is_new = era != self.config.era;
         if is_new {
             self.counters.eras_begun += 1;
-            self.go_by_the_disk_again();
             // The counter may have gone back.
             self.referees.lines_ahead.clear();
             self.referees.recovered_at = None;

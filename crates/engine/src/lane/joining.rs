@@ -29,7 +29,8 @@
 //! That rule does not wait for a retired node, so such a node's disk counts for nothing.
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
-//! rule leaves behind counts as wrong until it hears its masters. And a node without replicas never doubts its disk.
+//! rule leaves behind counts as wrong until it hears its masters. And an old disk passes for sound
+//! if it has no replica that must wait for the missing nodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -93,8 +94,8 @@ pub struct Joining {
     newcomers: Newcomers,
     /// The worst that the replicas of any of our node's lanes say of its disk.
     disk: Memory,
-    /// Since our start, or since we may last have been put back to a snapshot.
-    has_joined_in_era: bool,
+    /// As in [`Proof::era`].
+    joined_in: u32,
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
@@ -156,7 +157,9 @@ impl Lane {
             self.past.raise(joining.saved);
         }
         joining.run = reading.run;
-        joining.has_joined_in_era |= joining.has_joined;
+        if joining.has_joined || self.has_lost_nothing_since_joining() {
+            self.joining.joined_in = self.config.era;
+        }
         // The others do not wait for a retired node, so it must notice a step within their pause.
         if self.is_retired(self.config.me.node) && !self.is_fresh() && self.needs_joining() {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
@@ -214,10 +217,21 @@ impl Lane {
             && self.needs_joining()
     }
 
+    /// By the mark, so that a held or damaged replica does not make a step or a restart stop other groups.
+    fn has_lost_nothing_since_joining(&self) -> bool {
+        let era = self.joining.joined_in;
+        let is_borne_out = self.config.former.is_some_and(|it| it.era == era && it.is_borne_out);
+        self.has_told_time() && (era == self.config.era || is_borne_out)
+    }
+
     /// Whether our bar is only as good as our disk, since we have yet to join a line.
     #[inline]
     pub fn goes_by_its_disk(&self) -> bool {
-        !self.joining.has_joined_in_era && !self.has_joined()
+        !self.has_joined() && !self.has_lost_nothing_since_joining()
+    }
+
+    pub fn has_ever_joined(&self) -> bool {
+        self.joining.joined_in != 0
     }
 
     fn memory(&self) -> Memory {
@@ -235,17 +249,18 @@ impl Lane {
 
     /// We may have been put back to a snapshot.
     pub(super) fn go_by_the_disk_again(&mut self) {
-        self.joining.has_joined_in_era = false;
+        self.joining.joined_in = 0;
     }
 
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
     pub fn proof_to_save(&self) -> Proof {
-        let proof = self.past.proof();
+        let proof = Proof { era: self.joining.joined_in, ..self.past.proof() };
         if self.is_newcomer() { Proof { time: Timestamp::ZERO, ..proof } } else { proof }
     }
 
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.past.recall(saved, counter);
+        self.joining.joined_in = saved.era;
         self.joining.newcomers.has_past = saved.time > Timestamp::ZERO;
     }
 

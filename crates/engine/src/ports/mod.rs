@@ -45,10 +45,27 @@ pub struct Reading {
 }
 
 /// A time that two machines have proved past, and what the counter read when that was learned.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+)]
 pub struct Proof {
     pub time: Timestamp,
     pub counter: Monotonic,
+    /// The last [era](Config::era) in which the clock had joined, or 0. While that lasts, the disk is no old one.
+    pub era: u32,
+}
+
+impl Proof {
+    /// The higher of the two times, with the era of `newer`.
+    #[inline]
+    pub fn followed_by(self, newer: Self) -> Self {
+        Self { era: newer.era, ..self.max(newer) }
+    }
+
+    /// For two lanes of one node. An era counts only if both name it.
+    pub fn beside(self, other: Self) -> Self {
+        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.max(other) }
+    }
 }
 
 /// It bears only on who leads, and on the [`Period`](crate::Period).
@@ -81,7 +98,7 @@ pub struct Config {
     pub former: Option<FormerEra>,
 }
 
-/// Whether a node's saved proof is known to be the last that it saved. Its replicas find that out.
+/// Whether a node's saved proof is known to be the last that it saved. Its mark or its replicas find that out.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]

@@ -71,7 +71,7 @@ impl Replica {
         self.proof.is_held && !self.has_rejoined()
     }
 
-    /// The saved time is on the same disk as our log, so what clears the one clears the other.
+    /// The saved time is on the same disk as our log, so it is in doubt for as long as that is.
     pub fn memory(&self, lane: &Lane) -> Memory {
         let is_proved = self.proof.is_held && self.is_judged(lane);
         if self.is_recovering() && !is_proved { Memory::Doubted } else { Memory::Sound }

@@ -95,7 +95,7 @@ impl Work for Driver {
         lanes.memory.change(&mut self.memory, self.engine.memory());
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
-            *proof = self.engine.proved_past().max(*proof);
+            *proof = proof.followed_by(self.engine.proved_past());
             lanes.saved_past.hurry_if_behind(proof.time);
         }
 

@@ -123,7 +123,8 @@ impl Lanes {
 
     /// The highest time that any of them knows to be past.
     pub fn proved_past(&self) -> Proof {
-        self.lanes.iter().map(|lane| *lane.proved_past.lock()).max().unwrap_or_default()
+        let proofs = self.lanes.iter().map(|lane| *lane.proved_past.lock());
+        proofs.reduce(Proof::beside).unwrap_or_default()
     }
 
     pub fn is_any_sick(&self) -> bool {

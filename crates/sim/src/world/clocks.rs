@@ -309,6 +309,11 @@ impl World {
         Reading { counter, interval, may_witness: client.may_witness(), run: client.run(), load }
     }
 
+    /// Zero if the node's disk has no proof.
+    pub fn time_saved_by(&self, node: NodeId) -> Timestamp {
+        self.nodes[usize::from(node)].saved_past.0.time
+    }
+
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: Proof) {
         let proved = proof.time;
         if proved > self.now && self.one_clock_at_most_was_wrong(START, self.now) {
@@ -317,10 +322,14 @@ impl World {
                 format!("one wrong clock made node {id} take {proved} as past"),
             );
         }
+        let lanes = self.process(id).lanes.iter().map(|it| it.engine.proved_past());
+        let proof = Proof { era: lanes.fold(proof, Proof::beside).era, ..proof };
         let node = &mut self.nodes[usize::from(id)];
         let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
         if is_due && self.now >= node.disk_stalled_until {
-            node.saved_past = (node.saved_past.0.max(proof), self.now + PROVED_SAVING);
+            node.saved_past = (node.saved_past.0.followed_by(proof), self.now + PROVED_SAVING);
+            let (saved, mark) = (node.saved_past.0, &mut self.process(id).mark);
+            mark.past = mark.past.followed_by(saved);
         }
     }
 

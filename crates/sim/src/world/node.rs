@@ -140,7 +140,7 @@ impl World {
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
-            engine.recall_past(self.nodes[usize::from(id)].saved_past.0, counter);
+            engine.recall_past(mark.past_or(self.nodes[usize::from(id)].saved_past.0), counter);
             engine.recall_tallies(tallies.clone());
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);

@@ -185,6 +185,16 @@ impl Bank {
         }
     }
 
+    pub fn restart_processes(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<(), Violation> {
+        for node in nodes {
+            self.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: ms(1) });
+        }
+        self.world.run_for(ms(2))
+    }
+
     /// They bring no time with them, but are no longer missing.
     pub fn start_empty(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         for node in nodes {

@@ -165,22 +165,21 @@ fn nodes_whose_disks_hung_do_not_pass_for_nodes_that_remember() -> Result<(), Vi
     Ok(())
 }
 
-/// Nodes 0 and 1 serve a higher line that node 2 never sees. Node 0 then loses its disk, node 1 and
-/// node 2 restart, and the sources step back.
+/// Nodes 0 and 1 serve a higher line that node 2 never sees. Node 0 then dies for good, the processes of
+/// the others restart, and the sources step back.
 #[test]
 fn a_higher_line_is_on_two_disks_before_it_is_served() -> Result<(), Violation> {
     for phase in 0..10 {
         let mut bank = Bank::open(Shape::default(), None)?;
         bank.world.run_for(ms(phase * 23))?;
-        bank.world.inject(Fault::Crash { node: 2, loss: Loss::Unsynced, length: Span::MAX });
+        bank.end_processes([2]);
         bank.step(ms(4_000));
         bank.world.run_for(ms(200))?;
         let said = bank.insist(0, &Request::Now)?;
         bank.kill([0]);
         bank.step(Span::ZERO);
-        bank.restart([1])?;
+        bank.restart_processes([1])?;
         bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
-        bank.start_empty([0]);
         let told = bank.insist(1, &Request::Now)?;
         assert!(told > said, "phase {phase}: {} below", said - told);
     }
@@ -222,9 +221,7 @@ fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
         let end = bank.world.now() + ms(55_200);
         match fault {
             "step" => bank.step(ms(-2_000)),
-            "restart" => left.iter().for_each(|&node| {
-                bank.world.inject(Fault::Kill { node, loss: Loss::Unsynced, length: ms(1) })
-            }),
+            "restart" => bank.restart_processes(left.clone())?,
             _ => {
                 bank.restart(left.clone())?;
                 bank.write_off(&lost)?;

@@ -43,3 +43,21 @@ fn known_bug_a_node_without_replicas_completes_a_quorum_from_an_old_disk() {
     let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
     assert!(told.is_none() || told > said, "time goes back");
 }
+
+/// Nodes 0 and 4 tell the time while the others are paused. They share no group, so node 0's replica recovers
+/// from an old disk without node 4, and learns nothing of that time.
+#[test]
+#[should_panic(expected = "time goes back")]
+fn known_bug_an_old_disk_whose_replicas_need_no_missing_node_begins_a_line() {
+    let mut bank = Bank::with_two_spare_nodes(None).unwrap();
+    bank.world.inject(Fault::BackUp { node: 0 });
+    bank.part(&[0, 4], &[1, 2, 3], ms(7_500));
+    (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(8_000) }));
+    let said = last_time_told(&mut bank, 0, ms(7_000)).unwrap();
+    bank.kill([0, 4]);
+    bank.step(ms(-20_000));
+    bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
+    bank.world.run_for(ms(2_000)).unwrap();
+    let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
+    assert!(told.is_none() || told > said, "time goes back");
+}

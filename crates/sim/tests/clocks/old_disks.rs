@@ -1,6 +1,7 @@
 //! A node that may have forgotten the time does not stand in for the machines that remember it.
 //! Each story ends with a step of all sources far back.
 
+use meridian_engine::Damage;
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Timestamp;
@@ -27,13 +28,13 @@ fn waits_for(
     Ok(())
 }
 
-/// Nodes 0 and 1 tell the time while node 2 is down. The second lanes have no replica.
+/// Nodes 0 and 1 tell the time while node 2 is down, whose mark proves its own disk. The second lanes have no replica.
 #[test]
 fn a_node_on_an_old_or_empty_disk_begins_no_line_beside_a_missing_one() -> Result<(), Violation> {
     for loss in [Loss::SinceBackup, Loss::Everything] {
         let mut bank = Bank::open(Shape { groups: 1, lanes: 2, ..Shape::default() }, None)?;
         bank.world.inject(Fault::BackUp { node: 0 });
-        bank.kill([2]);
+        bank.end_processes([2]);
         let said = last_time_told(&mut bank, 0, ms(80_000))?;
         bank.kill([0, 1]);
         bank.step(ms(-70_000));
@@ -116,4 +117,55 @@ fn draining_two_missing_machines_begins_no_line_while_no_replica_has_recovered()
     (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
     (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
     waits_for(bank, 2, &[0, 1], Some(said))
+}
+
+/// Node 4 is dead, and node 3 has rebooted, lost its disk or had a replica damaged. That stops the groups that
+/// they share. Node 3's clock has joined since, so no step and no restart of processes stops the others.
+#[test]
+fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart()
+-> Result<(), Violation> {
+    for harm in ["reboot", "empty", "damage"] {
+        let mut bank =
+            Bank::open(Shape { nodes: 5, groups: 5, lanes: 2, ..Shape::default() }, None)?;
+        let lost = |it: &GroupPlacement| it.wanted.iter().filter(|&&node| node > 2).count();
+        let with = |n| bank.world.topology().placement.iter().position(|it| lost(it) == n).unwrap();
+        let (stopped, well) = (with(2) as GroupId, with(1) as GroupId);
+        bank.kill([4]);
+        bank.world.inject(match harm {
+            "reboot" => Fault::Crash { node: 3, loss: Loss::Unsynced, length: ms(1) },
+            "empty" => Fault::Crash { node: 3, loss: Loss::Everything, length: ms(1) },
+            _ => Fault::Rot { node: 3, group: stopped, damage: Damage::Log, ticks: 1 },
+        });
+        for (offset, restarted) in [(-1_000, 0..0), (-1_000, 0..4), (500, 0..0), (0, 0..4)] {
+            bank.world.run_for(ms(10_000))?;
+            let paid = bank.insist(0, &bank.payment_in(well))?;
+            bank.step(ms(offset));
+            bank.restart_processes(restarted)?;
+            bank.world.run_for(ms(300))?;
+            let next = bank.try_for(ms(5_000), 0, &bank.payment_in(well))?;
+            assert!(next > Some(paid), "all groups stop: {harm}, {offset}");
+        }
+        assert_eq!(bank.try_for(ms(1_000), 0, &bank.payment_in(stopped))?, None);
+    }
+    Ok(())
+}
+
+/// The group is idle, so the backup has all of the log, and the mark proves it. Only its saved time is old.
+#[test]
+fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
+-> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { groups: 1, real_store: true, ..Shape::default() }, None)?;
+    bank.end_processes([2]);
+    bank.world.run_for(ms(5_000))?;
+    bank.world.inject(Fault::BackUp { node: 0 });
+    let said = last_time_told(&mut bank, 0, ms(80_000))?;
+    bank.kill([1]);
+    bank.end_processes([0]);
+    bank.step(ms(-70_000));
+    bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
+    bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(75_000), 2, &Request::Now)?;
+    assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
+    Ok(())
 }

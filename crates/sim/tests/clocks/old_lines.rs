@@ -54,8 +54,7 @@ fn a_short_step_forward_is_saved_before_it_is_served() -> Result<(), Violation> 
             said = now.earliest;
         }
         bank.step(Span::ZERO);
-        bank.restart([0, 1])?;
-        bank.start_empty([2]);
+        bank.restart_processes([0, 1])?;
         let told = bank.insist(0, &Request::Now)?;
         assert!(told > said, "{by}: {} below", said - told);
     }

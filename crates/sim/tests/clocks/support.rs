@@ -139,7 +139,7 @@ fn what_is_left_of_a_cluster_goes_on_while_no_line_could_begin_without_it() -> R
     Ok(())
 }
 
-/// Node 4 is retired, and node 3 loses its disk. So nobody is missing, and the line begins without a wait.
+/// Node 4 is retired, so the three miss only one machine, and begin their line without a wait.
 #[test]
 fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Result<(), Violation> {
     for (alone, back) in [(6_000, 4_000), (30_000, 20_000)] {
@@ -147,12 +147,11 @@ fn a_time_that_a_retired_node_and_a_missing_one_told_is_not_forgotten() -> Resul
         bank.world.inject(Fault::Retire { node: 4 });
         bank.world.run_for(ms(8_000))?;
         assert!(bank.tells_the_time(4)?);
-        bank.kill(0..3);
+        bank.end_processes(0..3);
         let said = last_time_told(&mut bank, 3, ms(alone))?;
         bank.kill([3, 4]);
         bank.step(ms(-back));
         (0..3).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-        bank.start_empty([3]);
         bank.world.run_for(ms(10))?;
         let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
         assert!(said.is_some() && told > said, "{told:?} after {said:?}");
@@ -252,6 +251,7 @@ fn retired_nodes_go_on_while_their_successors_are_started_one_by_one() -> Result
 #[test]
 fn successors_that_have_never_joined_begin_no_line_by_themselves() -> Result<(), Violation> {
     let mut bank = before_the_successors(1)?;
+    assert!((3..6).all(|node| bank.world.time_saved_by(node) == Timestamp::ZERO));
     bank.restart(3..6)?;
     bank.part(&[0, 1, 2], &[3, 4, 5], ms(600_000));
     let said = last_time_told(&mut bank, 0, ms(80_000))?;
