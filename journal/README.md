@@ -141,6 +141,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
+- [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
 - [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
@@ -152,6 +153,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
@@ -166,6 +168,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
@@ -216,7 +219,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [silent-long-answers](silent-long-answers.md): a long answer was silent while it waited for its timestamp.
 - [silent-masters-after-a-step](silent-masters-after-a-step.md): silent masters after a step forward stopped a group.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
+- [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
+- [slow-answer-spoils-a-lead](slow-answer-spoils-a-lead.md): one slow answer of a referee stopped a group at the next step.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
