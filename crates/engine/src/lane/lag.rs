@@ -188,11 +188,12 @@ impl super::Lane {
     }
 
     /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
-    /// it and the trip of its commit to another region, each of them twice where frames are held.
+    /// it and the trip of its commit to another region, where frames are held twice the one and three times the other:
+    /// an entry is held, and so is its acknowledgement.
     pub fn delay_beyond_distance(&self, leader: Endpoint) -> Span {
         let to_leader = self.links.trips(leader, self.now).and_then(|it| it.distance());
         let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
-        self.delay_at(leader) - self.links.lags.excess(distance) * 4
+        self.delay_at(leader) - self.links.lags.excess(distance) * 5
     }
 
     /// How much longer than usual a leader takes to answer what it must first commit.
