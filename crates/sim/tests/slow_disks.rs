@@ -218,7 +218,7 @@ impl Copies {
             self.send_one();
             self.world.run_for(Span::from_micros(100))?;
             let reply = self.world.calls().last().and_then(|it| it.reply());
-            if !matches!(reply, Some(Reply::Failed(Failure::Refused(_)))) {
+            if reply != Some(&Reply::Failed(Overload::SlowLeader.refusal().into())) {
                 return Ok(());
             }
             self.sent.pop();
@@ -267,6 +267,24 @@ fn a_copy_does_not_share_a_rejection_that_is_older_than_itself() -> Result<(), V
     copies.send_one();
     assert_eq!(copies.rejected()?, [true, false]);
     assert_eq!(copies.world.coverage()["joins"], 1);
+    copies.world.judge()
+}
+
+/// It waits between two that are invalid, so it is there before the try of the newer one begins.
+#[test]
+fn a_copy_with_other_content_does_not_share_a_rejection() -> Result<(), Violation> {
+    let mut copies = Copies::new(1, None, false)?;
+    let (payer, payee) = (2 * copies.caller, 1_000);
+    copies.open(payee, 0);
+    copies.world.run_for(SECOND)?;
+    let legs = [Leg { wallet: payer, change: -1 }, Leg { wallet: payee, change: 1 }];
+    let valid = Transfer::new(1, None, legs.into_iter().collect(), None, "".into()).unwrap();
+    copies.send_one();
+    copies.sent.extend(copies.world.ask(copies.front, Request::Transfer(valid)));
+    copies.world.run_for(Span::from_micros(300))?;
+    copies.send_one();
+    assert_eq!(copies.rejected()?, [true, false, true]);
+    assert_eq!(copies.world.coverage()["joins"], 2);
     copies.world.judge()
 }
 
