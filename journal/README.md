@@ -174,6 +174,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
+- [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.

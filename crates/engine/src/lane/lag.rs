@@ -29,6 +29,9 @@ const SMOOTHING: i64 = 64;
 /// A delay is remembered for about this long if it lasted. Were all the load let back at the moment
 /// that a queue has drained, the next would be seconds long before anyone heard of it.
 const LASTING: Span = Span::from_secs(2);
+/// The most of a lag, or of a backlog, that is put down to distance. A distance that was first measured
+/// in an overload has the queue in it.
+const EXCUSED_MAX: Span = Span::from_millis(1_500);
 
 /// What one peer's frames have told.
 #[derive(Default)]
@@ -188,24 +191,42 @@ impl super::Lane {
     }
 
     /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
-    /// it and the trip of its commit to another region, each of them twice where frames are held.
+    /// it and the trip of its commit to another region, with the time for which their frames are held.
     pub fn delay_beyond_distance(&self, leader: Endpoint) -> Span {
         let to_leader = self.links.trips(leader, self.now).and_then(|it| it.distance());
         let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
-        self.delay_at(leader) - self.links.lags.excess(distance) * 4
+        let far = self.links.lags.excess(distance);
+        let trip = (far + far.min(timing::FOLLOW_UP_MAX)).min(EXCUSED_MAX);
+        let commit = (far * 4).min(EXCUSED_MAX);
+        let (lag, backlog, lasting) = self.delays_at(leader);
+        (beyond(lag, trip) + beyond(backlog, commit)).max(lasting - trip - commit)
     }
 
     /// How much longer than usual a leader takes to answer what it must first commit.
     pub fn delay_at(&self, leader: Endpoint) -> Span {
+        let (lag, backlog, lasting) = self.delays_at(leader);
+        (lag + backlog).max(lasting)
+    }
+
+    /// Its lag, its backlog, and what the two have lately been together.
+    fn delays_at(&self, leader: Endpoint) -> (Span, Span, Span) {
+        let lags = &self.links.lags;
         if leader == self.config.me {
-            return self.links.lags.usual() + self.links.lags.own_backlog;
+            return (lags.usual(), lags.own_backlog, Span::ZERO);
         }
         let round_trips = self.links.round_trips(leader);
         let backlog = round_trips
             .map_or(Span::ZERO, |round_trips| round_trips.faded(round_trips.backlog, self.now));
         let lasting = round_trips.map_or(Span::ZERO, |round_trips| round_trips.lasting(self.now));
-        (self.links.lags.of(round_trips, self.now) + backlog).max(self.links.lags.excess(lasting))
+        (lags.of(round_trips, self.now), backlog, lags.excess(lasting))
     }
+}
+
+/// No delay is told as more than [`timing::LAG_MAX`], so what is not excused is stretched to end there too.
+/// Otherwise a queue of any length would look bearable from far enough.
+fn beyond(delay: Span, excused: Span) -> Span {
+    let (rest, room) = ((delay - excused).max(Span::ZERO), timing::LAG_MAX - excused);
+    Span::from_nanos(rest.as_nanos() * timing::LAG_MAX.as_micros() / room.as_micros())
 }
 
 /// Of a lane's own time. They wrap, and only differences mean anything.
