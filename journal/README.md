@@ -176,6 +176,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
+- [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
 - [old-files-never-offered](old-files-never-offered.md): a node with an old cluster file was never offered the new one.
 - [old-files-search](old-files-search.md): restored hosts formed a group before a newer file could reach them.
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
@@ -183,6 +184,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
+- [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
