@@ -110,10 +110,10 @@ impl MarkFile {
         });
         let (era, is_found) = (mark.era, mark.moment.is_some());
         let (referees, masters) = referees(cluster, me);
-        let tallies = TalliesFile::open(&cluster.peers_tallies_path(me)).unwrap_or_else(|error| {
-            tracing::warn!(%error, "cannot keep the peers' tallies, so a restart forgets them");
-            TalliesFile::default()
-        });
+        let (tallies, failure) = match TalliesFile::open(&cluster.peers_tallies_path(me)) {
+            Ok(tallies) => (tallies, None),
+            Err(error) => (TalliesFile::default(), Some(error)),
+        };
         let taken = Arc::new(Self {
             file,
             tallies,
@@ -136,6 +136,9 @@ impl MarkFile {
             false => {
                 tracing::info!("the node cannot tell the time, and will judge its mark when it can")
             }
+        }
+        if let Some(error) = failure {
+            tracing::warn!(%error, "cannot keep the peers' tallies, so a restart forgets them");
         }
         clock.carry_questions_of(Arc::<Self>::downgrade(&taken));
         taken
