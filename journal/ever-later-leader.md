@@ -26,6 +26,7 @@ A node beside busy loops is not like this: it falls silent between its turns, an
 In 2,240 simulated runs, of five layouts and 62 to 400 µs a byte, none then had a stretch of failures that reached past the fifth second.
 Six had failures in one later second. In the three that we read these were one or two refusals for a `slow_leader`: once as the sick node was tried again after its probation, and twice for a cause that was not sought.
 The cost is that an heir that needs one slow voter may give up its first candidacy, and stand again.
+Also, a late voter no longer buys time for slow disks. With syncs of 600 ms and one voter 800 ms late, an idle group of five had no leader for 12 s of the minute after its leader died, against 5 s before.
 
 To go by the lag alone was not tried, since it would also unseat a leader that is only overloaded by a busy group, and then each of its successors.
 

@@ -16,7 +16,7 @@ A lane that has stood still says so, in the figure for its turns that every fram
 Now such a link is only let off its promise of a frame every 20 ms (`Links::receive`). It may be silent for 210 ms, as every quiet link may, and that is just longer than TCP takes to send a packet again.
 The longest wait in 288 simulated runs was then 243 ms, with the loss at the leader, at a follower or at all nodes.
 
-That leaves 210 ms of silence where there were 240, or 320 on a quiet link. With 5% lost everywhere for 8 s, four busy nodes lost 14 leads by election in ten runs, against 10 before.
+That leaves 210 ms of silence where there were 240, or 320 on a quiet link. With 5% lost everywhere for 8 s, four busy nodes lost 14 leads by election in ten runs, against 10 before. With 20% lost for 30 s, six nearly idle nodes lost 17 in three runs, against 2, and no transfer failed.
 On a quiet link real TCP can stretch the gap between two heartbeats to 300 ms. If that happens to most of a leader's followers at once, they now elect another each time and not only the first. It was not measured on real links.
 
 We also tried to deny all patience to a node that alone loses packets. It then lost its leads before it had found itself sick, and got them back: 11 runs of 80 were still slow after five seconds, against none.

@@ -18,6 +18,8 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A leader whose checkpoints hang while its log works keeps a group that has never saved one, so a move of that group waits until the node is stopped.
 - A node that [sends and hears nothing](deaf-leader.md) gets no stand-in.
 - Under stock servers, with over 130 ms each way between regions, a step beside a dead node held its groups in four simulated runs. The referees' answers are probably too slow to tell it from a restore.
+- With syncs of 1 s everywhere, an idle group of five whose leader has died loses its next leaders too. In the simulator it had none for a third of the first minute.
+- With 250 ms each way between regions and every node starved to 50 kB/s, six simulated nodes that were all restarted did not join until the starvation ended. Their own questions may be what keeps the answers late.
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 
