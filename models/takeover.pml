@@ -24,6 +24,7 @@ byte up = VOTERS, rejoined = VOTERS, proved;
 byte lost;                /* The voters that the word names. */
 bool had_notice;          /* They were down together for as long as a write-off takes. */
 byte told;                /* The nodes with the file that retires the lost. */
+bool is_one_wanted;       /* That file keeps node 0. It need not be retired, since it was up on an empty disk. */
 byte answered;            /* Who has answered the heir's claim. */
 byte claimed;             /* Who remembers that. */
 byte new_life, new_boot;  /* What the heir will learn from each voter's next frame. */
@@ -51,6 +52,8 @@ bool is_backed[3], knows_claim[3];
 #endif
 #ifdef RETIRED_VOTERS_ASK_NO_FURTHER
 #define asks_all(n) follows_claim(n)
+#elif defined(WANTED_VOTER_ENDS_THE_SEARCH)
+#define asks_all(n) (follows_claim(n) || has(told, n) && !(is_one_wanted && has(heard[n], 0)))
 #else
 #define asks_all(n) (follows_claim(n) || has(told, n))
 #endif
@@ -184,6 +187,8 @@ end:
 #endif
     /* The operator retires the voters, which are down. No other node that they know of need ever take that file. */
     :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR) }
+    /* Or only two, while node 0 has no copy to report. Its start is then from a backup. */
+    :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR); is_one_wanted = true }
     :: d_step { !up && told == bit(HEIR) -> told = told | bit(BYSTANDER) }
     :: d_step { heir == polling && answered == left && will_be_asked -> heir = taking_over }
     :: d_step { heir == taking_over && (has_entry || !left) -> heir = gone_on }

@@ -159,9 +159,13 @@ pub fn run(args: Args) -> Result<()> {
         let why = if awaited.is_empty() { awaited } else { format!(", and waits for {awaited}") };
         eprintln!("{} still has no leader{why}", survey.describe(group));
     }
+    let is_retired = |&node: &u32| survey.cluster.nodes[node as usize].retired.is_some();
     args.output.print(&json!({ "released": released, "leaderless": leaderless }), |_| {
         let next = match leaderless.len() {
             0 if !damaged.is_empty() => "The damaged replicas are being repaired.".into(),
+            0 if !write_off.is_empty() && write_off.iter().all(is_retired) => {
+                "The nodes that are gone were retired already.".into()
+            }
             0 => "Now `meridian replace` the node that is gone.".into(),
             count => format!("{count} still have no leader."),
         };

@@ -324,6 +324,27 @@ fn a_retired_node_does_not_take_over_from_a_single_node_that_is_still_wanted() -
     story.end(&[])
 }
 
+/// Only two of the three are retired. The third was not silent, since it was up on an empty disk, and is
+/// then restored. The three see what they would after a power cut during a drain, with the survivor erased.
+#[test]
+fn a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_over() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters @ [first, second, wanted]) = only_a_retired_node_is_left(&mut story)?;
+    story.then(Fault::BackUp { node: wanted });
+    story.then(Fault::Start { node: wanted, loss: Loss::Everything });
+    [first, second].into_iter().for_each(|node| _ = story.replace(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[retired], &voters)?);
+    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
+    await_voters(&mut story, &[retired])?;
+
+    story.restart(wanted, Loss::SinceBackup);
+    [first, second].into_iter().for_each(|node| story.start(node));
+    hold(&mut story, &voters, retired)?;
+    [first, second].into_iter().for_each(|node| story.stop(node));
+    story.end(&[first, second])
+}
+
 /// They are cut off from every node that could tell them that they were retired.
 #[test]
 fn voters_with_an_old_file_are_not_released_while_a_retired_node_may_have_taken_over() -> Ending {
