@@ -174,10 +174,12 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
+- [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waits for a node that was retired long before.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.

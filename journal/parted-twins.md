@@ -28,7 +28,7 @@ A leader adds a node only if most voters want it, and it now hears only voters t
 
 **What it costs.**
 - A change is refused while most nodes are silent. The refusal takes 5 to 15 s. A change takes two more round trips, and two more synced writes on each node. Each vote stays as a small file.
-- While two files that both added nodes are in use, their nodes are cut off from each other.
+- While two files that both added nodes are in use, their nodes are cut off from each other. If only one did, its new nodes [leave the lead to others](parted-leaders.md).
 - A node takes no new call from a peer whose file has more nodes, until it has that file too. It can still call that peer.
 - There is a new call, `Admin.VoteOnChange`, a new key in the file, and one more small frame at the start of each connection and after each epoch.
 

@@ -37,7 +37,7 @@ enum Command {
     Down(local::DownArgs),
     /// Write a cluster file and keys for real hosts.
     Init(init::Args),
-    /// Show every node and master, and what keeps the cluster from being whole. Exits with 1 if a shard cannot commit.
+    /// Show every node and master, and what keeps the cluster from being whole. Exits with 1 if a shard cannot commit, or two leaders cannot talk.
     Status(status::Args),
     /// Add nodes, and move their share of the replicas to them.
     AddNode(resize::AddArgs),

@@ -27,18 +27,25 @@ impl Courier {
         Ok(self.compare(node, ours).await?.text)
     }
 
-    /// As [`Self::fetch`], but a node that is behind is given our file.
+    /// As [`Self::fetch`], but a node that is behind is given our file. If it cannot take that, its own is returned.
     pub async fn reconcile(
         &self,
         node: NodeId,
         ours: &ClusterFile,
     ) -> Result<Option<String>, Cause> {
         let theirs = self.compare(node, ours).await?;
-        if let (true, Ok(text)) = (theirs.is_behind, ours.to_text()) {
-            // If the two have parted, that node reports it when it next asks a peer.
-            self.offer(node, &text).await?;
+        if let (true, Ok(text)) = (theirs.is_behind, ours.to_text())
+            && self.offer(node, &text).await?.is_some()
+        {
+            return self.fetch_any(node).await;
         }
         Ok(theirs.text)
+    }
+
+    /// The node's file, however old it is.
+    pub async fn fetch_any(&self, node: NodeId) -> Result<Option<String>, Cause> {
+        let known = pb::GetClusterFileRequest::default();
+        Ok(self.call(node, async |mut admin| admin.get_cluster_file(known).await).await?.text)
     }
 
     async fn compare(

@@ -222,9 +222,10 @@ impl<D: Disk> Engine<D> {
         self.lane.health.sickness.is_some()
     }
 
-    /// Whether callers had better ask another node: the lane is sick, and has given up its leads.
+    /// Whether callers had better ask another node: the lane is sick or some peer does not know it, and it has
+    /// given up its leads.
     pub fn is_best_avoided(&self) -> bool {
-        self.is_sick() && !self.groups.leads_any()
+        (self.is_sick() || self.lane.is_unknown_to_a_peer()) && !self.groups.leads_any()
     }
 
     /// Until this many more requests have come, a driver need not wake the lane for them: they would
@@ -297,6 +298,7 @@ impl<D: Disk> Engine<D> {
             }
             Input::Topology(_) => {}
             Input::Leave => lane.is_leaving = true,
+            Input::UnknownToPeer => lane.unknown_until = lane.now + timing::UNKNOWN_TO_PEER,
             Input::Word { group, word } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.replica.take_word(lane, word);

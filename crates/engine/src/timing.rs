@@ -94,6 +94,9 @@ pub const HANDBACK_SPREAD: Span = ms(2_500);
 pub const CLOCK_GRACE: Span = ms(500);
 /// A replica with no leader for this long asks whether it has been removed.
 pub const ORPHANED: Span = ms(2_000);
+/// For this long after it was last told that a peer does not know its node, a lane leaves the lead to others.
+/// It outlasts one question to that peer that gets no answer.
+pub const UNKNOWN_TO_PEER: Span = ms(5_000);
 /// A copy waits at least this long for a source that has stalled...
 pub const COPY_PATIENCE: Span = ms(2_000);
 /// ...and at most this long, however much it would lose by starting again.

@@ -6,6 +6,7 @@ mod demo;
 pub mod disk;
 mod fleet;
 mod network;
+mod parted;
 mod ports;
 mod process;
 mod propose;

@@ -3,6 +3,9 @@
 //!
 //! Hosts that are restored with an old file could form a group of their own. They listen for a while
 //! before they do, so they must be told at once, whether or not the newer file has retired them.
+//!
+//! A peer whose file has parted from ours can never be given ours. If it lacks this node, we lead no
+//! group that another node can lead: see `journal/parted-leaders.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use meridian_client::{Courier, Role};
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{ClusterFile, Error};
+use meridian_engine::Input;
 use meridian_model::NodeId;
 use rand::seq::IteratorRandom;
 use rand::seq::SliceRandom;
@@ -97,8 +101,15 @@ async fn reconcile(
 ) -> bool {
     let Ok(answer) = courier.reconcile(peer, &ours).await else { return false };
     if let Some(text) = answer
-        && let Err(error) = node.adopt(text).await
+        && let Err(error) = node.adopt(text.clone()).await
     {
+        if matches!(error, Error::Parted { .. })
+            && ClusterFile::parse(&text, &ours.path).is_ok_and(|it| lacks(&it, peer, node.id))
+        {
+            (0..node.lanes.count()).for_each(|lane| node.lanes.tell(lane, Input::UnknownToPeer));
+            // The lanes soon forget it, so we keep asking.
+            node.transport.editions.refused_by(peer);
+        }
         let refused = node.files_refused.fetch_add(1, Relaxed) + 1;
         if refused <= 16 || refused.is_multiple_of(64) {
             let peer = &ours.nodes[usize::from(peer)].name;
@@ -106,4 +117,9 @@ async fn reconcile(
         }
     }
     true
+}
+
+/// Whether the file of `peer` lacks `node`. A peer that it has retired is to lead nothing, and so needs no way to us.
+fn lacks(theirs: &ClusterFile, peer: NodeId, node: NodeId) -> bool {
+    usize::from(node) >= theirs.nodes.len() && theirs.active_nodes().any(|it| it.0 == peer)
 }

@@ -60,6 +60,8 @@ struct Report {
     healing: Option<String>,
     /// Whom the held replicas of leaderless groups wait for, and what ends that.
     waits: Option<String>,
+    /// Two leaders that cannot talk because their cluster files have parted, and what ends that.
+    parted_leaders: Option<String>,
     /// What keeps the cluster from being settled.
     trouble: Option<String>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -147,6 +149,10 @@ pub fn run(args: Args) -> Result<()> {
     args.output.print(&report, render)?;
     let stopped = report.shards_stopped;
     ensure!(args.wait.is_some() || stopped == 0, "{stopped} shards cannot commit");
+    ensure!(
+        args.wait.is_some() || report.parted_leaders.is_none(),
+        "some transfers cannot commit until the cluster files are mended"
+    );
     waited
 }
 
@@ -233,6 +239,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
         healing: survey.healing(),
         waits: survey.waits(),
+        parted_leaders: survey.parted_leaders()?,
         trouble: survey.shortfall(Goal::Settled).or(timeless),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
@@ -284,7 +291,8 @@ fn render(report: &Report) -> String {
     for node in &report.nodes {
         text.extend(node.sick_because.iter().map(|why| format!("{} is sick: {why}.\n", node.name)));
     }
-    text.extend(report.healing.iter().chain(&report.waits).map(|it| format!("{it}\n")));
+    let notes = [&report.healing, &report.waits, &report.parted_leaders];
+    text.extend(notes.into_iter().flatten().map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
         text +=
             &format!("{} shards cannot commit, such as those of {group}.\n", report.shards_stopped);

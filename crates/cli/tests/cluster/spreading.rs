@@ -1,14 +1,16 @@
 //! How a new epoch of the cluster file reaches nodes that each have a copy of their own.
 
 use std::process::Stdio;
+use std::time::Duration;
 
-use meridian_client::{Cause, Courier, Role};
+use meridian_client::{Cause, Client, Courier, Options, Role};
 use meridian_cluster::{Change, ClusterFile, LOOPBACK, Lead, LocalLayout};
 use meridian_fleet::{
     Canvass, Fleet, Goal, Lifetime, Load, PATIENCE, Traffic, Workload, block_on, spawn,
 };
+use meridian_model::WalletId;
 
-use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, small};
+use crate::harness::{BINARY, Cluster, Ran, assert_sound, eventually, small, transfer};
 
 /// The cluster's own file is the operator's, and no node reads it.
 struct Hosts {
@@ -123,6 +125,90 @@ fn files_that_have_parted_are_reported_and_stop_further_changes_but_no_transfers
     std::fs::copy(&ours.path, hosts.saved_by(2).path).unwrap();
     hosts.nodes[2].start("node2").unwrap();
     hosts.cluster.fleet.wait_for(Goal::Settled).unwrap();
+}
+
+/// Only node2 has the file that lacks node3. Returns once node3 leads a group, and node2 is back.
+fn parted_over_a_new_node(layout: &LocalLayout, epochs: u32) -> (Hosts, ClusterFile) {
+    let mut hosts = Hosts::start(layout);
+    hosts.cluster.open(100, 1_000);
+    hosts.nodes[2].stop("node2").unwrap();
+    hosts.saved_by(2).commit(&pin(2, 2)).unwrap();
+    let operator = &mut hosts.cluster.fleet;
+    let add = vec![operator.cluster().next_node(0, LOOPBACK)];
+    let changes =
+        [Change { add, pin: [pin(1, 3).pin, pin(2, 2).pin].concat(), retire: vec![] }, pin(0, 0)];
+    for change in &changes[..epochs as usize] {
+        Canvass::of(operator.cluster()).unwrap().publish(change).unwrap();
+        operator.reload().unwrap();
+    }
+    operator.start("node3").unwrap();
+    let surveyor = hosts.cluster.surveyor();
+    eventually("node3 leads", || surveyor.survey().leader(1).is_some_and(|it| it.0 == 3));
+    hosts.nodes[2].start("node2").unwrap();
+    eventually("node2 leads", || surveyor.survey().leader(2).is_some_and(|it| it.0 == 2));
+    let ours = hosts.cluster.fleet.cluster().clone();
+    (hosts, ours)
+}
+
+/// A transfer between groups 1 and 2.
+fn legs(file: &ClusterFile) -> [(WalletId, i64); 2] {
+    let wallet = |group| (1..=100).find(|&it| file.sharding().group_of(it) == group).unwrap();
+    [(wallet(1), -1), (wallet(2), 1)]
+}
+
+fn mend(hosts: &mut Hosts, chosen: &ClusterFile) {
+    hosts.nodes[2].stop("node2").unwrap();
+    std::fs::copy(&chosen.path, hosts.saved_by(2).path).unwrap();
+    hosts.nodes[2].start("node2").unwrap();
+    hosts.cluster.fleet.wait_for(Goal::Settled).unwrap();
+}
+
+/// The file that has it may be of the same epoch as the other, or of a later one.
+#[test]
+fn a_node_that_a_parted_file_lacks_leaves_the_lead_to_others_so_that_transfers_go_on() {
+    for epochs in [1, 2] {
+        let (mut hosts, ours) = parted_over_a_new_node(&small(), epochs);
+        let surveyor = hosts.cluster.surveyor();
+        eventually("node3 has handed over", || {
+            let survey = surveyor.survey();
+            (0..ours.groups).all(|group| survey.leader(group).is_some_and(|it| it.0 != 3))
+        });
+        hosts.cluster.pay(1, &legs(&ours));
+        assert_eq!(hosts.cluster.balances(&legs(&ours).map(|it| it.0)), [999, 1_001]);
+        eventually("no wait is reported", || surveyor.survey().parted_leaders().unwrap().is_none());
+
+        mend(&mut hosts, &ours);
+        eventually("node3 leads again", || surveyor.survey().leader(1).is_some_and(|it| it.0 == 3));
+    }
+}
+
+/// With one replica to a group, node3 has nobody to hand over to.
+fn parted_over_a_sole_voter() -> (Hosts, ClusterFile) {
+    let mut layout = small();
+    layout.shape.replicas = 1;
+    parted_over_a_new_node(&layout, 1)
+}
+
+#[test]
+fn status_names_two_leaders_that_parted_files_keep_apart() {
+    let (mut hosts, ours) = parted_over_a_sole_voter();
+    hosts.cluster.run("status --wait led").succeeds();
+    hosts.cluster.run("status").fails(1, "node3 and node2 both lead groups, but cannot talk");
+
+    mend(&mut hosts, &ours);
+    hosts.cluster.pay(1, &legs(&ours));
+    assert_eq!(hosts.cluster.surveyor().survey().parted_leaders().unwrap(), None);
+}
+
+#[test]
+#[should_panic(expected = "parted files stop a transfer")]
+fn known_bug_a_group_that_only_a_new_node_can_lead_is_cut_off_by_a_parted_file() {
+    let outcome = {
+        let (_hosts, ours) = parted_over_a_sole_voter();
+        let options = Options { deadline: Duration::from_secs(5), ..Options::default() };
+        block_on(Client::new(&ours, options).unwrap().transfer(transfer(1, &legs(&ours))))
+    };
+    assert!(outcome.is_ok(), "parted files stop a transfer");
 }
 
 #[test]

@@ -41,7 +41,7 @@ impl<D: Disk> Groups<D> {
         let is_filling = |it: &Group<_>| !it.replica.has_rejoined() && !it.replica.is_unled(lane);
         let is_free = self.offered.is_none_or(|(to, until)| to == id || lane.now > until)
             && !self.iter().any(is_filling)
-            && lane.fitness() == Fitness::Fit;
+            && lane.own_fitness() == Fitness::Fit;
         if !is_free {
             return false;
         }

@@ -100,6 +100,8 @@ pub struct Lane {
     haste_after: Monotonic,
     /// The node is about to stop.
     pub is_leaving: bool,
+    /// Until then, some peer's cluster file is taken to lack this node.
+    pub unknown_until: Monotonic,
     /// The groups whose replica here was damaged, and which are not yet whole again.
     pub quarantined: BTreeMap<GroupId, Quarantined>,
     /// How often each group's copy here has been erased or found damaged.
@@ -161,6 +163,7 @@ impl Lane {
             catching_up_until: Monotonic::ZERO,
             haste_after: Monotonic::ZERO,
             is_leaving: false,
+            unknown_until: Monotonic::ZERO,
             safe_scans: vec![],
             wallets_of: BTreeMap::new(),
             quarantined: BTreeMap::new(),
@@ -279,6 +282,16 @@ impl Lane {
     }
 
     pub fn fitness(&self) -> Fitness {
+        if self.is_unknown_to_a_peer() { Fitness::Unfit } else { self.own_fitness() }
+    }
+
+    /// A leader here could finish no transfer with a group that the peer leads.
+    pub fn is_unknown_to_a_peer(&self) -> bool {
+        self.now < self.unknown_until
+    }
+
+    /// Whatever its peers know of it.
+    pub fn own_fitness(&self) -> Fitness {
         match self.books {
             _ if self.is_leaving || self.clock.is_err() => Fitness::Unfit,
             Books::Current if self.now >= self.catching_up_until => Fitness::Fit,
@@ -295,9 +308,11 @@ impl Lane {
         self.catching_up_until = self.now + timing::LOYALTY;
     }
 
-    /// Whether its groups would soon have no leader at all.
+    /// Whether its groups would soon have no leader at all, or have one that not all others can reach.
     pub fn must_give_up_leads(&self) -> bool {
-        self.is_leaving || self.now - self.clock_well_at > timing::CLOCK_GRACE
+        self.is_leaving
+            || self.is_unknown_to_a_peer()
+            || self.now - self.clock_well_at > timing::CLOCK_GRACE
     }
 
     #[inline]

@@ -202,6 +202,9 @@ pub enum Input<B> {
     Topology(Arc<Topology>),
     /// The node is about to stop. The lane hands over the groups that it leads, and takes no more.
     Leave,
+    /// A peer's cluster file has parted from ours and lacks this node, so no frame passes between the two.
+    /// For a while the lane hands over the groups that it leads, and takes no more.
+    UnknownToPeer,
     /// The replica's [`GroupStatus::ruling`] says what came of it.
     Word {
         group: GroupId,

@@ -118,7 +118,7 @@ impl From<Brief> for Span {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub enum Fitness {
-    /// It cannot tell the time, or is about to stop.
+    /// It cannot tell the time, is about to stop, or is missing from a peer's cluster file.
     #[default]
     Unfit,
     /// It is behind with its own work, and only better than a leader that is unfit.
