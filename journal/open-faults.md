@@ -17,6 +17,8 @@ Every area's mends were attacked by someone who had not written them, and most o
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
+- With syncs of 1 s everywhere, an idle group of five whose leader has died loses its next leaders too. In the simulator it had none for a third of the first minute.
+- With 250 ms each way between regions and every node starved to 50 kB/s, six simulated nodes that were all restarted did not join until the starvation ended. Their own questions may be what keeps the answers late.
 
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
