@@ -14,7 +14,8 @@
 
 byte entry[3];
 bool recovering[3], needs_entry[3]; /* The bar. */
-bool heard[3], had_entry[3];        /* By node 0: each peer's newest report. */
+bool heard[3], had_entry[3], had_saved[3]; /* By node 0: each peer's newest report. */
+bool is_unsaved[3];
 bool overtaken, disk_went_bad;
 
 #define others_of(n) (3 - (n))
@@ -23,20 +24,29 @@ bool overtaken, disk_went_bad;
 #ifdef FORGETS_ON_ONE_WORD
 #define may_forget true
 #else
-#define may_forget (had_entry[1] && had_entry[2])
+#define may_forget (had_saved[1] && had_saved[2])
+#endif
+
+#ifdef COUNTS_THE_UNSAVED
+#define counts(f) entry[f]
+#else
+#define counts(f) (entry[f] && !is_unsaved[f])
 #endif
 
 proctype peer(byte f) {
 end:
     do
     :: d_step { recovering[0] ->
-            heard[f] = true; had_entry[f] = entry[f];
+            heard[f] = true; had_entry[f] = entry[f]; had_saved[f] = counts(f);
 #ifndef KEEPS_THE_TAIL
             overtaken = entry[0] && (had_entry[1] || had_entry[2]);
 #endif
             entry[0] = (overtaken && may_forget -> NONE : entry[0]);
             overtaken = overtaken && entry[0] }
-    :: d_step { !disk_went_bad -> disk_went_bad = true; entry[f] = NONE; recovering[f] = true }
+    :: d_step { !disk_went_bad -> disk_went_bad = true; entry[f] = NONE; is_unsaved[f] = false; recovering[f] = true }
+    :: is_unsaved[f] = false
+    /* A power cut, which leaves the disk good. */
+    :: d_step { is_unsaved[f] -> entry[f] = NONE; is_unsaved[f] = false; recovering[f] = true }
     :: d_step { recovering[f] -> recovering[f] = false; needs_entry[f] = entry[0] || entry[others_of(f)] }
     od
 }
@@ -45,9 +55,9 @@ proctype pair(byte n, p) {
 end:
     do
     /* Node p elects n, and takes its log. It cannot tell two entries apart. */
-    :: d_step { supports(n, n) && supports(p, n) ->
+    :: d_step { !is_unsaved[n] && supports(n, n) && supports(p, n) ->
             assert(entry[n] == FIRST && entry[p] != SECOND);
-            entry[p] = FIRST }
+            is_unsaved[p] = is_unsaved[p] || p && !entry[p]; entry[p] = FIRST }
     od
 }
 

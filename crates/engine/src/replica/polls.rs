@@ -199,10 +199,12 @@ impl Replica {
     }
 
     fn report(&self, lane: &Lane, round: u64, overlap: Option<Overlap>) -> Report {
+        let index = self.saved_index();
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
+            saved: LogEnd { term: self.raft.raft.raft_log.term(index).unwrap_or(0), index },
             overlap,
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
@@ -218,6 +220,7 @@ impl Replica {
 
     pub fn has_no_copy(&mut self, lane: &mut Lane, node: NodeId, answer: NoCopy) {
         let NoCopy { round, life, wanted, epoch } = answer;
+        self.tail.lose_overtaker(node);
         self.count_answer(lane, (node, life), round, (epoch, &wanted));
         self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.now });
         self.weigh_answers(lane);

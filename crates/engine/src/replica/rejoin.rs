@@ -101,7 +101,7 @@ impl Replica {
     /// The voters that must catch up before we forget an overtaken tail, or they and we would be a majority without it.
     /// They need no vote of ours for that. A damaged one would, but it counts as a bad disk until it has caught up.
     fn behind_our_tail(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        let is_behind = |it: &&Report| it.log < self.log_end() && !it.is_damaged;
+        let is_behind = |it: &&Report| it.saved < self.log_end() && !it.is_damaged;
         let behind = rejoin.binding(&self.members).filter(is_behind);
         let behind: Vec<_> = behind.map(|it| it.from.node()).collect();
         let are_many = 2 * (behind.len() + 1) > self.known_members().voters.len();

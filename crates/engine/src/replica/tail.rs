@@ -9,7 +9,7 @@
 //! - It counts a node's reports only once that node has compared the rest with its own entries.
 //!   If they differ, ours are the second ones, and it forgets them.
 //! - If that node has them only in a checkpoint, they are *overtaken*: they may be the second ones, or one of only
-//!   two copies of a commit. It goes on recovering until enough others have them, and forgets them then.
+//!   two copies of a commit. It goes on recovering until enough others have saved them, and forgets them then.
 //! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
 //!
 //! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
@@ -24,7 +24,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::sizes::APPEND_BYTES;
-use crate::wire::{Overlap, Report, Sequence, Stretch};
+use crate::wire::{Overlap, ReplicaId, Report, Sequence, Stretch};
 
 #[derive(Default)]
 pub struct Tail {
@@ -40,6 +40,16 @@ pub struct Tail {
     pub overtaken_by: Vec<(NodeId, u64)>,
     /// The disk still has it, until the next entry takes its place.
     pub is_forgotten: bool,
+}
+
+impl Tail {
+    /// The node has lost its copy, so perhaps nobody can go on without ours.
+    pub fn lose_overtaker(&mut self, node: NodeId) {
+        if let Some(place) = self.overtaken_by.iter().position(|it| it.0 == node) {
+            self.overtaken_by.remove(place);
+            self.compared.retain(|&it| it != node);
+        }
+    }
 }
 
 impl Replica {
@@ -109,10 +119,11 @@ impl Replica {
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
         let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
         let differs = self.overlap(theirs.found).checksum != theirs.checksum;
-        // Its log begins within our tail and has none of it, so what it sends would seem to follow ours.
+        // Its log begins within or beyond our tail and has none of it, so what it sends would seem to follow ours.
+        // So would what a third replica sends that has caught up from it since its own report.
         // It has committed that much, and what ours has beyond is in conflict with a later term.
         let Stretch { first, end, .. } = theirs.found;
-        let is_past = (tail.first + 1..=tail.end).contains(&first)
+        let is_past = first > tail.first
             && first == end
             && report.log >= self.log_end()
             && !report.is_damaged
@@ -133,6 +144,20 @@ impl Replica {
 
     pub(super) fn is_tail_overtaken(&self, lane: &Lane) -> bool {
         !self.tail.overtaken_by.is_empty() && self.doubted_tail(lane).is_some()
+    }
+
+    /// For a write-off that goes by these reports. Returns whether it may end our recovery. It does not say that our
+    /// disk is good, so an overtaken tail must go. If the others are a majority, one more of their disks may yet go
+    /// bad, and their leader will vouch for us.
+    pub(super) fn give_up_tail(&mut self, lane: &Lane, reporters: &[ReplicaId]) -> bool {
+        let is_there = |node| reporters.iter().any(|it| it.node() == node);
+        if !self.is_tail_overtaken(lane) || !self.tail.overtaken_by.iter().any(|it| is_there(it.0))
+        {
+            return true;
+        }
+        let voters = &self.known_members().voters;
+        let others = voters.iter().filter(|&it| *it != self.id && reporters.contains(it));
+        2 * others.count() <= voters.len() && self.forget_tail(lane, 0)
     }
 
     pub(super) fn forget_uncounted(&mut self, lane: &Lane) -> bool {

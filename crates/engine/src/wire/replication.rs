@@ -149,6 +149,8 @@ pub struct Report {
     pub from: ReplicaId,
     pub term: u64,
     pub log: LogEnd,
+    /// How much of that would outlast a power cut.
+    pub saved: LogEnd,
     pub overlap: Option<Overlap>,
     pub members: Members,
     pub has_rejoined: bool,

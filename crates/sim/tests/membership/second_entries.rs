@@ -1,7 +1,7 @@
 //! The ways round the rules that keep a restored leader's second entry from passing for the first:
 //! restores that no clock shows, frames with no date, and peers that cannot compare.
 
-use meridian_engine::{Limits, Safeguard};
+use meridian_engine::{Limits, Role, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
 use meridian_sim::{Fault, Loss, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -384,4 +384,166 @@ fn a_restored_leader_waits_to_compare_its_tail_with_a_learner() -> Ending {
     assert!(story.replica(leader).unwrap().waiting_for.contains(&learner));
     story.start(learner);
     story.end(&[])
+}
+
+fn is_recovering(story: &Story, node: NodeId) -> bool {
+    story.replica(node).is_none_or(|it| it.role == Role::Recovering)
+}
+
+fn leads(story: &Story, node: NodeId) -> bool {
+    story.replica(node).is_some_and(|it| it.role == Role::Leader)
+}
+
+/// The third node has the transfer only in memory when it reports, and loses power.
+#[test]
+fn a_former_leader_keeps_its_tail_until_the_others_have_saved_it() -> Ending {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::BackUp { node: second });
+    story.part(&[third], &[leader, second]);
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+    story.then(Fault::StuckBooks { node: second, length: secs(10) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(300))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.part(&[second], &[leader, third]);
+    story.wait(secs(3))?;
+    story.then(Fault::Mend);
+    story.mute(&[second], &[leader]);
+    while story.replica(second).unwrap().role != Role::Elected {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.then(Fault::SlowDisk { node: third, length: secs(12) });
+    story.wait(secs(8))?;
+    let (end, its) = (story.replica(leader).unwrap().last_index, story.replica(third).unwrap());
+    assert!(its.saved_index < end && end < its.last_index);
+    story.then(Fault::Mend);
+    assert!(!story.wait_until(secs(2), |it| !is_recovering(it, leader))?);
+    story.restart(second, Loss::SinceBackup);
+    story.restart(third, Loss::Unsynced);
+    story.end(&[])
+}
+
+/// The third node has nothing to compare when it reports, and then gets the first entries. By the time
+/// that the second reports, its log begins far beyond them.
+#[test]
+fn a_restored_leader_drops_a_tail_that_a_peer_has_left_far_behind() -> Ending {
+    let limits = Limits { unsaved_bytes: 16_000, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = on_the_brink(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::Mend);
+    story.part(&[second], &[leader, third]);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::StuckBooks { node: third, length: secs(30) });
+    story.wait(secs(5))?;
+    story.then(Fault::Mend);
+    story.part(&[leader], &[second, third]);
+    assert!(story.wait_until(secs(5), |it| leads(it, second))?);
+    for to in 100..150 {
+        story.pay_from(second, (3, to), secs(1))?;
+    }
+    story.part(&[second], &[third]);
+    story.wait(secs(3))?;
+    story.then(Fault::Mend);
+    story.part(&[third], &[leader, second]);
+    story.wait_until(secs(3), |it| !is_recovering(it, leader))?;
+    story.stop(second);
+    story.then(Fault::Mend);
+    story.wait(secs(5))?;
+    story.start(second);
+    story.end(&[])
+}
+
+/// A write-off of the third node says nothing of the leader's disk.
+#[test]
+fn a_restored_leader_drops_an_overtaken_tail_at_a_write_off() -> Ending {
+    let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = on_the_brink(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.stop(second);
+    story.wait(ms(1))?;
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.stop(third);
+    story.wait(ms(50))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.start(second);
+    story.wait(secs(15))?;
+    story.write_off(&[leader, second], &[third])?;
+    story.wait(secs(5))?;
+    story.then(Fault::Start { node: third, loss: Loss::Everything });
+    story.end(&[third])
+}
+
+#[test]
+fn an_overtaken_tail_needs_no_operator_after_a_power_cut() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.restart(leader, Loss::Unsynced);
+    story.restart(second, Loss::Unsynced);
+    story.start(third);
+    story.wait(secs(6))?;
+    assert_eq!(story.world.unsettled(), None);
+    story.end(&[])
+}
+
+/// The leader then has the only copy, and must not wait for the third node to get one.
+#[test]
+fn an_overtaken_tail_serves_again_when_that_peer_is_emptied() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [_, second, third] = story.nodes();
+    story.restart(second, Loss::Everything);
+    story.start(third);
+    story.end(&[])
+}
+
+/// A transfer is confirmed by the first three of five, and the leader reboots. The last two have yet to catch up.
+fn with_an_overtaken_tail_of_five() -> Result<Story, Violation> {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { nodes: 5, replicas: 5, limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third, fourth, fifth] = story.nodes();
+    [second, third].into_iter().for_each(|node| story.then(Fault::BackUp { node }));
+    story.part(&[fourth, fifth], &[leader, second, third]);
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(300))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.part(&[fourth, fifth], &[second, third]);
+    story.wait(secs(5))?;
+    Ok(story)
+}
+
+#[test]
+fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
+    let mut story = with_an_overtaken_tail_of_five()?;
+    let [_, second, third, _, _] = story.nodes();
+    [second, third].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
+    story.end(&[])
+}
+
+/// One more disk may go bad, and the other three do not need the leader.
+#[test]
+fn so_it_does_when_one_of_five_is_written_off() -> Ending {
+    let mut story = with_an_overtaken_tail_of_five()?;
+    let [leader, second, third, _, _] = story.nodes();
+    story.restart(third, Loss::Everything);
+    story.wait(secs(15))?;
+    story.write_off(&[leader], &[third])?;
+    story.restart(second, Loss::SinceBackup);
+    story.end(&[third])
 }

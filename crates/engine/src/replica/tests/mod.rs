@@ -139,6 +139,7 @@ impl Scene {
             from,
             term,
             log,
+            saved: log,
             overlap: None,
             members,
             has_rejoined: true,
