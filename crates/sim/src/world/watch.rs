@@ -314,7 +314,9 @@ impl Watch<'_> {
         };
         // A former leader that recovers forgets the entries of its term that it has not seen committed, and
         // they stay on its disk until something takes their place. Most of the replicas must still have them.
-        let is_own_tail = kept >= state.commit.max(1)
+        // Until then it does not say that it has rejoined.
+        let is_own_tail = state.rejoined_in == 0
+            && kept >= state.commit.max(1)
             && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
             && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
         if !is_damaged && !is_own_tail {
