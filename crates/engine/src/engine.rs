@@ -167,6 +167,25 @@ impl<D: Disk> Engine<D> {
         self.lane.note_saved_past(saved);
     }
 
+    /// What this lane can tell of its node's saved proof.
+    #[inline]
+    pub fn memory(&self) -> Memory {
+        if !self.lane.goes_by_its_disk() {
+            return Memory::Sound;
+        }
+        // An empty disk has no replica that would recover.
+        if !self.lane.has_ever_joined() && self.groups.lack_any(&self.lane) {
+            return Memory::Doubted;
+        }
+        self.groups.iter().map(|it| it.replica.memory(&self.lane)).max().unwrap_or_default()
+    }
+
+    /// Before each turn: the greatest [`Self::memory`] of the node's lanes. One that is yet to say counts as doubted.
+    #[inline]
+    pub fn note_memory(&mut self, of_node: Memory) {
+        self.lane.note_memory(of_node);
+    }
+
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
     /// snapshot, so every replica recovers. It does so as after a start from an old disk, unless the former
     /// era is borne out.
@@ -180,10 +199,11 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
-        (referees.old_line, referees.are_awaited) = (standing.old_line, standing.awaits_peers);
+        referees.are_awaited = standing.awaits_peers;
         (referees.unopposed_at, referees.mark_id) = (standing.unopposed_at, standing.mark_id);
         referees.are_known = true;
         reckoning.recall(standing.moment);
+        self.lane.take_old_line(standing.old_line);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 
