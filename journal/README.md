@@ -252,6 +252,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

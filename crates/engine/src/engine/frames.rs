@@ -47,7 +47,7 @@ impl<D: Disk> Engine<D> {
         }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
-        lane.links.note_lead(from, lane.is_frame_ahead());
+        lane.links.note_lead(from, lane.is_frame_ahead(), lane.now);
         if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
             self.take_held(from, held);

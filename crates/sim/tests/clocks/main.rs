@@ -7,6 +7,7 @@ mod frozen;
 mod joining;
 mod known_bugs;
 mod old_lines;
+mod pauses;
 mod slow_links;
 mod small_steps;
 mod support;

@@ -263,9 +263,13 @@ impl Links {
         self.own.checked_at > Some(counter)
     }
 
+    /// The votes in frames from our future were dropped. Once those end, we ask again as after a cut.
     #[inline]
-    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool) {
-        self.links.entry(from).or_default().trail.is_ahead = is_ahead;
+    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool, now: Monotonic) {
+        let link = self.links.entry(from).or_default();
+        if std::mem::replace(&mut link.trail.is_ahead, is_ahead) && !is_ahead {
+            link.lost_at = now;
+        }
     }
 
     pub fn hear_of_break(&mut self, from: Endpoint, header: &Header, line: Sequence) {

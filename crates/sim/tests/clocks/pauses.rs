@@ -1,0 +1,53 @@
+//! How long a step of all sources keeps callers waiting.
+
+use meridian_model::Request;
+use meridian_sim::{Fault, Shape, Violation};
+use meridian_time::Span;
+
+use crate::bank::{Bank, ms, read, timestamp_of};
+
+/// Each node has callers that ask only it, one request after another, and send again what is refused.
+fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
+    let (start, mut longest) = (bank.world.now(), Span::ZERO);
+    let next = |bank: &Bank, caller: usize| {
+        let n = bank.world.calls().len() as u64;
+        let (from, to) = (1 + n % 30, 1 + (n + 1 + n / 30 % 29) % 30);
+        if caller.is_multiple_of(3) { read(from) } else { bank.payment(from, to) }
+    };
+    let mut callers: Vec<(_, Request, _, _)> = vec![];
+    for (caller, node) in bank.world.node_ids().flat_map(|it| [it; 3]).enumerate() {
+        let request = next(bank, caller);
+        callers.push((node, request.clone(), start, bank.send(node, request)));
+    }
+    while bank.world.now() < start + length {
+        bank.world.run_for(ms(10))?;
+        for (caller, (node, request, since, call)) in callers.iter_mut().enumerate() {
+            longest = longest.max(bank.world.now() - *since);
+            let Some(reply) = bank.world.calls()[*call].reply() else { continue };
+            if timestamp_of(reply).is_some() {
+                (*request, *since) = (next(bank, caller), bank.world.now());
+            }
+            *call = bank.send(*node, request.clone());
+        }
+    }
+    Ok(longest)
+}
+
+/// The first votes after it are dropped, since their senders' first frames on time are doubted.
+#[test]
+fn a_step_forward_costs_a_second() -> Result<(), Violation> {
+    for nodes in [3, 6] {
+        let mut bank = Bank::open(Shape { nodes, groups: 12, ..Shape::default() }, None)?;
+        let mut offset = Span::ZERO;
+        for round in 0..8 {
+            offset += ms([300, 2_000][round as usize % 2]);
+            let fault = Box::new(Fault::StepSources { offset, within: Span::ZERO });
+            bank.world.inject(Fault::Later { after: ms(200 + 13 * round), fault });
+            let wait = longest_wait(&mut bank, ms(2_000))?;
+            assert!(wait <= ms(1_000), "{nodes} nodes waited {wait} for step {round}");
+            bank.world.run_for(ms(4_000))?;
+        }
+        bank.world.judge_timing()?;
+    }
+    Ok(())
+}
