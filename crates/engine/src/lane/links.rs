@@ -218,9 +218,11 @@ impl Links {
             link.lost_at = now;
         }
         link.fitness = header.fitness;
+        // A handback just after a cut would stop again the transfers that have waited through it.
+        let absence = if has_gap { timing::SILENCE } else { timing::QUORUM };
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
-        } else if link.fit_since.is_none() || now - link.heard_at > timing::QUORUM {
+        } else if link.fit_since.is_none() || now - link.heard_at > absence {
             link.fit_since = Some(now);
         }
         link.heard_at = now;

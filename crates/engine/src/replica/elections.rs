@@ -305,6 +305,17 @@ impl Replica {
         self.election_at = lane.now + timing::ELECTION + lag * 2 + stagger;
     }
 
+    /// For a leader that a message of this kind has unseated. A mere answer may be from a candidate that
+    /// cannot win, since the others heard us again before it asked for their votes. Nobody else stands
+    /// soon then, so we wait only for as long as a winner would take to be heard.
+    pub(super) fn await_successor(&mut self, lane: &mut Lane, kind: MessageType) {
+        self.leader_heard_at = Some(lane.now);
+        self.await_leader(lane);
+        if kind == MessageType::MsgAppendResponse {
+            self.election_at = lane.now + timing::HEARTBEAT + self.lag(lane) * 2;
+        }
+    }
+
     /// After a start there may be no leader to wait for, so the first in line tries at once. If
     /// there is one, its followers' loyalty makes that harmless.
     pub(super) fn expect_election(&mut self, lane: &mut Lane) {
@@ -322,16 +333,23 @@ impl Replica {
         let recently = |at| lane.now - at < timing::LOYALTY && !is_gone;
         let loyal =
             self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
-        if loyal && request.context != raft::CAMPAIGN_TRANSFER {
+        // One that has raised its term on our word unseats the leader anyway, so it had better win.
+        let candidacy = Some((ReplicaId(request.from), request.term));
+        let is_pre_vote = request.msg_type == MessageType::MsgRequestPreVote;
+        let is_promised = !is_pre_vote && self.encouraged == candidacy && !self.leads();
+        if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
             return false;
+        }
+        if is_pre_vote {
+            self.encouraged = candidacy;
         }
         let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
         lane.counters.votes_withheld += u64::from(!supported);
         if request.context == raft::CAMPAIGN_TRANSFER {
-            self.backed_heir = Some((ReplicaId(request.from), request.term));
+            self.backed_heir = candidacy;
         }
         if supported
-            && request.msg_type == MessageType::MsgRequestPreVote
+            && is_pre_vote
             && request.term > self.term()
             && (is_gone || self.raft.raft.state == StateRole::PreCandidate)
         {

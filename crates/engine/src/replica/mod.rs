@@ -113,6 +113,8 @@ pub struct Replica {
     taking_over_until: Monotonic,
     /// The last heir that asked for our vote, and in which term.
     backed_heir: Option<(ReplicaId, u64)>,
+    /// The last candidate whose pre-vote we considered, and its term.
+    encouraged: Option<(ReplicaId, u64)>,
     /// When each follower last answered.
     heard: Vec<(ReplicaId, Monotonic)>,
 }
@@ -202,6 +204,7 @@ impl Replica {
             handover: None,
             taking_over_until: Monotonic::ZERO,
             backed_heir: None,
+            encouraged: None,
             heard: vec![],
         };
         replica.pass_unsaved_term();
@@ -337,8 +340,7 @@ impl Replica {
         let _ = self.raft.step(message);
         self.heard_from(lane, from, kind, term);
         if led && !self.leads() {
-            self.leader_heard_at = Some(lane.now);
-            self.await_leader(lane);
+            self.await_successor(lane, kind);
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.now;
