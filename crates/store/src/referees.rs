@@ -125,8 +125,10 @@ struct Record {
     finding: Option<(Finding, Monotonic)>,
     /// The time that the referee told in that answer.
     time: Timestamp,
-    /// By that answer it has known our tally only since a gap or a break, as after a restart of its process.
+    /// By that answer it has known our tally only since a gap or a break. It had lost it, or was not listening.
     is_new_to_us: bool,
+    /// By that answer we have surely lost more time than a frame may be off, even if the answer was slow.
+    shows_lost_time: bool,
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -143,8 +145,8 @@ pub(crate) struct Arrival {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Comparisons {
     tally: Tally,
-    /// The count rises only once most referees are known to have no higher one. A restored node would
-    /// otherwise catch up with them while it cannot hear them.
+    /// The count rises only once enough referees are known to have no higher one, and after a gap or a break
+    /// most of them. A restored node would otherwise catch up with them while it cannot hear them.
     raised_at: Monotonic,
     asked_at: Option<Monotonic>,
     /// Earlier questions count for nothing.
@@ -207,9 +209,21 @@ impl Comparisons {
     /// Enough referees have found our counter like theirs, in answer to questions from then or later.
     pub fn borne_out_at(&self, referees: &Referees) -> Option<Monotonic> {
         let alike = self.findings().filter(|it| it.0 == Finding::Alike);
-        let mut moments: Vec<_> = alike.map(|it| it.1).collect();
-        moments.sort_unstable();
-        moments.iter().rev().nth(referees.needed - 1).copied()
+        reached_by(referees.needed, alike.map(|it| it.1))
+    }
+
+    /// The fewest have found no sign of a restore, in answer to questions from then or later. As after a
+    /// pause, the other peers have had a round trip in which to object.
+    pub fn unopposed_at(&self, referees: &Referees) -> Option<Monotonic> {
+        if referees.ids.is_empty() {
+            return Some(Monotonic::MAX);
+        }
+        let records = self.records.iter().filter(|it| !it.shows_lost_time && !it.is_new_to_us);
+        let findings = records.filter_map(|it| it.finding).filter(|it| it.0.misses_nothing());
+        let moments = findings.map(|it| it.1);
+        let wait = if referees.are_masters { Span::ZERO } else { referees.round_trip_max() };
+        let by_fewest = reached_by(referees.fewest, moments.clone()).map(|it| it - wait);
+        by_fewest.max(reached_by(referees.needed, moments))
     }
 
     /// Whether enough referees have moved their time to this line, while their counters ran on like ours.
@@ -245,16 +259,23 @@ impl Comparisons {
             _ => Finding::Unsure,
         };
         (record.finding, record.time) = (Some((finding, asked_at)), answer.time);
+        let is_far_behind = |then| compare(then, lead, true) == Finding::Behind { is_hidden: true };
+        record.shows_lost_time = record.lead.is_some_and(is_far_behind);
         record.is_new_to_us = is_new_to_us && finding.misses_nothing();
         // One that finds us behind has jumped itself, if the others have since found otherwise.
         let is_outvoted = last.is_some_and(|it| it.0 == finding && borne_out_at >= Some(it.1));
         let is_against_us = matches!(finding, Finding::Behind { .. } | Finding::Undone);
         if arrival.is_on_our_line && !arrival.keeps_leads && (!is_against_us || is_outvoted) {
-            record.lead = is_prompt.then_some(lead).or(record.lead);
+            // If it is only its delay that sets it apart, no later answer would be like it.
+            let is_vaguer = finding == Finding::Unsure
+                && record.lead.is_some_and(|then| then.error + drift(then, lead) < error);
+            record.lead = (is_prompt && !is_vaguer).then_some(lead).or(record.lead);
         }
         let is_news = |it: &(Finding, _)| it.0.misses_nothing() && it.1 > self.raised_at;
         let familiar = self.records.iter().filter(|it| !it.is_new_to_us);
-        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= referees.needed {
+        // A count that stood still beside a dead referee would leave no trace on the others.
+        let enough = if arrival.keeps_leads { referees.needed } else { referees.fewest };
+        if familiar.filter_map(|it| it.finding).filter(is_news).count() >= enough {
             (self.tally.count, self.raised_at) = (self.tally.count + 1, arrival.at);
         }
     }
@@ -268,6 +289,7 @@ impl Comparisons {
                 finding: None,
                 time: Timestamp::ZERO,
                 is_new_to_us: false,
+                shows_lost_time: false,
             }),
         }
     }
@@ -282,9 +304,20 @@ impl Comparisons {
     }
 }
 
+fn drift(then: Lead, now: Lead) -> i64 {
+    (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN
+}
+
+/// The latest of the moments that `count` of them have reached.
+fn reached_by(count: usize, moments: impl Iterator<Item = Monotonic>) -> Option<Monotonic> {
+    let mut moments = Vec::from_iter(moments);
+    moments.sort_unstable();
+    moments.iter().rev().nth(count - 1).copied()
+}
+
 fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
     let lost = now.by.saturating_sub(then.by);
-    let drift = (now.at - then.at).as_nanos().abs() / DRIFT_ONE_IN;
+    let drift = drift(then, now);
     match lost.saturating_abs() {
         apart if apart <= SLACK.as_nanos() => Finding::Alike,
         apart if apart <= SLACK.as_nanos() + now.error => Finding::Unsure,
@@ -294,4 +327,24 @@ fn compare(then: Lead, now: Lead, is_hidden: bool) -> Finding {
         }
         _ => Finding::Ahead,
     }
+}
+
+/// The slow answer had waited for its referee to start, so its middle is far from when it was given.
+#[test]
+fn a_slow_answer_does_not_spoil_a_good_lead() {
+    let referees = Referees { ids: vec![1, 2], are_masters: false, needed: 2, fewest: 1 };
+    let at = |millis| Monotonic::ZERO + Span::from_millis(millis);
+    let mut comparisons = Comparisons::new(1, at(0));
+    for (asked, answered, keeps_leads) in [(0, 30, false), (250, 455, false), (600, 630, true)] {
+        let question = comparisons.question(at(asked), Span::ZERO).unwrap();
+        let (counter, time) = (at(answered), Timestamp::ZERO);
+        let arrival =
+            Arrival { referee: 1, at: at(answered + 30), is_on_our_line: true, keeps_leads };
+        comparisons.hear(
+            &referees,
+            arrival,
+            CounterAnswer { question, first_count: 0, counter, time },
+        );
+    }
+    assert_eq!(comparisons.count(|it| it == Finding::Alike), 1);
 }

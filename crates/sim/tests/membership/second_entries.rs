@@ -175,6 +175,46 @@ fn nor_if_that_follower_is_unheard_too() -> Ending {
     [true, false].into_iter().try_for_each(|is_stock| with_an_equal_step(is_stock, true, false))
 }
 
+/// Only the leader's stock servers have stepped as yet, so the follower's bear out that its frames are merely late.
+#[test]
+fn nor_if_the_followers_servers_take_the_step_later() -> Ending {
+    let shape = Shape { regions: 3, wan_delay: ms(1), stock_masters: true, ..Shape::default() };
+    let tell = || {
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let front = Endpoint { node: story.nodes::<3>()[0], lane: 0 };
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+        for wallet in [6, 9] {
+            story.world.ask(front, Request::Open { terms, wallets: vec![wallet] });
+        }
+        story.wait(secs(8))?;
+        let [leader, _, third] = story.nodes();
+        story.delay(third, leader, UNDONE + ms(45));
+        story.pay_from(third, (3, 9), ms(30)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let ([leader, second, third], revert_at) = (story.nodes(), story.world.now() + UNDONE);
+    story.world.take_snapshot_from(leader, copy.world);
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay_from(leader, (3, 6), secs(1))?);
+    story.wait(revert_at - story.world.now())?;
+    story.stop(second);
+    story.wait(ms(5))?;
+    story.then(Fault::Mend);
+    story.mute(&[third], &[leader]);
+    story.then(Fault::SlowTime { node: leader, lag: secs(100), length: ms(15) });
+    story.then(Fault::Revert { node: leader });
+    let (region, offset) =
+        (story.world.topology().nodes[usize::from(leader)].region.into(), (UNDONE + ms(5)) * -1);
+    story.then(Fault::StepMasters { region, masters: (0..5).collect(), offset });
+    await_second_entry(&mut story, leader)?;
+    for (after, offset) in [(3, offset), (20, Span::ZERO)] {
+        story.wait(secs(after))?;
+        story.then(Fault::StepSources { offset, within: Span::ZERO });
+    }
+    story.start(second);
+    story.end(&[])
+}
+
 /// The leader logs two entries and is restarted, and so are its peers. None is elected meanwhile.
 fn with_a_tail_to_compare(limits: Limits, options: Options) -> Ending {
     let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };
@@ -204,6 +244,68 @@ fn a_restored_leader_must_compare_its_tail() {
 fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Ending {
     let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
     with_a_tail_to_compare(limits, Options::default())
+}
+
+/// A transfer is confirmed while the third node is down, and the second keeps it only in its checkpoint. The leader
+/// reboots before it has saved that it was committed. Returns once the leader has had the second's report.
+fn with_an_overtaken_tail() -> Result<Story, Violation> {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::BackUp { node: second });
+    story.stop(third);
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(300))?;
+    story.stop(leader);
+    story.wait(secs(3))?;
+    story.start(leader);
+    story.wait(secs(3))?;
+    Ok(story)
+}
+
+#[test]
+fn a_former_leader_keeps_its_tail_while_only_one_peer_has_it() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [_, second, third] = story.nodes();
+    story.restart(second, Loss::SinceBackup);
+    story.wait(secs(1))?;
+    story.start(third);
+    story.end(&[])
+}
+
+#[test]
+fn so_it_does_when_an_operator_releases_it() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.mute(&[second], &[leader]);
+    story.then(Fault::Release { node: leader, group: 0 });
+    story.wait(ms(1))?;
+    story.restart(second, Loss::SinceBackup);
+    story.then(Fault::Mend);
+    story.start(third);
+    story.end(&[])
+}
+
+/// The third node reports, and dies before it has caught up.
+#[test]
+fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::Pause { node: second, length: secs(3) });
+    story.start(third);
+    story.wait(secs(2))?;
+    story.stop(third);
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [third]);
+    story.then(Fault::Release { node: leader, group: 0 });
+    story.wait(secs(5))?;
+    assert!(story.pay_from(leader, (3, 1), secs(5))?);
+    story.start(third);
+    story.end(&[])
 }
 
 /// To the two that are up, the leader has merely rebooted, and may have the last copy of a confirmed transfer.

@@ -302,7 +302,9 @@ fn a_lane_that_gives_up_on_its_referees_takes_its_census_again() {
 fn a_lane_that_meets_a_peer_gives_up_only_on_masters_that_it_hears() {
     use meridian_time::{Interval, Run, Timestamp};
     let mut scene = Scene::new(&[ME, B, C], &[]);
-    scene.lane.referees.are_masters = true;
+    scene.lane.referees.are_known = true;
+    scene.lane.reckoning.frame_left =
+        Some(Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO });
     let mut gives_up_at = |seconds, are_heard: bool| {
         let counter = Monotonic::ZERO + Span::from_secs(seconds);
         // The first reading is a step forward.
