@@ -404,6 +404,9 @@ impl<D: Disk> Engine<D> {
         if ticks {
             lane.tick_at = lane.now + timing::TICK;
             self.groups.tick(lane);
+            for peer in std::mem::take(&mut lane.links.bereft) {
+                self.groups.iter().for_each(|group| group.announce_again(lane, peer));
+            }
             self.front.keep_in_touch(lane);
             lane.links.follow_up_held(lane.now);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());

@@ -224,6 +224,13 @@ impl<B: Book> Group<B> {
         }
     }
 
+    /// For a lane that has missed some of our frames. Its next question would go to the old leader.
+    pub fn announce_again(&self, lane: &mut Lane, to: Endpoint) {
+        if self.tenure.is_some() && lane.clock.is_ok() && self.replica.is_newly_elected(lane) {
+            lane.send(to, Message::Leading { group: self.id(), term: self.replica.term() });
+        }
+    }
+
     /// Called after all that can unseat a leader, so a tenure never sees another term's entries.
     fn end_lost_tenure(&mut self, lane: &mut Lane) {
         let replica = &self.replica;

@@ -102,6 +102,8 @@ pub struct Links {
     pub lags: Lags,
     sequence: Sequence,
     own: Own,
+    /// The peers that have said since the last tick that they missed frames of ours.
+    pub bereft: Vec<Endpoint>,
     /// The peers whose frames we hold.
     holding: Vec<Endpoint>,
     /// At most what those frames take. It is counted anew at each tick.
@@ -126,6 +128,7 @@ impl Links {
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
             own: Own::NEW,
+            bereft: vec![],
             holding: vec![],
             held_bytes: 0,
             links: FxHashMap::default(),
@@ -220,6 +223,9 @@ impl Links {
         link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
         if has_gap || header.gaps != gaps {
             link.lost_at = now;
+        }
+        if header.gaps != gaps && !self.bereft.contains(&from) {
+            self.bereft.push(from);
         }
         link.fitness = header.fitness;
         // A handback just after a cut would stop again the transfers that have waited through it.

@@ -161,6 +161,11 @@ impl Replica {
         }
     }
 
+    /// For a leader. A way round a cut is found well within this time.
+    pub fn is_newly_elected(&self, lane: &Lane) -> bool {
+        lane.now - self.led_since < timing::QUORUM
+    }
+
     pub(super) fn is_orphaned(&self, lane: &Lane) -> bool {
         lane.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED
     }
