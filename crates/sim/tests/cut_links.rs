@@ -92,6 +92,32 @@ fn nor_one_in_which_the_nodes_of_each_region_are_neighbours() {
     }
 }
 
+/// The same ring, with the groups that `meridian up` makes. The nodes are cut off `gap_ms` one after another.
+fn ring_of_many_groups(seed: u64, gap_ms: i64, rate: f64) -> Report {
+    let shape = Shape { groups: 36, lanes: 1, ..cluster(6, 3, 63) };
+    let config = Config::new(Load::Workload(Mix::new(Workload::Peak, 2_000, rate, 3.2)));
+    let mut run = LoadRun::new(shape, config, seed);
+    let in_place = |at: NodeId| vec![[0, 3, 1, 4, 2, 5][usize::from(at)]];
+    for (from, to) in all_but_a_ring(6) {
+        let cut = Cut { from: in_place(from), to: in_place(to), delays: false };
+        let at = 1_500 + seed as i64 * 7 % 100 + i64::from(from.min(to)) * gap_ms;
+        run.faults.push((Span::from_millis(at), Fault::Cut { cut, length: SECOND * 50 }));
+    }
+    run.run().unwrap()
+}
+
+/// In some groups no voter reaches another. The followers' detour can then come just before the leader's,
+/// between a candidate's pre-votes and its votes.
+#[test]
+fn nor_one_whose_detours_come_in_the_middle_of_an_election() {
+    for seed in 1..=24 {
+        let report = ring_of_many_groups(seed, 1, 400.0);
+        assert!(report.longest_gap_ms < 1_180.0 && report.missed == 0, "seed {seed}: {report}");
+        assert!(report.read_ms.max.unwrap() < 1_180.0, "seed {seed}: {report}");
+        assert_eq!(count(&report, "handovers"), 0.0, "seed {seed}: a lead went back at once");
+    }
+}
+
 /// As behind a firewall that lets nothing in. It polls its peers for as long as it has no leader, so it is never silent.
 #[test]
 fn a_lane_that_missed_an_election_does_not_go_on_asking_a_leader_that_hears_nothing()

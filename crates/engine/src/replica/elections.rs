@@ -321,17 +321,6 @@ impl Replica {
         self.election_at = self.election_at.min(lane.now + timeout);
     }
 
-    /// For a leader that a message of this kind has unseated. A mere answer may be from a candidate that
-    /// cannot win, since the others heard us again before it asked for their votes. Nobody else stands
-    /// soon then, so we wait only for as long as a winner would take to be heard.
-    pub(super) fn await_successor(&mut self, lane: &mut Lane, kind: MessageType) {
-        self.leader_heard_at = Some(lane.now);
-        self.await_leader(lane);
-        if kind == MessageType::MsgAppendResponse {
-            self.election_at = lane.now + timing::HEARTBEAT + self.lag(lane) * 2;
-        }
-    }
-
     /// After a start there may be no leader to wait for, so the first in line tries at once. If
     /// there is one, its followers' loyalty makes that harmless.
     pub(super) fn expect_election(&mut self, lane: &mut Lane) {

@@ -347,7 +347,8 @@ impl Replica {
         }
         self.heard_from(lane, from, kind, term);
         if led && !self.leads() {
-            self.await_successor(lane, kind);
+            self.leader_heard_at = Some(lane.now);
+            self.await_leader(lane);
         } else if !led && self.leads() {
             // At once, because a tick may follow in this turn and find that no majority has answered.
             self.led_since = lane.now;
