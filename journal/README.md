@@ -133,6 +133,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
 - [false-overflow](false-overflow.md): payments that were called an overflow.

@@ -118,6 +118,16 @@ fn nor_one_whose_detours_come_in_the_middle_of_an_election() {
     }
 }
 
+/// About one run in a hundred shows it, so there are enough for a change of timing not to hide it.
+#[test]
+#[should_panic(expected = "a strong read in a ring waits over 1.18 s")]
+fn known_bug_a_strong_read_outwaits_a_ring_across_regions() {
+    for seed in 16..400 {
+        let wait = ring_of_many_groups(seed, 4, 400.0).read_ms.max.unwrap();
+        assert!(wait < 1_180.0, "a strong read in a ring waits over 1.18 s: {wait} ms");
+    }
+}
+
 /// As behind a firewall that lets nothing in. It polls its peers for as long as it has no leader, so it is never silent.
 #[test]
 fn a_lane_that_missed_an_election_does_not_go_on_asking_a_leader_that_hears_nothing()
