@@ -135,6 +135,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
+- [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -275,6 +276,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

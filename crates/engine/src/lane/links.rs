@@ -102,6 +102,8 @@ pub struct Links {
     pub lags: Lags,
     sequence: Sequence,
     own: Own,
+    /// The peers that have said since the last tick that they missed frames of ours.
+    pub bereft: Vec<Endpoint>,
     /// The peers whose frames we hold.
     holding: Vec<Endpoint>,
     /// At most what those frames take. It is counted anew at each tick.
@@ -126,6 +128,7 @@ impl Links {
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
             own: Own::NEW,
+            bereft: vec![],
             holding: vec![],
             held_bytes: 0,
             links: FxHashMap::default(),
@@ -221,10 +224,15 @@ impl Links {
         if has_gap || header.gaps != gaps {
             link.lost_at = now;
         }
+        if header.gaps != gaps && !self.bereft.contains(&from) {
+            self.bereft.push(from);
+        }
         link.fitness = header.fitness;
+        // A handback just after a cut would stop again the transfers that have waited through it.
+        let absence = if has_gap { timing::SILENCE } else { timing::QUORUM };
         if header.fitness < Fitness::Fit {
             link.fit_since = None;
-        } else if link.fit_since.is_none() || now - link.heard_at > timing::QUORUM {
+        } else if link.fit_since.is_none() || now - link.heard_at > absence {
             link.fit_since = Some(now);
         }
         link.heard_at = now;

@@ -161,6 +161,11 @@ impl Replica {
         }
     }
 
+    /// For a leader. A way round a cut is found well within this time.
+    pub fn is_newly_elected(&self, lane: &Lane) -> bool {
+        lane.now - self.led_since < timing::QUORUM
+    }
+
     pub(super) fn is_orphaned(&self, lane: &Lane) -> bool {
         lane.now - self.leader_heard_at.unwrap_or(self.started_at) > timing::ORPHANED
     }
@@ -333,16 +338,23 @@ impl Replica {
         let recently = |at| lane.now - at < timing::LOYALTY && !is_gone;
         let loyal =
             self.leads() || self.leader().is_some() && self.leader_heard_at.is_some_and(recently);
-        if loyal && request.context != raft::CAMPAIGN_TRANSFER {
+        // One that has raised its term on our word unseats the leader anyway, so it had better win.
+        let candidacy = Some((ReplicaId(request.from), request.term));
+        let is_pre_vote = request.msg_type == MessageType::MsgRequestPreVote;
+        let is_promised = !is_pre_vote && self.encouraged == candidacy && !self.leads();
+        if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
             return false;
+        }
+        if is_pre_vote {
+            self.encouraged = candidacy;
         }
         let supported = self.may_support(LogEnd { term: request.log_term, index: request.index });
         lane.counters.votes_withheld += u64::from(!supported);
         if request.context == raft::CAMPAIGN_TRANSFER {
-            self.backed_heir = Some((ReplicaId(request.from), request.term));
+            self.backed_heir = candidacy;
         }
         if supported
-            && request.msg_type == MessageType::MsgRequestPreVote
+            && is_pre_vote
             && request.term > self.term()
             && (is_gone || self.raft.raft.state == StateRole::PreCandidate)
         {

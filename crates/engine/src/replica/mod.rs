@@ -113,6 +113,8 @@ pub struct Replica {
     taking_over_until: Monotonic,
     /// The last heir that asked for our vote, and in which term.
     backed_heir: Option<(ReplicaId, u64)>,
+    /// The last candidate whose pre-vote we considered, and its term.
+    encouraged: Option<(ReplicaId, u64)>,
     /// The voter whose pre-vote completed our majority, and for which term.
     last_backer: Option<(ReplicaId, u64)>,
     /// When each follower last answered.
@@ -204,6 +206,7 @@ impl Replica {
             handover: None,
             taking_over_until: Monotonic::ZERO,
             backed_heir: None,
+            encouraged: None,
             last_backer: None,
             heard: vec![],
         };

@@ -8,6 +8,7 @@ mod joining;
 mod known_bugs;
 mod old_disks;
 mod old_lines;
+mod pauses;
 mod slow_links;
 mod small_steps;
 mod support;

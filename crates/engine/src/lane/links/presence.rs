@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use meridian_model::Endpoint;
 use meridian_time::{Monotonic, Span};
 
-use super::Links;
+use super::{Link, Links};
 use crate::timing;
 use crate::wire::{BootId, Header, Message, Presence, Sequence};
 
@@ -295,8 +295,12 @@ impl Links {
 
     /// `age` is how long ago the frame seems to have left.
     #[inline]
-    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool, age: Option<Span>) {
-        let trail = &mut self.links.entry(from).or_default().trail;
+    pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool, age: Option<Span>, now: Monotonic) {
+        let Link { trail, lost_at, .. } = self.links.entry(from).or_default();
+        // The votes in frames from our future were dropped. Once those end, we ask again as after a cut.
+        if trail.is_ahead && !is_ahead {
+            *lost_at = now;
+        }
         trail.is_ahead = is_ahead;
         if !is_ahead {
             trail.spoke_at = Some(self.own.counter - age.unwrap_or(Span::ZERO));
