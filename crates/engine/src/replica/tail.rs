@@ -7,7 +7,7 @@
 //! - It lets no later leader build on its tail until a peer has taken a frame that left after it.
 //! - When it recovers, it forgets those for which it knows that nobody has counted its copy.
 //! - It counts a node's reports only once that node has compared the rest with its own entries.
-//!   If they differ, ours are the second ones, and it forgets them.
+//!   If they differ, ours are the second ones, and it forgets them. A node that lacked some compares again whenever its log has changed.
 //! - If that node has them only in a checkpoint, they are *overtaken*: they may be the second ones, or one of only
 //!   two copies of a commit. It goes on recovering until enough others have saved them, and forgets them then.
 //! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
@@ -24,7 +24,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::sizes::APPEND_BYTES;
-use crate::wire::{Overlap, ReplicaId, Report, Sequence, Stretch};
+use crate::wire::{LogEnd, Overlap, ReplicaId, Report, Sequence, Stretch};
 
 #[derive(Default)]
 pub struct Tail {
@@ -38,6 +38,8 @@ pub struct Tail {
     pub compared: Vec<NodeId>,
     /// Those of them that had it only in a checkpoint, each with the life in which it said so.
     pub overtaken_by: Vec<(NodeId, u64)>,
+    /// Those of them that lacked some of it, each with the end of its log at that time.
+    pub lacked_by: Vec<(NodeId, LogEnd)>,
     /// The disk still has it, until the next entry takes its place.
     pub is_forgotten: bool,
 }
@@ -113,7 +115,11 @@ impl Replica {
             return false;
         }
         // It may have come back on an old disk, and then nobody can go on without our copy.
-        if self.tail.overtaken_by.iter().any(|it| it.0 == node && it.1 != report.life) {
+        let has_restarted =
+            self.tail.overtaken_by.iter().any(|it| it.0 == node && it.1 != report.life);
+        // It may have got the first entries since, from a node that will have lost them before it reports.
+        let has_moved_on = self.tail.lacked_by.iter().any(|it| it.0 == node && it.1 != report.log);
+        if has_restarted || has_moved_on {
             self.tail.compared.retain(|&it| it != node);
         }
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
@@ -135,8 +141,11 @@ impl Replica {
             lane.note(self.group, self.term(), "dropping entries that it logged after a restore");
         }
         self.tail.overtaken_by.retain(|it| it.0 != node);
+        self.tail.lacked_by.retain(|it| it.0 != node);
         if is_past {
             self.tail.overtaken_by.push((node, report.life));
+        } else if first == end || end < tail.end {
+            self.tail.lacked_by.push((node, report.log));
         }
         self.tail.compared.push(node);
         true

@@ -673,3 +673,107 @@ fn so_it_does_when_one_of_five_is_written_off() -> Ending {
     story.restart(second, Loss::SinceBackup);
     story.end(&[third])
 }
+
+/// The third node has nothing to compare when it reports. It then gets the first entries from the second, which is lost.
+#[test]
+fn a_write_off_compares_the_tail_again() -> Ending {
+    let forgetful = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
+    [Limits::default(), forgetful].into_iter().try_for_each(|limits| {
+        let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+        let mut story = on_the_brink(shape, Options::default())?;
+        let [leader, second, third] = story.nodes();
+        story.then(Fault::Mend);
+        story.part(&[second], &[leader, third]);
+        deafen(&mut story, leader);
+        revert(&mut story, leader)?;
+        story.wait(ms(20))?;
+        story.restart(leader, Loss::Unsynced);
+        story.wait(secs(5))?;
+        story.then(Fault::Mend);
+        story.part(&[leader], &[second, third]);
+        assert!(story.wait_until(secs(5), |it| leads(it, second))?);
+        story.wait(secs(1))?;
+        story.stop(second);
+        story.wait(secs(1))?;
+        story.then(Fault::Mend);
+        story.wait(secs(15))?;
+        assert!(story.write_off(&[leader], &[second])?);
+        story.wait(secs(5))?;
+        story.then(Fault::Start { node: second, loss: Loss::Everything });
+        story.end(&[second])
+    })
+}
+
+/// The same with no operator: the second node reports only when it is back on an old disk.
+#[test]
+fn of_five_a_peer_that_has_caught_up_compares_the_tail_again() -> Ending {
+    let tell = || {
+        let shape = Shape { nodes: 5, replicas: 5, ..one_group() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [leader, second, third, _, _] = story.nodes();
+        story.then(Fault::BackUp { node: second });
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.delay(third, leader, UNDONE + ms(40));
+        story.pay(third, 3, ms(30)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let [leader, second, third, fourth, fifth] = story.nodes();
+    let (rest, revert_at) = ([third, fourth, fifth], story.world.now() + UNDONE);
+    let scatter = |story: &mut Story| {
+        story.part(&[third], &[fourth, fifth]);
+        story.part(&[fourth], &[fifth]);
+    };
+    story.world.take_snapshot_from(leader, copy.world);
+    story.part(&rest, &[leader, second]);
+    scatter(&mut story);
+    story.pay(leader, 2, secs(1))?;
+    story.wait(revert_at - story.world.now())?;
+    story.then(Fault::Mend);
+    story.part(&[second], &[leader, third, fourth, fifth]);
+    scatter(&mut story);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    story.wait(secs(5))?;
+    story.then(Fault::Mend);
+    story.part(&[leader], &[second, third, fourth, fifth]);
+    scatter(&mut story);
+    assert!(story.wait_until(secs(5), |it| leads(it, second))?);
+    assert!(story.pay(second, 2, secs(3))?);
+    story.restart(second, Loss::SinceBackup);
+    story.then(Fault::Mend);
+    scatter(&mut story);
+    for _ in 0..50 {
+        story.wait(ms(100))?;
+        story.read(leader);
+    }
+    story.end(&[])
+}
+
+/// The first write-off drops the tail, and the one other copy is lost before the leader has fetched it.
+fn with_two_write_offs(is_restarted: bool) -> Ending {
+    let mut story = with_an_overtaken_tail()?;
+    let [leader, second, third] = story.nodes();
+    story.then(Fault::Start { node: third, loss: Loss::Everything });
+    story.wait(secs(15))?;
+    assert!(story.write_off(&[leader], &[third])?);
+    story.restart(second, Loss::Everything);
+    story.wait(secs(5))?;
+    if is_restarted {
+        story.restart(leader, Loss::Unsynced);
+    }
+    story.end(&[second, third])
+}
+
+#[test]
+#[should_panic(expected = "WriteOff")]
+fn known_bug_a_second_write_off_loses_a_tail_that_the_first_dropped() {
+    with_two_write_offs(false).unwrap();
+}
+
+#[test]
+fn a_restart_brings_back_a_tail_that_a_write_off_dropped() -> Ending {
+    with_two_write_offs(true)
+}
