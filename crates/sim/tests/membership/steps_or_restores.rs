@@ -506,6 +506,24 @@ fn known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_no
     assert!(story.pay(first, 2, secs(5)).unwrap(), "two restarts have stopped the group");
 }
 
+/// The two that return have missed counts, as if their files were stale, and the two that remember are too few.
+#[test]
+#[should_panic(expected = "the pause has stopped the group")]
+fn known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node() {
+    let mut story = Story::begin(3, 3, Options::default()).unwrap();
+    let [leader, paused, absent] = story.nodes();
+    story.stop(absent);
+    for master in 0..2 {
+        story.then(Fault::Master { region: 0, master, fault: None, length: secs(3) });
+    }
+    story.wait(secs(2)).unwrap();
+    story.then(Fault::Pause { node: paused, length: secs(3) });
+    story.wait(secs(2)).unwrap();
+    story.then(Fault::Master { region: 0, master: 2, fault: None, length: secs(60) });
+    story.wait(secs(15)).unwrap();
+    assert!(story.pay(leader, 2, secs(5)).unwrap(), "the pause has stopped the group");
+}
+
 /// They served on other hosts during the undone time, and are back with the files that they had left.
 #[test]
 fn stale_files_of_the_masters_do_not_hide_a_counter_set_forward() {
