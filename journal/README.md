@@ -119,6 +119,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
+- [compared-too-early](compared-too-early.md): a restored leader compared its tail too early.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
@@ -260,6 +261,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
 - [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
+- [tail-between-write-offs](tail-between-write-offs.md): a second write-off loses a tail that the first dropped.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
