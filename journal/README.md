@@ -270,6 +270,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
 - [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
+- [two-former-leaders](two-former-leaders.md): two former leaders left a write-off to each other.
 - [two-frozen-machines](two-frozen-machines.md): two frozen machines served a stale strong read.
 - [two-futures-of-a-term](two-futures-of-a-term.md): a restored leader logs a second entry for one place.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.

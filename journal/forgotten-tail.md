@@ -12,7 +12,7 @@ A release leaves the tail in place, since it says that the disk is good.
 
 **Four holes in the first fix,** each with a story:
 
-- A write-off kept the tail too, but it says nothing of that disk. A restored leader's second entries then replaced a confirmed transfer. Now a write-off drops the tail, or is refused if the others are a majority (`give_up_tail`).
+- A write-off kept the tail too, but it says nothing of that disk. A restored leader's second entries then replaced a confirmed transfer. Now a write-off drops the tail, or is refused if the others are a majority and too few of them have it yet (`give_up_tail`).
 - A voter counted as caught up while its entries were only in memory. A report now says how much is saved.
 - A peer that was emptied after its report still overtook the tail, so the leader waited for voters that nobody could fill.
 - A peer whose log began *beyond* the tail did not overtake it. A voter that had caught up since its own report could then lead, and build on the second entries. That hole was older.

@@ -6,7 +6,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 
 ## Suspected, or seen once, with no test
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
-- By reading: two former leaders of one group whose tails are both [overtaken](forgotten-tail.md) may each refuse a write-off, counting the other among those who can do without it. A story for it did not get that far.
 - In seed 13002108, under stock servers, a node still refused 1.4 s after all sources began to step forward by 216 ms, against 1 s. Another had come back on an empty disk 6 s before. Seed 13004380 is alike.
 - In seed 13005676, under stock servers with one of four machines dead, another's process was down while all sources stepped back by 557 ms. A group then waited for the dead voter.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.

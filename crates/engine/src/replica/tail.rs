@@ -157,16 +157,18 @@ impl Replica {
 
     /// For a write-off that goes by these reports. Returns whether it may end our recovery. It does not say that our
     /// disk is good, so an overtaken tail must go. If the others are a majority, one more of their disks may yet go
-    /// bad, and their leader will vouch for us.
-    pub(super) fn give_up_tail(&mut self, lane: &Lane, reporters: &[ReplicaId]) -> bool {
-        let is_there = |node| reporters.iter().any(|it| it.node() == node);
+    /// bad, so enough of them must have it first. Those that lack it then need no vote of ours to catch up.
+    pub(super) fn give_up_tail(&mut self, lane: &Lane, saved: &[(ReplicaId, LogEnd)]) -> bool {
+        let is_there = |node| saved.iter().any(|it| it.0.node() == node);
         if !self.is_tail_overtaken(lane) || !self.tail.overtaken_by.iter().any(|it| is_there(it.0))
         {
             return true;
         }
         let voters = &self.known_members().voters;
-        let others = voters.iter().filter(|&it| *it != self.id && reporters.contains(it));
-        2 * others.count() <= voters.len() && self.forget_tail(lane, 0)
+        let others = saved.iter().filter(|it| it.0 != self.id && voters.contains(&it.0));
+        let behind = others.clone().filter(|it| it.1 < self.log_end()).count();
+        let must_wait = 2 * others.count().min(behind + 1) > voters.len();
+        !must_wait && self.forget_tail(lane, 0)
     }
 
     pub(super) fn forget_uncounted(&mut self, lane: &Lane) -> bool {

@@ -119,7 +119,7 @@ impl Replica {
     /// Goes on with the replicas that have answered in these rounds. Returns whether that changed anything.
     fn write_off(&mut self, lane: &mut Lane, it: &WriteOff, rounds: RangeInclusive<u64>) -> bool {
         let reporters = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
-        if !self.give_up_tail(lane, &Vec::from_iter(reporters.map(|it| it.from))) {
+        if !self.give_up_tail(lane, &Vec::from_iter(reporters.map(|it| (it.from, it.saved)))) {
             return false;
         }
         // Only we may have known of the terms that the lost have led, and we may have forgotten.

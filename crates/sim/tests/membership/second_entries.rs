@@ -674,6 +674,35 @@ fn so_it_does_when_one_of_five_is_written_off() -> Ending {
     story.end(&[third])
 }
 
+/// The two that never led cannot elect a leader without one of the two that did.
+#[test]
+fn two_former_leaders_do_not_leave_a_write_off_to_each_other() -> Ending {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { nodes: 5, replicas: 5, limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let (mut rest, mut former) = (story.nodes::<5>().to_vec(), vec![]);
+    for legs in [(1, 2), (2, 3)] {
+        let leader = rest.remove(rest.iter().position(|&it| leads(&story, it)).unwrap());
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+        assert!(story.pay_from(leader, legs, secs(1))?);
+        story.wait(ms(300))?;
+        story.stop(leader);
+        former.push(leader);
+        story.wait(secs(3))?;
+    }
+    story.stop(rest[0]);
+    story.wait(secs(3))?;
+    former.iter().for_each(|&node| story.start(node));
+    story.wait(secs(15))?;
+    story.write_off(&former, &rest[..1])?;
+    story.wait(secs(5))?;
+    assert!(story.pay_from(rest[1], (3, 1), secs(5))?, "the write-off was refused");
+    story.start(rest[0]);
+    story.end(&[])
+}
+
 /// The third node has nothing to compare when it reports. It then gets the first entries from the second, which is lost.
 #[test]
 fn a_write_off_compares_the_tail_again() -> Ending {
