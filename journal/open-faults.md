@@ -15,7 +15,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md).
-- A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, keeps its limit with as little as 20 ms to spare.
+- A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, has next to nothing to spare. On a busy host it missed its limit in 7 runs of 17 at `c1d790f`, and in 2 of 17 at `e8f7905`, played in turn. The simulator's story keeps it.
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
