@@ -86,6 +86,35 @@ fn a_byte_that_waits_does_not_keep_the_buffer_that_it_came_in() {
 }
 
 #[test]
+fn bytes_behind_a_stalled_stream_count_until_it_moves() {
+    const SENT: usize = 5 << 20;
+    let cluster = start();
+    let charged = || metric(&cluster, "token_bytes{token=\"payer\"}");
+    let mut raw = Raw::connect(&cluster, 0);
+    stall(&mut raw, 1, &head(&cluster, Role::Payer, EXCHANGE)).unwrap();
+    // Its answer has begun, and has no room to go on.
+    raw.wait_for(|frame| frame.kind == HEADERS).and_then(|_| raw.settle()).unwrap();
+    let before = charged();
+
+    // The call may still take the first few of these.
+    let pings = [
+        &pb::Batch { ping: true, ..Default::default() }.encode_to_vec()[..],
+        &field(15, &[0; 8 << 10]),
+    ]
+    .concat();
+    let pings = message(&pings).repeat(SENT / pings.len() + 64);
+    raw.data(1, &pings).and_then(|()| raw.settle()).unwrap();
+    assert!(charged() >= before + SENT, "{before} bytes became {}", charged());
+
+    raw.send(&frame(WINDOW_UPDATE, 0, 1, &(1u32 << 30).to_be_bytes())).unwrap();
+    eventually("the charge is back where it was", || {
+        raw.settle().unwrap();
+        charged() < before + SENT / 20
+    });
+    assert!(raw.answered.contains(&1) && !raw.ended.contains(&1));
+}
+
+#[test]
 fn an_open_call_does_not_keep_the_buffer_that_its_path_came_in() {
     assert_within_limit(|cluster, raw| {
         let head = head(cluster, Role::Auditor, "/meridian.v1.Ledger/Balances");

@@ -36,6 +36,24 @@ fn a_lookup_reads_a_few_blocks_whatever_was_decided_around_it() {
     assert_eq!(store.stats().merges, 1);
 }
 
+#[test]
+fn a_lookup_reads_a_few_blocks_at_any_timestamp_and_among_any_number_that_share_it() {
+    for (first, step) in [(i64::MIN, 0), (-700, 1), (-9_000, 37), (0, i64::MAX / 4_000)] {
+        let (folder, host) = (founded(), Watched::new());
+        let (store, mut book) = host.start(folder.path(), Options::default()).unwrap();
+        // A burst, and one long after it.
+        let all = (0..3_000).map(|n| first + n * step).chain([i64::MAX]);
+        let all: Vec<_> = all.zip(0..).map(|(nanos, id)| decision(id, nanos, 8)).collect();
+        save(&store, &mut book, &all);
+        for it in &all {
+            host.watch.lock().bytes_read = 0;
+            assert_eq!(book.decision(it.transfer.identity).unwrap().as_ref(), Some(it));
+            let bytes = host.watch.lock().bytes_read;
+            assert!((1..=LOOKUP_BYTES_MAX).contains(&bytes), "a lookup read {bytes} bytes");
+        }
+    }
+}
+
 /// The source's end of a connection, whose peer gives up when it has long heard nothing.
 struct Impatient<'a> {
     stream: UnixStream,
