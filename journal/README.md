@@ -118,6 +118,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
+- [checkpoint-within-a-tail](checkpoint-within-a-tail.md): a checkpoint from within a restored leader's tail was not compared.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [compared-too-early](compared-too-early.md): a restored leader compared its tail too early.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
@@ -225,6 +226,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
@@ -261,8 +263,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
 - [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
-- [tail-between-write-offs](tail-between-write-offs.md): a second write-off loses a tail that the first dropped.
+- [tail-between-write-offs](tail-between-write-offs.md): a second write-off lost a tail that the first had dropped.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
+- [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.

@@ -6,8 +6,8 @@ without the confirmed transfer. That took two bad disks of five, and no operator
 
 **The cause.** Each peer compared the tail once in a start. Its later reports counted as they were, although its log had by then got the first entry.
 
-**The fix.** A peer that lacked some of the tail compares it again whenever its log has changed (`lacked_by` in `engine/src/replica/tail.rs`). Until then its new reports do not count.
-`models/tail.pml` already compares at every report, and is unchanged.
+**The fix.** A peer that lacked some of the tail compares it again whenever its log has changed (`compare_tail` in `engine/src/replica/tail.rs`). Until then its new reports do not count.
+`models/tail.pml` compares at every report.
 
 **The cost.** One more poll for such a peer, each time.
 

@@ -1,81 +1,101 @@
 /*
- * A former leader that recovers, and whose last entry a peer has only in its checkpoint, where it cannot be compared.
+ * A former leader that recovers, and whose last two entries its peers may have only in their checkpoints.
  *
- * Node 0 led, and has restarted. Node 1 has committed FIRST, and node 2 has missed it. Either node 0 has FIRST too,
- * and then one of the others may come back on an old disk, or it was restored and has SECOND in that place.
- * A recovering node asks each of the others, whose answer may be from any moment since its start.
+ * Node 0 led, and has restarted with two entries that it has not seen committed. Either they are the first ones, and
+ * then one of the others may come back on an old disk, or it was restored and they are second ones. A log is a length:
+ * up to TAIL in node 0's term, and one more for an entry that node 0 has never had. Any voter may have any part of what
+ * is committed in its checkpoint. A recovering node asks each of the others, whose answer may be from any moment since
+ * its start. Node 3 is a learner, which may have first entries that no voter has.
  *
- * Left out: terms, longer tails and other entries. `futures.pml` has how a second entry comes about.
+ * Left out: terms, changes of members and operators. `futures.pml` has how a second entry comes about.
  */
 
-#define NONE 0
-#define FIRST 1
-#define SECOND 2
+#define TAIL 2
+#define LEARNER 3
 
-byte entry[3];
-bool recovering[3], needs_entry[3]; /* The bar. */
-bool heard[3], had_entry[3], had_saved[3]; /* By node 0: each peer's newest report. */
-bool is_unsaved[3];
-bool overtaken, disk_went_bad;
+byte length[4], applied[3], checkpoint[3], bar[3];
+bool is_second[4];         /* Its entries of that term are the second ones. */
+bool recovering[3], heard[4], is_confirmed, disk_went_bad;
+byte reported[4], committed;
+bool committed_second;
 
-#define others_of(n) (3 - (n))
-#define supports(p, n) (!recovering[p] && (entry[n] || !entry[p] && !needs_entry[p]))
+#define max(a, b) (a > b -> a : b)
+#define min(a, b) (a < b -> a : b)
+#define supports(p, n) (!recovering[p] && length[n] >= length[p] && length[n] >= bar[p])
+#define differ(a, b) (length[a] && length[b] && is_second[a] != is_second[b])
 
 #ifdef FORGETS_ON_ONE_WORD
-#define may_forget true
+#define is_beyond(f) (checkpoint[f] >= TAIL)
 #else
-#define may_forget (had_saved[1] && had_saved[2])
+#define is_beyond(f) (checkpoint[f] && applied[f] > TAIL)
 #endif
 
-#ifdef COUNTS_THE_UNSAVED
-#define counts(f) entry[f]
+#ifdef COMPARES_ONLY_THE_LOG
+#define can_compare(f) (checkpoint[f] < min(length[f], TAIL))
 #else
-#define counts(f) (entry[f] && !is_unsaved[f])
+#define can_compare(f) (!is_beyond(f))
+#endif
+
+#ifdef KEEPS_THE_TAIL
+#define forgets(f) (can_compare(f) && differ(0, f))
+#else
+#define forgets(f) (is_beyond(f) || can_compare(f) && differ(0, f))
+#endif
+
+#ifdef ASKS_ONLY_VOTERS
+#define has_asked_enough true
+#else
+#define has_asked_enough (!length[0] || is_confirmed || heard[LEARNER])
 #endif
 
 proctype peer(byte f) {
 end:
     do
     :: d_step { recovering[0] ->
-            heard[f] = true; had_entry[f] = entry[f]; had_saved[f] = counts(f);
-#ifndef KEEPS_THE_TAIL
-            overtaken = entry[0] && (had_entry[1] || had_entry[2]);
-#endif
-            entry[0] = (overtaken && may_forget -> NONE : entry[0]);
-            overtaken = overtaken && entry[0] }
-    :: d_step { !disk_went_bad -> disk_went_bad = true; entry[f] = NONE; is_unsaved[f] = false; recovering[f] = true }
-    :: is_unsaved[f] = false
-    /* A power cut, which leaves the disk good. */
-    :: d_step { is_unsaved[f] -> entry[f] = NONE; is_unsaved[f] = false; recovering[f] = true }
-    :: d_step { recovering[f] -> recovering[f] = false; needs_entry[f] = entry[0] || entry[others_of(f)] }
+            heard[f] = true; reported[f] = length[f];
+            length[0] = (forgets(f) -> 0 : length[0]);
+            is_confirmed = is_confirmed || can_compare(f) && length[f] >= TAIL }
+    :: d_step { applied[f] < min(length[f], committed) -> applied[f]++ }
+    :: d_step { checkpoint[f] < applied[f] -> checkpoint[f]++ }
+    :: d_step { !disk_went_bad ->
+            disk_went_bad = true; length[f] = 0; applied[f] = 0; checkpoint[f] = 0; recovering[f] = true }
+    :: d_step { recovering[f] -> recovering[f] = false; bar[f] = max(length[0], length[3 - f]) }
     od
 }
 
 proctype pair(byte n, p) {
 end:
     do
-    /* Node p elects n, and takes its log. It cannot tell two entries apart. */
-    :: d_step { !is_unsaved[n] && supports(n, n) && supports(p, n) ->
-            assert(entry[n] == FIRST && entry[p] != SECOND);
-            is_unsaved[p] = is_unsaved[p] || p && !entry[p]; entry[p] = FIRST }
+    /* Node p elects n, which commits an entry of its own with it. An append cannot tell two entries apart. */
+    :: d_step { supports(n, n) && supports(p, n) && length[n] ->
+            assert(length[n] >= committed && !differ(n, p) && !differ(n, LEARNER));
+            assert(!committed || is_second[n] == committed_second);
+            committed = TAIL + 1; committed_second = is_second[n];
+            length[n] = committed; length[p] = committed; is_second[p] = is_second[n] }
+    :: d_step { supports(n, n) && supports(p, n) && !length[n] -> assert(!committed) }
     od
 }
 
 proctype former_leader() {
 end:
     do
-    :: d_step { recovering[0] && heard[1] && heard[2] && !overtaken ->
-            recovering[0] = false; needs_entry[0] = had_entry[1] || had_entry[2] }
+    :: d_step { recovering[0] -> heard[LEARNER] = true; length[0] = (differ(0, LEARNER) -> 0 : length[0]) }
+    :: d_step { recovering[0] && heard[1] && heard[2] && has_asked_enough ->
+            recovering[0] = false; bar[0] = max(reported[1], reported[2]) }
     od
 }
 
 init {
+    byte a, b, c;
     atomic {
+        select(a : 0 .. TAIL); select(b : 0 .. TAIL); select(c : 0 .. TAIL);
+        length[0] = TAIL; length[1] = a; length[2] = b; length[LEARNER] = c;
+        committed = max(a, b);
         if
-        :: entry[0] = FIRST
-        :: entry[0] = SECOND; disk_went_bad = true
+        :: skip
+        :: is_second[0] = true; disk_went_bad = true
         fi;
-        entry[1] = FIRST; recovering[0] = true;
+        recovering[0] = true;
         run former_leader(); run peer(1); run peer(2);
         run pair(0, 1); run pair(0, 2); run pair(1, 0); run pair(1, 2); run pair(2, 0); run pair(2, 1)
     }

@@ -103,7 +103,7 @@ impl<B: Book> Group<B> {
         if self.ledger.flaw.is_some() {
             return;
         }
-        let base = Base { applied: self.replica.applied, members: self.replica.members.clone() };
+        let base = self.replica.base();
         let state: Arc<[u8]> =
             borsh::to_vec(&(&base, &self.ledger.state)).expect("it encodes").into();
         self.ledger.book.checkpoint(state.clone());
@@ -229,6 +229,7 @@ fn first_base(lane: &Lane, group: GroupId, state: &ReplicaState) -> Base {
     let voters = founders.iter().map(|&node| ReplicaId::new(FOUNDING.index, node)).collect();
     Base {
         applied: FOUNDING,
+        checksum: 0,
         members: Members {
             changed_at: FOUNDING.index,
             changed_in: FOUNDING.term,

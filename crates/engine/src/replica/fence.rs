@@ -58,7 +58,6 @@ impl Replica {
         self.round += 1;
         self.shortcut = Default::default();
         self.tail.compared.clear();
-        self.tail.overtaken_by.clear();
     }
 
     /// Takes in the vector of a message from `node`. Returns whether the message may be acted on.

@@ -66,6 +66,8 @@ pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     pub applied: LogEnd,
+    /// Of the entries of that term, up to there: see `tail`.
+    pub checksum: u64,
     pub members: Members,
 }
 
@@ -80,6 +82,8 @@ pub struct Replica {
     pub id: ReplicaId,
     raft: RawNode<Log>,
     pub applied: LogEnd,
+    /// As in [`Base`].
+    applied_checksum: u64,
     pub members: Members,
     unpersisted: VecDeque<Unpersisted>,
     rejoin: Option<Rejoin>,
@@ -171,7 +175,7 @@ impl Replica {
         let rejoined_in = state.rejoined_in;
         let is_proved = rejoined_in == lane.config.era
             || lane.config.former.is_some_and(|it| it.era == rejoined_in);
-        let tail = Tail { term: state.led, ..Tail::default() };
+        let tail = Tail::of(state.led);
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -180,6 +184,7 @@ impl Replica {
             id,
             raft,
             applied: base.applied,
+            applied_checksum: base.checksum,
             members: base.members,
             unpersisted: VecDeque::new(),
             has_withdrawn: false,
@@ -228,6 +233,7 @@ impl Replica {
     pub fn jump_to(&mut self, lane: &mut Lane, reader: EntryReader, base: Base) {
         self.raft = restore(self.group, reader, self.state(lane), &base, &[]).0;
         (self.applied, self.members) = (base.applied, base.members);
+        self.applied_checksum = base.checksum;
         self.unpersisted.clear();
         self.salvage = Salvage::default();
         self.words.end_view();
@@ -236,9 +242,17 @@ impl Replica {
         self.await_leader(lane);
     }
 
+    pub fn base(&self) -> Base {
+        Base {
+            applied: self.applied,
+            checksum: self.applied_checksum,
+            members: self.members.clone(),
+        }
+    }
+
     fn rewrite(&mut self, lane: &mut Lane) {
         lane.write(self.group, LogWrite::Clear);
-        self.tail.is_forgotten = false;
+        self.tail.overwrite();
         let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
@@ -382,7 +396,7 @@ impl Replica {
         }
         let entries = ready.take_entries();
         if !entries.is_empty() {
-            self.tail.is_forgotten = false;
+            self.tail.overwrite();
             if self.leads() {
                 if std::mem::replace(&mut self.tail.term, self.raft.raft.term) != self.term() {
                     self.tail.announced = Some(0);
@@ -440,6 +454,8 @@ impl Replica {
     /// Returns whether the entry holds records for the ledger.
     pub fn apply(&mut self, entry: &Entry) -> bool {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
+        let so_far = if entry.term == self.applied.term { self.applied_checksum } else { 0 };
+        self.applied_checksum = tail::add_to_checksum(so_far, entry);
         self.applied = LogEnd { term: entry.term, index: entry.index };
         let changes_members = entry.entry_type == EntryType::EntryConfChange;
         if changes_members {

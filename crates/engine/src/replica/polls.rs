@@ -199,12 +199,10 @@ impl Replica {
     }
 
     fn report(&self, lane: &Lane, round: u64, overlap: Option<Overlap>) -> Report {
-        let index = self.saved_index();
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
-            saved: LogEnd { term: self.raft.raft.raft_log.term(index).unwrap_or(0), index },
             overlap,
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
@@ -220,7 +218,6 @@ impl Replica {
 
     pub fn has_no_copy(&mut self, lane: &mut Lane, node: NodeId, answer: NoCopy) {
         let NoCopy { round, life, wanted, epoch } = answer;
-        self.tail.lose_overtaker(node);
         self.count_answer(lane, (node, life), round, (epoch, &wanted));
         self.hear(Answer { node, report: None, wanted, round, life, heard_at: lane.now });
         self.weigh_answers(lane);
@@ -261,7 +258,7 @@ impl Replica {
             return;
         }
         // The leader that committed a change may be gone, and the voters that it needed before too.
-        if !self.leads() && !self.is_tail_unheard(lane) && !self.is_tail_overtaken(lane) {
+        if !self.leads() && self.shares_commits_with(lane, report.from.node()) {
             let Members { changed_at, changed_in, .. } = report.members;
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.

@@ -68,7 +68,6 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
-        nodes.extend(self.behind_our_tail(lane, rejoin));
         if self.is_searching(lane) {
             nodes.extend(self.unsearched(lane));
         }
@@ -98,16 +97,6 @@ impl Replica {
         early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
     }
 
-    /// The voters that must catch up before we forget an overtaken tail, or they and we would be a majority without it.
-    /// They need no vote of ours for that. A damaged one would, but it counts as a bad disk until it has caught up.
-    fn behind_our_tail(&self, lane: &Lane, rejoin: &Rejoin) -> Vec<NodeId> {
-        let is_behind = |it: &&Report| it.saved < self.log_end() && !it.is_damaged;
-        let behind = rejoin.binding(&self.members).filter(is_behind);
-        let behind: Vec<_> = behind.map(|it| it.from.node()).collect();
-        let are_many = 2 * (behind.len() + 1) > self.known_members().voters.len();
-        if are_many && self.is_tail_overtaken(lane) { behind } else { vec![] }
-    }
-
     /// Otherwise either ours is good, and any bar will do, or all the others are.
     fn allows_two_bad_disks(&self, lane: &Lane) -> bool {
         self.line(lane).len() > 3
@@ -128,7 +117,7 @@ impl Replica {
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: &Lane) -> bool {
         let Some(rejoin) = &self.rejoin else { return false };
-        self.may_have_moved(lane)
+        (self.may_have_moved(lane) || self.is_tail_unconfirmed(lane))
             && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
@@ -244,9 +233,6 @@ impl Replica {
             let members = rejoin.members(&self.members);
             let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
             let is_sole_voter = members.voters == [self.id] && has_peers;
-            if self.is_tail_overtaken(lane) && !self.forget_tail(lane, 0) {
-                return;
-            }
             if self.is_recovering() && is_sole_voter {
                 self.skip_lost_terms(lane);
             }
@@ -302,7 +288,7 @@ impl Replica {
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
         // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
-        if entry.term < self.log_end().term || !self.forget_tail(lane, 0) {
+        if entry.term < self.log_end().term || !self.set_tail_aside(lane) {
             return;
         }
         lane.counters.vouches += 1;

@@ -8,23 +8,26 @@
 //! - When it recovers, it forgets those for which it knows that nobody has counted its copy.
 //! - It counts a node's reports only once that node has compared the rest with its own entries.
 //!   If they differ, ours are the second ones, and it forgets them. A node that lacked some compares again whenever its log has changed.
-//! - If that node has them only in a checkpoint, they are *overtaken*: they may be the second ones, or one of only
-//!   two copies of a commit. It goes on recovering until enough others have saved them, and forgets them then.
-//! - When a leader vouches for it, it forgets them unseen. A majority of the others has all that was committed.
+//!   One that has some only in its checkpoint compares by a checksum of all that it has applied in that term.
+//! - It commits none on the word of a node that has not compared them.
+//! - If no node has shown that it has them all, it asks the learners and spares too, which may have the first ones.
+//! - When a leader vouches for it, or a node that cannot compare has applied an entry that we lack, it forgets them
+//!   unseen. That entry was committed without us, so a majority of the others has all that was committed before.
+//! - It takes those back if an operator would have it go on with less.
 //!
 //! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
 //! last commits. It may then have one of only two copies.
 
 use meridian_model::NodeId;
 use raft::GetEntriesContext;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::sizes::APPEND_BYTES;
-use crate::wire::{LogEnd, Overlap, ReplicaId, Report, Sequence, Stretch};
+use crate::wire::{Common, LogEnd, Overlap, Report, Sequence, Stretch};
 
 #[derive(Default)]
 pub struct Tail {
@@ -34,24 +37,47 @@ pub struct Tail {
     pub proposed_before: Sequence,
     /// The last entry that it has told followers is on its disk. None unless it was this process that led.
     pub announced: Option<u64>,
-    /// The nodes that have compared it since this start.
-    pub compared: Vec<NodeId>,
-    /// Those of them that had it only in a checkpoint, each with the life in which it said so.
-    pub overtaken_by: Vec<(NodeId, u64)>,
-    /// Those of them that lacked some of it, each with the end of its log at that time.
-    pub lacked_by: Vec<(NodeId, LogEnd)>,
+    /// The newest from each node since this start.
+    pub compared: Vec<Comparison>,
     /// The disk still has it, until the next entry takes its place.
     pub is_forgotten: bool,
+    /// The first index and the costs of those that it forgot unseen, while the disk has them.
+    set_aside: Option<(u64, Vec<u64>)>,
+}
+
+pub struct Comparison {
+    node: NodeId,
+    log: LogEnd,
+    finding: Finding,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    /// It has the whole tail, so those are the first entries.
+    Same,
+    /// It lacks some or all, and has no other entries of that term in their places.
+    Shorter,
+    /// It cannot compare, and cannot stand for our copy either.
+    Unknown,
 }
 
 impl Tail {
-    /// The node has lost its copy, so perhaps nobody can go on without ours.
-    pub fn lose_overtaker(&mut self, node: NodeId) {
-        if let Some(place) = self.overtaken_by.iter().position(|it| it.0 == node) {
-            self.overtaken_by.remove(place);
-            self.compared.retain(|&it| it != node);
-        }
+    pub fn of(term: u64) -> Self {
+        Self { term, ..Self::default() }
     }
+
+    /// Something has taken its place on the disk.
+    pub fn overwrite(&mut self) {
+        (self.is_forgotten, self.set_aside) = (false, None);
+    }
+
+    fn finding_of(&self, node: NodeId) -> Option<Finding> {
+        self.compared.iter().find(|it| it.node == node).map(|it| it.finding)
+    }
+}
+
+pub fn add_to_checksum(checksum: u64, entry: &Entry) -> u64 {
+    xxh3_64_with_seed(&entry.data, checksum ^ entry.entry_type as u64)
 }
 
 impl Replica {
@@ -88,24 +114,48 @@ impl Replica {
     }
 
     pub(super) fn tail_to_compare(&self, lane: &Lane, node: NodeId) -> Option<Stretch> {
-        self.doubted_tail(lane).filter(|_| !self.tail.compared.contains(&node))
+        self.doubted_tail(lane).filter(|_| self.tail.finding_of(node).is_none())
     }
 
-    /// What our log has of a peer's tail.
-    pub(super) fn overlap(&self, asked: Stretch) -> Overlap {
+    /// The checksum of our entries of that term from `first` to before `end`, and where those end.
+    fn checksum(&self, mut checksum: u64, Stretch { term, first, end }: Stretch) -> (u64, u64) {
         let log = &self.raft.raft.raft_log;
-        let first = asked.first.max(log.first_index());
-        let places = first..asked.end.min(log.last_index() + 1);
-        let end = first + places.take_while(|&at| log.match_term(at, asked.term)).count() as u64;
-        let (mut next, mut checksum) = (first, 0);
+        let places = first..end.min(log.last_index() + 1);
+        let end = first + places.take_while(|&at| log.match_term(at, term)).count() as u64;
+        let mut next = first;
         while next < end {
             let (max, context) = (APPEND_BYTES as u64, GetEntriesContext::empty(false));
             for entry in log.slice(next, end, max, context).expect("the log has them") {
-                checksum = xxh3_64_with_seed(&entry.data, checksum ^ entry.entry_type as u64);
+                checksum = add_to_checksum(checksum, &entry);
                 next += 1;
             }
         }
-        Overlap { asked, found: Stretch { first, end, ..asked }, checksum }
+        (checksum, end)
+    }
+
+    /// The same from the term's first entry, which may be in the checkpoint. We must have applied none from `end` on.
+    fn checksum_of_term(&self, term: u64, end: u64) -> (u64, u64) {
+        let (log, next) = (&self.raft.raft.raft_log, self.applied.index + 1);
+        let (checksum, first) = match self.applied.term == term {
+            true => (self.applied_checksum, Some(next)),
+            false => (0, (next..=log.last_index()).find(|&at| log.match_term(at, term))),
+        };
+        self.checksum(checksum, Stretch { term, first: first.unwrap_or(next), end })
+    }
+
+    /// What we have of a peer's tail.
+    pub(super) fn overlap(&self, asked: Stretch) -> Overlap {
+        let found = if asked.first >= self.raft.raft.raft_log.first_index() {
+            let (checksum, end) = self.checksum(0, asked);
+            Common::InLog { end, checksum }
+        } else if self.applied.term == asked.term && self.applied.index < asked.end {
+            let (checksum, end) = self.checksum_of_term(asked.term, asked.end);
+            Common::InTerm { end, checksum }
+        } else {
+            // The rest may be alike and the beginning differ, as when both futures log an empty entry.
+            Common::Beyond
+        };
+        Overlap { asked, found }
     }
 
     /// Returns whether the report may count.
@@ -114,61 +164,85 @@ impl Replica {
         if !self.forget_uncounted(lane) {
             return false;
         }
-        // It may have come back on an old disk, and then nobody can go on without our copy.
-        let has_restarted =
-            self.tail.overtaken_by.iter().any(|it| it.0 == node && it.1 != report.life);
         // It may have got the first entries since, from a node that will have lost them before it reports.
-        let has_moved_on = self.tail.lacked_by.iter().any(|it| it.0 == node && it.1 != report.log);
-        if has_restarted || has_moved_on {
-            self.tail.compared.retain(|&it| it != node);
-        }
+        let still_holds = |it: &Comparison| it.finding == Finding::Same || it.log == report.log;
+        self.tail.compared.retain(|it| it.node != node || still_holds(it));
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
         let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
-        let differs = self.overlap(theirs.found).checksum != theirs.checksum;
-        // Its log begins within or beyond our tail and has none of it, so what it sends would seem to follow ours.
-        // So would what a third replica sends that has caught up from it since its own report.
-        // It has committed that much, and what ours has beyond is in conflict with a later term.
-        let Stretch { first, end, .. } = theirs.found;
-        let is_past = first > tail.first
-            && first == end
-            && report.log >= self.log_end()
-            && !report.is_damaged
-            && self.known_members().voters.contains(&report.from);
+        let by_end = |end| if end < tail.end { Finding::Shorter } else { Finding::Same };
+        let (differs, finding) = match theirs.found {
+            Common::InLog { end, checksum } => {
+                (self.checksum(0, Stretch { end, ..tail }).0 != checksum, by_end(end))
+            }
+            // We would have to read all that we have yet to replay.
+            Common::InTerm { .. } if !self.knows_its_members() => return false,
+            Common::InTerm { end, checksum } => {
+                (self.checksum_of_term(tail.term, end).0 != checksum, by_end(end))
+            }
+            Common::Beyond if self.may_rely_on(report) => return self.set_tail_aside(lane),
+            Common::Beyond => (false, Finding::Unknown),
+        };
         if self.log().is_damaged.get() || differs && !self.forget_tail(lane, 0) {
             return false;
         } else if differs {
             lane.counters.tails_forgotten += 1;
             lane.note(self.group, self.term(), "dropping entries that it logged after a restore");
+        } else {
+            self.tail.compared.push(Comparison { node, log: report.log, finding });
         }
-        self.tail.overtaken_by.retain(|it| it.0 != node);
-        self.tail.lacked_by.retain(|it| it.0 != node);
-        if is_past {
-            self.tail.overtaken_by.push((node, report.life));
-        } else if first == end || end < tail.end {
-            self.tail.lacked_by.push((node, report.log));
-        }
-        self.tail.compared.push(node);
         true
     }
 
-    pub(super) fn is_tail_overtaken(&self, lane: &Lane) -> bool {
-        !self.tail.overtaken_by.is_empty() && self.doubted_tail(lane).is_some()
+    /// Whether the reporter could give us again what the tail has of the group's log. If not, and ours are
+    /// the second entries, a sound voter has the first. Entries that a write-off gave up are kept for the operator.
+    fn may_rely_on(&self, report: &Report) -> bool {
+        let is_given_up = report.members.written_off.iter().any(|it| it.1.gave_up(self.log_end()));
+        report.log >= self.log_end() && !report.is_damaged && !is_given_up
     }
 
-    /// For a write-off that goes by these reports. Returns whether it may end our recovery. It does not say that our
-    /// disk is good, so an overtaken tail must go. If the others are a majority, one more of their disks may yet go
-    /// bad, so enough of them must have it first. Those that lack it then need no vote of ours to catch up.
-    pub(super) fn give_up_tail(&mut self, lane: &Lane, saved: &[(ReplicaId, LogEnd)]) -> bool {
-        let is_there = |node| saved.iter().any(|it| it.0.node() == node);
-        if !self.is_tail_overtaken(lane) || !self.tail.overtaken_by.iter().any(|it| is_there(it.0))
-        {
-            return true;
+    /// Whether we are about to keep entries that no peer has shown to be the first ones.
+    pub(super) fn is_tail_unconfirmed(&self, lane: &Lane) -> bool {
+        self.doubted_tail(lane).is_some()
+            && self.tail.compared.iter().all(|it| it.finding != Finding::Same)
+    }
+
+    /// Whether an entry that the node has committed is ours too, if it has the same index and term.
+    pub(super) fn shares_commits_with(&self, lane: &Lane, node: NodeId) -> bool {
+        let has_compared = self.doubted_tail(lane).is_some()
+            && matches!(self.tail.finding_of(node), Some(Finding::Same | Finding::Shorter));
+        let is_sound = !self.is_recovering() || self.proof.is_held && self.is_judged(lane);
+        self.own_tail(lane).is_none() || !self.is_tail_unheard(lane) && (is_sound || has_compared)
+    }
+
+    /// Forgets a tail that may be the first entries, because others have them. Returns whether it is gone.
+    pub(super) fn set_tail_aside(&mut self, lane: &Lane) -> bool {
+        let Some(tail) = self.doubted_tail(lane) else { return true };
+        let costs = self.log().costs_from(tail.first);
+        let is_gone = self.forget_tail(lane, 0);
+        if is_gone {
+            self.tail.set_aside = Some((tail.first, costs));
         }
-        let voters = &self.known_members().voters;
-        let others = saved.iter().filter(|it| it.0 != self.id && voters.contains(&it.0));
-        let behind = others.clone().filter(|it| it.1 < self.log_end()).count();
-        let must_wait = 2 * others.count().min(behind + 1) > voters.len();
-        !must_wait && self.forget_tail(lane, 0)
+        is_gone
+    }
+
+    /// For an operator's word. If `bar` is below the entries that we set aside, those who had them are gone. We then do as a restart
+    /// would, which finds them on the disk and compares them anew. Returns whether it came to that.
+    pub(super) fn take_tail_back(&mut self, lane: &mut Lane, bar: LogEnd) -> bool {
+        let (term, log) = (self.tail.term, &mut self.raft.raft.raft_log);
+        let is_wanted = |(first, costs): &mut (u64, Vec<u64>)| {
+            bar < LogEnd { term, index: *first + costs.len() as u64 - 1 }
+        };
+        // A leader's entries that have yet to be written have taken their place already.
+        let is_on_disk = log.unstable.entries.is_empty();
+        let Some((_, costs)) = self.tail.set_aside.take_if(|it| is_on_disk && is_wanted(it)) else {
+            return false;
+        };
+        log.store.put_back(term, &costs);
+        log.persisted += costs.len() as u64;
+        log.unstable.offset = log.persisted + 1;
+        lane.note(self.group, self.term(), "recovering again, with entries that it had dropped");
+        self.start_anew(lane, self.fence.incarnations.of(self.id.0));
+        true
     }
 
     pub(super) fn forget_uncounted(&mut self, lane: &Lane) -> bool {
@@ -176,7 +250,7 @@ impl Replica {
     }
 
     /// Returns whether none of it is left after `kept`. A write that is under way would pass for that of a later entry.
-    pub(super) fn forget_tail(&mut self, lane: &Lane, kept: u64) -> bool {
+    fn forget_tail(&mut self, lane: &Lane, kept: u64) -> bool {
         let Some(Stretch { first, end, .. }) = self.doubted_tail(lane) else { return true };
         let (log, first) = (&mut self.raft.raft.raft_log, first.max(kept + 1));
         if first >= end || log.persisted + 1 < end {

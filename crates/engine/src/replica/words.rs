@@ -87,8 +87,11 @@ impl Replica {
         if !self.may_be_released(lane) {
             return false;
         }
-        self.lift_doubt(lane);
         let bar = self.best_voters_log(self.answers.recent(lane.now));
+        if self.take_tail_back(lane, bar) {
+            return false;
+        }
+        self.lift_doubt(lane);
         let has_acted = self.lower_bar(lane, bar);
         if has_acted {
             lane.counters.releases += 1;
@@ -118,17 +121,16 @@ impl Replica {
 
     /// Goes on with the replicas that have answered in these rounds. Returns whether that changed anything.
     fn write_off(&mut self, lane: &mut Lane, it: &WriteOff, rounds: RangeInclusive<u64>) -> bool {
-        let reporters = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
-        if !self.give_up_tail(lane, &Vec::from_iter(reporters.map(|it| (it.from, it.saved)))) {
+        // The voters that are left may have lost what a learner still has, and then that takes over.
+        let reports = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
+        let bar = reports.map(|it| it.log).max().unwrap_or_default();
+        if self.take_tail_back(lane, bar) {
             return false;
         }
         // Only we may have known of the terms that the lost have led, and we may have forgotten.
         if self.is_recovering() {
             self.skip_lost_terms(lane);
         }
-        // The voters that are left may have lost what a learner still has, and then that takes over.
-        let reports = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
-        let bar = reports.map(|it| it.log).max().unwrap_or_default();
         let has_lowered = self.lower_bar(lane, bar);
         if has_lowered {
             lane.note(self.group, self.term(), "told by an operator to do without lost voters");

@@ -135,12 +135,21 @@ pub struct Stretch {
     pub end: u64,
 }
 
-/// The part of a poll's tail that the reporter has, and a checksum of its own entries there.
+/// What the reporter has of a poll's tail.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Overlap {
     pub asked: Stretch,
-    pub found: Stretch,
-    pub checksum: u64,
+    pub found: Common,
+}
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Common {
+    /// Its log has entries of that term from the tail's first place to just before `end`.
+    InLog { end: u64, checksum: u64 },
+    /// Its checkpoint is from within the tail, so the checksum is of the whole term up to there.
+    InTerm { end: u64, checksum: u64 },
+    /// Its log begins too late, and it has applied an entry that the poller lacks.
+    Beyond,
 }
 
 /// The answer to a poll.
@@ -149,8 +158,6 @@ pub struct Report {
     pub from: ReplicaId,
     pub term: u64,
     pub log: LogEnd,
-    /// How much of that would outlast a power cut.
-    pub saved: LogEnd,
     pub overlap: Option<Overlap>,
     pub members: Members,
     pub has_rejoined: bool,

@@ -374,7 +374,7 @@ fn a_restored_leader_drops_a_tail_that_its_peers_can_no_longer_compare() -> Endi
 
 /// A transfer is confirmed while the third node is down, and the second keeps it only in its checkpoint. The leader
 /// reboots before it has saved that it was committed. Returns once the leader has had the second's report.
-fn with_an_overtaken_tail() -> Result<Story, Violation> {
+fn with_a_tail_in_a_checkpoint() -> Result<Story, Violation> {
     let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
     let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
     let mut story = Story::begin_in(shape, Options::default())?;
@@ -395,7 +395,7 @@ fn with_an_overtaken_tail() -> Result<Story, Violation> {
 
 #[test]
 fn a_former_leader_keeps_its_tail_while_only_one_peer_has_it() -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [_, second, third] = story.nodes();
     story.restart(second, Loss::SinceBackup);
     story.wait(secs(1))?;
@@ -405,7 +405,7 @@ fn a_former_leader_keeps_its_tail_while_only_one_peer_has_it() -> Ending {
 
 #[test]
 fn so_it_does_when_an_operator_releases_it() -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [leader, second, third] = story.nodes();
     story.mute(&[second], &[leader]);
     story.then(Fault::Release { node: leader, group: 0 });
@@ -419,7 +419,7 @@ fn so_it_does_when_an_operator_releases_it() -> Ending {
 /// The third node reports, and dies before it has caught up.
 #[test]
 fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [leader, second, third] = story.nodes();
     story.then(Fault::Pause { node: second, length: secs(3) });
     story.start(third);
@@ -549,7 +549,8 @@ fn a_former_leader_keeps_its_tail_until_the_others_have_saved_it() -> Ending {
     let (end, its) = (story.replica(leader).unwrap().last_index, story.replica(third).unwrap());
     assert!(its.saved_index < end && end < its.last_index);
     story.then(Fault::Mend);
-    assert!(!story.wait_until(secs(2), |it| !is_recovering(it, leader))?);
+    story.wait(secs(2))?;
+    assert!(story.replica(leader).unwrap().last_index >= end);
     story.restart(second, Loss::SinceBackup);
     story.restart(third, Loss::Unsynced);
     story.end(&[])
@@ -591,7 +592,7 @@ fn a_restored_leader_drops_a_tail_that_a_peer_has_left_far_behind() -> Ending {
 
 /// A write-off of the third node says nothing of the leader's disk.
 #[test]
-fn a_restored_leader_drops_an_overtaken_tail_at_a_write_off() -> Ending {
+fn a_restored_leader_keeps_no_second_entry_at_a_write_off() -> Ending {
     let limits = Limits { unsaved_bytes: 400, retained_bytes: 0, ..Limits::default() };
     let shape = Shape { nodes: 4, limits, checkpoint_delay: ms(1), ..one_group() };
     let mut story = on_the_brink(shape, Options::default())?;
@@ -613,8 +614,8 @@ fn a_restored_leader_drops_an_overtaken_tail_at_a_write_off() -> Ending {
 }
 
 #[test]
-fn an_overtaken_tail_needs_no_operator_after_a_power_cut() -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+fn a_tail_in_a_checkpoint_needs_no_operator_after_a_power_cut() -> Ending {
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [leader, second, third] = story.nodes();
     story.restart(leader, Loss::Unsynced);
     story.restart(second, Loss::Unsynced);
@@ -626,8 +627,8 @@ fn an_overtaken_tail_needs_no_operator_after_a_power_cut() -> Ending {
 
 /// The leader then has the only copy, and must not wait for the third node to get one.
 #[test]
-fn an_overtaken_tail_serves_again_when_that_peer_is_emptied() -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+fn a_tail_in_a_checkpoint_serves_again_when_that_peer_is_emptied() -> Ending {
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [_, second, third] = story.nodes();
     story.restart(second, Loss::Everything);
     story.start(third);
@@ -635,7 +636,7 @@ fn an_overtaken_tail_serves_again_when_that_peer_is_emptied() -> Ending {
 }
 
 /// A transfer is confirmed by the first three of five, and the leader reboots. The last two have yet to catch up.
-fn with_an_overtaken_tail_of_five() -> Result<Story, Violation> {
+fn with_a_tail_in_a_checkpoint_of_five(is_third_up: bool) -> Result<Story, Violation> {
     let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
     let shape = Shape { nodes: 5, replicas: 5, limits, checkpoint_delay: ms(1), ..one_group() };
     let mut story = Story::begin_in(shape, Options::default())?;
@@ -647,6 +648,9 @@ fn with_an_overtaken_tail_of_five() -> Result<Story, Violation> {
     story.then(Fault::StuckBooks { node: leader, length: secs(2) });
     assert!(story.pay(leader, 2, secs(1))?);
     story.wait(ms(300))?;
+    if !is_third_up {
+        story.stop(third);
+    }
     story.restart(leader, Loss::Unsynced);
     story.then(Fault::Mend);
     story.part(&[fourth, fifth], &[second, third]);
@@ -656,7 +660,7 @@ fn with_an_overtaken_tail_of_five() -> Result<Story, Violation> {
 
 #[test]
 fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
-    let mut story = with_an_overtaken_tail_of_five()?;
+    let mut story = with_a_tail_in_a_checkpoint_of_five(true)?;
     let [_, second, third, _, _] = story.nodes();
     [second, third].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
     story.end(&[])
@@ -665,11 +669,11 @@ fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
 /// One more disk may go bad, and the other three do not need the leader.
 #[test]
 fn so_it_does_when_one_of_five_is_written_off() -> Ending {
-    let mut story = with_an_overtaken_tail_of_five()?;
+    let mut story = with_a_tail_in_a_checkpoint_of_five(false)?;
     let [leader, second, third, _, _] = story.nodes();
-    story.restart(third, Loss::Everything);
+    story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
-    story.write_off(&[leader], &[third])?;
+    assert!(story.write_off(&[leader], &[third])?);
     story.restart(second, Loss::SinceBackup);
     story.end(&[third])
 }
@@ -781,9 +785,9 @@ fn of_five_a_peer_that_has_caught_up_compares_the_tail_again() -> Ending {
     story.end(&[])
 }
 
-/// The first write-off drops the tail, and the one other copy is lost before the leader has fetched it.
+/// The one other copy of the tail is lost just after the first write-off.
 fn with_two_write_offs(is_restarted: bool) -> Ending {
-    let mut story = with_an_overtaken_tail()?;
+    let mut story = with_a_tail_in_a_checkpoint()?;
     let [leader, second, third] = story.nodes();
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
@@ -797,12 +801,128 @@ fn with_two_write_offs(is_restarted: bool) -> Ending {
 }
 
 #[test]
-#[should_panic(expected = "WriteOff")]
-fn known_bug_a_second_write_off_loses_a_tail_that_the_first_dropped() {
-    with_two_write_offs(false).unwrap();
+fn a_tail_outlasts_two_write_offs() -> Ending {
+    with_two_write_offs(false)
 }
 
 #[test]
-fn a_restart_brings_back_a_tail_that_a_write_off_dropped() -> Ending {
+fn so_it_does_with_a_restart_between_them() -> Ending {
     with_two_write_offs(true)
+}
+
+/// The first entry reached only a stand-in that was still learning. It is away when the voters are back.
+#[test]
+fn a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared() -> Ending {
+    let undone = ms(400);
+    let tell = || {
+        let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
+        let shape = Shape { nodes: 6, limits, ..one_group() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let nodes @ [leader, second, third] = story.nodes();
+        story.part(&[third], &Vec::from_iter(story.world.node_ids().filter(|&it| it != third)));
+        let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
+        let is_filled = |it: &Story, node| it.replica(node).is_some_and(|it| it.last_index > 0);
+        assert!(story.wait_until(secs(30), |it| others.iter().any(|&node| is_filled(it, node)))?);
+        story.part(&[second], &Vec::from_iter(story.world.node_ids().filter(|&it| it != second)));
+        let learner = story.replica(leader).unwrap().learners[0];
+        let sender = *others.iter().find(|&&it| it != learner).unwrap();
+        story.read(sender);
+        story.wait(ms(20))?;
+        story.delay(sender, leader, undone + ms(40));
+        story.pay(sender, 3, ms(30))?;
+        Ok((story, nodes, learner))
+    };
+    let ((mut story, [leader, second, third], learner), copy) = (tell()?, tell()?.0);
+    let revert_at = story.world.now() + undone;
+    story.world.take_snapshot_from(leader, copy.world);
+    story.pay(leader, 2, undone)?;
+    story.wait(revert_at - story.world.now())?;
+    story.then(Fault::Pause { node: learner, length: secs(5) });
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.part(&[second], &[third]);
+    story.wait(secs(3))?;
+    assert!(story.replica(leader).unwrap().waiting_for.contains(&learner));
+    story.end(&[])
+}
+
+/// The leader's snapshot is taken, and requests from the nodes that have no replica are on their way to it.
+/// Once it has been put back, it logs each as a second entry. Returns while it is still deaf to its masters.
+fn with_second_entries(
+    shape: Shape,
+    first_future: impl Fn(&mut Story) -> Ending,
+) -> Result<Story, Violation> {
+    let tell = || {
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let nodes = story.world.topology().placement[0].wanted.clone();
+        let leader = nodes[0];
+        let senders = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
+        senders.iter().for_each(|&node| story.read(node));
+        story.wait(ms(20))?;
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
+        for (place, &node) in (0..).zip(&senders) {
+            story.delay(node, leader, UNDONE + ms(40 + 10 * place));
+            let wallets = vec![4 + u64::from(node)];
+            story.world.ask(Endpoint { node, lane: 0 }, Request::Open { terms, wallets });
+        }
+        story.wait(ms(30)).map(|()| (story, senders))
+    };
+    let ((mut story, senders), copy) = (tell()?, tell()?.0);
+    let nodes = story.world.topology().placement[0].wanted.clone();
+    let (leader, revert_at) = (nodes[0], story.world.now() + UNDONE);
+    story.world.take_snapshot_from(leader, copy.world);
+    story.mute(&senders, &nodes);
+    first_future(&mut story)?;
+    story.wait(revert_at - story.world.now())?;
+    story.mute(&nodes[1..], &[leader]);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(50)).map(|()| story)
+}
+
+/// The second node has the first entries only in its checkpoint, and they are fewer than the second ones.
+#[test]
+fn a_restored_leader_compares_its_tail_with_a_checkpoint_from_within_it() -> Ending {
+    let limits = Limits { unsaved_bytes: 300, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { nodes: 6, limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = with_second_entries(shape, |story| {
+        let [leader, second, third] = story.nodes();
+        story.part(&[third], &[leader, second]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        Ok(())
+    })?;
+    let [leader, second, _] = story.nodes();
+    assert!(story.replica(leader).unwrap().last_index > story.replica(second).unwrap().last_index);
+    story.restart(leader, Loss::Unsynced);
+    story.restart(second, Loss::Unsynced);
+    story.end(&[])
+}
+
+/// The others went on without the leader, and keep its last transfer only in their checkpoints. It drops that on
+/// the word of the second, which has no majority with which to send it again. Then both lose their disks.
+#[test]
+fn a_write_off_brings_back_a_tail_that_was_set_aside() -> Ending {
+    let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
+    let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::StuckBooks { node: leader, length: secs(2) });
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.wait(ms(300))?;
+    let end = story.replica(leader).unwrap().last_index;
+    story.stop(leader);
+    story.wait(secs(3))?;
+    story.stop(third);
+    story.wait(secs(3))?;
+    story.start(leader);
+    story.wait(secs(3))?;
+    assert!(story.replica(leader).unwrap().last_index < end);
+    story.restart(second, Loss::Everything);
+    story.then(Fault::Start { node: third, loss: Loss::Everything });
+    story.end(&[second, third])
 }

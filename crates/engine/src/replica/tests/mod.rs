@@ -3,6 +3,7 @@
 
 mod changes;
 mod starts;
+mod tail;
 mod vetting;
 mod words;
 
@@ -76,7 +77,7 @@ impl Scene {
         };
         let members = members_at(BASE, voters, learners);
         let reader: EntryReader = Arc::new(|_, _, _, _, _| unreachable!("nothing is evicted"));
-        let base = Base { applied: BASE, members };
+        let base = Base { applied: BASE, checksum: 0, members };
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[]);
         let mut scene = Self { lane, replica };
         (1..5).for_each(|node| scene.meet(node));
@@ -139,7 +140,6 @@ impl Scene {
             from,
             term,
             log,
-            saved: log,
             overlap: None,
             members,
             has_rejoined: true,

@@ -388,7 +388,7 @@ fn no_report_tells_of_a_copy_before_its_install_is_durable() {
     assert!(!scene.said(is_report));
 
     let applied = LogEnd { term: BASE.term, index: BASE.index + 100 };
-    let base = Base { applied, members: members_at(applied, &[ME, B, LEARNER], &[]) };
+    let base = Base { applied, checksum: 0, members: members_at(applied, &[ME, B, LEARNER], &[]) };
     let reader: EntryReader = Arc::new(|_, _, _, _, _| unreachable!("nothing is evicted"));
     scene.lane.await_book(0);
     scene.replica.jump_to(&mut scene.lane, reader, base);
