@@ -113,6 +113,14 @@ impl GroupLog {
         Ok(())
     }
 
+    /// Whether the node logged another entry under the index and term of that commit, after a restore.
+    pub fn is_second_entry_of(&self, node: NodeId, index: u64) -> bool {
+        let term = self.committed[index as usize];
+        let is_second = |it: &Written| it.rival.is_some_and(|rival| rival != it.content);
+        self.leader_of(term) == Some(node)
+            && self.written.get(&(index, term)).is_some_and(is_second)
+    }
+
     /// Returns whether that is news. A later life of a node is another leader: it has forgotten
     /// what it proposed.
     pub fn lead(&mut self, term: u64, leader: Life) -> Result<bool, Violation> {

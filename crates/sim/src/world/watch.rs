@@ -4,7 +4,8 @@
 //! 1. A term has one leader, and that leader has every commit of the terms before.
 //! 2. Two logs that agree on an entry's index and term agree on all before it.
 //! 3. A commit is on a majority of the configured number of replicas, however many vote just then.
-//! 4. Nothing destroys a sound copy until its group is whole without it.
+//! 4. Nothing destroys a sound copy until its group is whole without it. A former leader may forget its last
+//!    entries, if a majority of other voters has them.
 //! 5. A write-off excuses 1 and 3 only as far as the nodes that it names, and passes over no better copy.
 //! 6. Every member is on a node that a write-off would ask, and most voters are where a start would look.
 //!
@@ -30,12 +31,14 @@ struct Tail {
     state: ReplicaState,
     /// The first entry of each term.
     firsts: Vec<LogEnd>,
+    /// The index of the last entry, until the replica has been judged for forgetting it.
+    last: u64,
 }
 
 impl Tails {
     pub fn of(stored: &[Stored<NodeBook>]) -> Self {
         let tail = |it: &Stored<NodeBook>| {
-            let mut tail = Tail { state: it.state.clone(), firsts: Vec::new() };
+            let mut tail = Tail { state: it.state.clone(), ..Tail::default() };
             for entry in &it.entries {
                 tail.append(entry.index, entry.term);
             }
@@ -49,6 +52,7 @@ impl Tail {
     /// Returns the term of the entry before.
     fn append(&mut self, index: u64, term: u64) -> Option<u64> {
         while self.firsts.pop_if(|first| first.index >= index).is_some() {}
+        self.last = index;
         let previous = self.firsts.last().map(|first| first.term);
         if previous != Some(term) {
             self.firsts.push(LogEnd { term, index });
@@ -153,6 +157,11 @@ impl Watch<'_> {
         for replica in engine.replicas() {
             let group = replica.group;
             self.applies(&mut logs[group as usize], &replica).map_err(in_group(group))?;
+            if let Some(tail) = tails.0.get_mut(&group).filter(|it| it.last > replica.log_end.index)
+            {
+                tail.last = 0;
+                self.forgets(&logs[group as usize], &replica).map_err(in_group(group))?;
+            }
         }
         for (group, before) in node.disk.take_replaced() {
             let kept = node.disk.checkpoint_end(group).map_or(0, |end| end.index);
@@ -194,7 +203,7 @@ impl Watch<'_> {
                     self.note(group, step);
                 }
             }
-            LogWrite::Clear => tail.firsts.clear(),
+            LogWrite::Clear => (tail.firsts, tail.last) = (Vec::new(), 0),
             _ => {}
         }
         Ok(())
@@ -300,6 +309,38 @@ impl Watch<'_> {
         disks.any(|disk| last_commit_on(disk, group, log) >= index)
     }
 
+    /// A former leader drops its last entries in memory. From then on it votes as if it had never had them, and any
+    /// append takes their place on its disk, so that is when the copy is destroyed.
+    fn forgets(&self, log: &GroupLog, replica: &ReplicaView) -> Judgement {
+        let disk = self.world.disk(self.node);
+        let had = last_commit_on(disk, replica.group, log);
+        match had > replica.log_end.index && !disk.is_unsound(replica.group) {
+            true => self.is_spare(log, replica.group, had),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether the group can do without this node's entries up to `had`. A learner's copy elects nobody.
+    fn is_spare(&self, log: &GroupLog, group: GroupId, had: u64) -> Judgement {
+        let voters = log.members.voters.iter().map(|it| it.node()).filter(|&it| it != self.node);
+        let others = Vec::from_iter(voters.filter(|&it| self.ever_had(log, group, it, had)));
+        require!(
+            others.len() > self.world.shape.replicas as usize / 2
+                || !log.written_off.is_empty()
+                || self.is_second_future()
+                || self.is_put_back(log, group, had),
+            Erasure,
+            "a tail up to entry {had} is forgotten, which only voters {others:?} have too"
+        );
+        Ok(())
+    }
+
+    /// Whether a fault has undone what this node logged after `had`, or in its place. It then counts as a bad disk,
+    /// and cannot know that its copy was ever counted.
+    fn is_put_back(&self, log: &GroupLog, group: GroupId, had: u64) -> bool {
+        self.ever_had(log, group, self.node, had + 1) || log.is_second_entry_of(self.node, had)
+    }
+
     /// The copy on `disk` gives way to a checkpoint at the index `kept`, or with 0 to nothing.
     fn destroys(&self, log: &GroupLog, group: GroupId, disk: &MemoryDisk, kept: u64) -> Judgement {
         let had = last_commit_on(disk, group, log);
@@ -319,7 +360,11 @@ impl Watch<'_> {
             && kept >= state.commit.max(1)
             && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
             && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
-        if !is_damaged && !is_own_tail {
+        if is_own_tail && self.is_put_back(log, group, had) {
+            return Ok(());
+        } else if is_own_tail && !is_damaged {
+            self.is_spare(log, group, had)?;
+        } else if !is_damaged {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
             let removed_at = log.whole_without(ReplicaId(state.replica));
             let others = removed_at.map_or(Vec::new(), |index| others_with(index.min(had)));
