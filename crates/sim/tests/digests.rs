@@ -239,6 +239,42 @@ fn a_committed_overdraft_stops_transfers_until_an_operator_resumes() -> Result<(
     Ok(())
 }
 
+/// Its memory is right again by the time it checks that wallet, so it finds nothing itself.
+#[test]
+fn a_breach_that_only_the_followers_have_found_stops_the_leader_too() -> Result<(), Violation> {
+    let mut scene = Scene::new(1, Limits::default())?;
+    let leader = scene.nodes[0];
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    assert_eq!(scene.pay(8, 500, "")?, Some(Verdict::Confirmed));
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.wait(5)?;
+    assert_eq!(scene.nodes.map(|node| scene.count(node, "flawed_ledgers")), [0; 3]);
+    assert_eq!(scene.status(leader).role, Role::Leader);
+    assert_eq!(scene.pay(9, -500, "")?, None, "it goes on after an overdraft");
+    assert_eq!(scene.status(leader).breach.map(|breach| breach.wallet), Some(1));
+
+    // What the followers say until the command reaches them does not undo it.
+    for node in scene.nodes {
+        scene.world.inject(Fault::Resume { node, group: 0 });
+        scene.wait(5)?;
+    }
+    assert_eq!(scene.nodes.map(|node| scene.status(node).breach), [None; 3]);
+    assert_eq!(scene.pay(9, -500, "")?, Some(Verdict::Confirmed));
+    Ok(())
+}
+
+#[test]
+fn a_breach_in_one_replicas_log_stops_no_other() -> Result<(), Violation> {
+    let mut scene = Scene::new(1, Limits::default())?;
+    let [leader, _, wrong] = scene.nodes;
+    scene.corrupt(wrong, Corruption::Log { from: b"\x29rent", to: b"\x2drent" });
+    scene.restart(wrong, Loss::Unsynced);
+    scene.wait(20)?;
+    assert_eq!([leader, wrong].map(|node| scene.count(node, "breaches")), [0, 1]);
+    assert_eq!(scene.pay(8, 1, "")?, Some(Verdict::Confirmed));
+    Ok(())
+}
+
 #[test]
 fn legs_that_do_not_balance_stop_transfers_and_no_process() -> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;

@@ -61,7 +61,8 @@ impl<B: Book> Group<B> {
     }
 
     pub fn resume(&mut self, lane: &mut Lane) {
-        if self.ledger.state.breach.take().is_some() {
+        if let Some(breach) = self.ledger.state.breach.take() {
+            self.comparison.resumed_from = Some(breach);
             lane.note(self.id(), self.replica.term(), "the operator lets it take transfers again");
             // Or else the next start would replay that transfer, and stop again.
             self.checkpoints.is_due = true;

@@ -11,7 +11,7 @@ use meridian_time::{Monotonic, Timestamp};
 
 use super::Group;
 use crate::lane::Lane;
-use crate::ports::Book;
+use crate::ports::{Book, Breach};
 use crate::timing;
 use crate::wire::{Digest, Digests, Message, ReplicaId};
 
@@ -35,6 +35,8 @@ pub struct Comparison {
     loaded: u64,
     /// The last finding was that a majority has our digest, there or later.
     pub is_borne_out: bool,
+    /// The last that an operator has let us go on from. The others may not have been told yet.
+    pub resumed_from: Option<Breach>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +79,13 @@ impl Comparison {
             Some((own.index, finding?))
         })
     }
+
+    /// It takes a majority, since one replica may have found it in a log that is not the group's.
+    fn breach_of_most(&self, voters: &[ReplicaId]) -> Option<Breach> {
+        let found = self.peers.iter().filter(|it| voters.contains(&it.from));
+        let mut found = found.filter_map(|it| it.breach.filter(|_| it.breach != self.resumed_from));
+        found.nth(voters.len() / 2)
+    }
 }
 
 impl<B: Book> Group<B> {
@@ -113,14 +122,20 @@ impl<B: Book> Group<B> {
             self.take_digest();
         }
         let (group, from, term) = (self.id(), self.replica.id, self.replica.term());
+        let breach = self.ledger.state.breach;
         for member in self.replica.members.all().filter(|member| member.node() != from.node()) {
             if let Some(to) = lane.endpoint(member.node(), group) {
                 let list = self.comparison.own.iter().copied().collect();
-                let digests = Box::new(Digests { from, term, list });
+                let digests = Box::new(Digests { from, term, list, breach });
                 lane.send(to, Message::Digests { group, digests });
             }
         }
         self.act_on_comparison(lane);
+        // A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
+        if self.tenure.is_some() && breach.is_none() {
+            self.ledger.state.breach = self.comparison.breach_of_most(&self.replica.members.voters);
+            self.report_breach(lane);
+        }
         self.replica.log_mut().withholds_checkpoint = self.comparison.is_disputed;
         true
     }
@@ -175,8 +190,12 @@ mod tests {
             let given = (0..).zip(letters.bytes()).filter(|it| it.1 != b' ');
             Vec::from_iter(given.map(|(index, value)| Digest { index, value: value.into() }))
         };
-        let peer =
-            |(id, it): (u64, &&str)| Digests { from: ReplicaId(id), term: 1, list: list(it) };
+        let peer = |(id, it): (u64, &&str)| Digests {
+            from: ReplicaId(id),
+            term: 1,
+            list: list(it),
+            breach: None,
+        };
         let peers = (1..).zip(&digests[1..]).map(peer).collect();
         let comparison = Comparison { own: list(digests[0]).into(), peers, ..Default::default() };
         comparison.judge(ReplicaId(0), term, &Vec::from_iter(voters.map(ReplicaId))).map(|it| it.1)

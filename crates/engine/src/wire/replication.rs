@@ -7,7 +7,7 @@ use meridian_model::NodeId;
 use meridian_time::Interval;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
-use crate::ports::BookSize;
+use crate::ports::{BookSize, Breach};
 
 /// Raft's id for a replica: the index of the entry that added it, and its node. So an id is
 /// never used twice, and a later replica on a node has a higher one.
@@ -112,6 +112,7 @@ pub struct Digests {
     pub from: ReplicaId,
     pub term: u64,
     pub list: Vec<Digest>,
+    pub breach: Option<Breach>,
 }
 
 /// Asks a node what it has of a group.
