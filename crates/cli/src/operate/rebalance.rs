@@ -61,8 +61,15 @@ pub fn run(args: Args) -> Result<()> {
     let seconds = args.seconds.unwrap_or(10);
     eprintln!("Measuring the load for {seconds} s.");
     let Advice { pins, rates, .. } = measure(&cluster, seconds, args.limit)?;
+    // The pins are for the nodes and places that were measured.
+    let unchanged = |now: Canvass| {
+        let why =
+            "the cluster was changed while its load was measured. No group was moved: try again";
+        (now.newest.epoch == cluster.epoch).then_some(now).context(why)
+    };
     let moves = describe(&cluster, &pins, &rates);
     if pins.is_empty() || args.dry_run {
+        unchanged(Canvass::of(&args.follow.cluster.load()?)?)?;
         let name = |lead: &Lead| &cluster.nodes[usize::from(lead.node)].name;
         let pins: Vec<_> = pins.iter().map(|lead| (lead.group, name(lead))).collect();
         return args.follow.output.print(&json!({ "pins": pins }), |_| match pins.is_empty() {
@@ -71,7 +78,8 @@ pub fn run(args: Args) -> Result<()> {
         });
     }
     eprint!("{moves}");
-    args.follow.carry_out(&args.follow.canvass()?, Change { pin: pins, ..Change::default() })
+    args.follow
+        .carry_out(&unchanged(args.follow.canvass()?)?, Change { pin: pins, ..Change::default() })
 }
 
 fn watch(args: &Args) -> Result<()> {

@@ -1,7 +1,10 @@
 //! Adding, draining and replacing nodes while money moves.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
 use meridian_cluster::{Change, LocalLayout};
-use meridian_fleet::{Goal, block_on, disk};
+use meridian_fleet::{Goal, Lifetime, block_on, disk, spawn};
 use meridian_model::ReadAt;
 
 use crate::harness::{Cluster, assert_sound, eventually, small};
@@ -70,4 +73,21 @@ fn a_pinned_group_is_led_where_it_is_pinned() {
     let surveyor = cluster.surveyor();
     eventually("it leads", || surveyor.survey().leader(0).is_some_and(|it| it.0 == outsider));
     assert!(cluster.run("rebalance --seconds 1 --dry-run --json").json()["pins"].is_array());
+}
+
+#[test]
+fn rebalance_gives_up_what_it_measured_before_a_change() {
+    let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
+    let mut command = cluster.fleet.command("rebalance");
+    command.stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut child = spawn(command, Lifetime::Tied).unwrap();
+    let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.starts_with("Measuring")));
+
+    let node = cluster.fleet.cluster().topology().placement[0].wanted[0];
+    let pin = vec![meridian_cluster::Lead { group: 0, node, extra_load: 0 }];
+    cluster.fleet.change(&Change { pin, ..Change::default() }).unwrap();
+    let said: String = said.collect();
+    assert!(said.contains("was changed while its load was measured"), "{said}");
+    assert_eq!(child.wait().unwrap().code(), Some(1));
 }
