@@ -114,9 +114,11 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
+- [breach-that-the-leader-missed](breach-that-the-leader-missed.md): a breach that only the followers had found did not stop the group.
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
+- [chaos-met-a-wait](chaos-met-a-wait.md): a long run of `chaos` ended at a wait for an operator.
 - [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [compared-too-early](compared-too-early.md): a restored leader compared its tail too early.
@@ -198,6 +200,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.

@@ -13,6 +13,9 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use meridian_api::pb::ReleaseRequest;
+use meridian_api::pb::group_status::Role;
+use meridian_api::pb::release_request::Replica;
 use meridian_cluster::{Change, LOOPBACK};
 use meridian_model::NodeId;
 use meridian_timekeeper::Fault;
@@ -23,11 +26,13 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::fleet::PATIENCE;
-use crate::{Findings, Fleet, Goal, LinkFault, Load, Surveyor, Traffic, disk};
+use crate::{Findings, Fleet, Goal, LinkFault, Load, Survey, Surveyor, Traffic, block_on, disk};
 use plan::{Loss, Trouble};
 
 /// A clock that was wrong stays so while its samples do, which is for eight polls.
 const POLLS_TO_FORGET: u32 = 12;
+/// A wait that needs no operator has ended by then, so a release does not cut it short.
+const OPERATOR_DELAY: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Serialize)]
 pub struct ChaosReport {
@@ -36,6 +41,8 @@ pub struct ChaosReport {
     pub faults: BTreeMap<&'static str, u32>,
     /// From the end of a round's faults until every replica voted again.
     pub longest_recovery_ms: u128,
+    /// Replicas that were released, since their counter had lost track of time beside a lost disk.
+    pub replicas_released: usize,
     #[serde(flatten)]
     pub findings: Findings,
 }
@@ -46,6 +53,7 @@ struct Chaos<'a> {
     started: Instant,
     /// A run that has been damaged in this round. Other damage is found at start.
     rotten: Option<PathBuf>,
+    replicas_released: usize,
 }
 
 /// Tells what it does on stderr. `fleet` must be new and serving.
@@ -56,6 +64,7 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
         rng: SmallRng::seed_from_u64(load.seed),
         started: Instant::now(),
         rotten: None,
+        replicas_released: 0,
     };
     let (mut faults, mut longest_recovery) = (BTreeMap::new(), Duration::ZERO);
     while !traffic.remaining().is_zero() {
@@ -72,7 +81,8 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
     let findings = traffic.finish()?;
     chaos.check_all_running()?;
     let longest_recovery_ms = longest_recovery.as_millis();
-    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, findings })
+    let replicas_released = chaos.replicas_released;
+    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, replicas_released, findings })
 }
 
 impl Chaos<'_> {
@@ -102,13 +112,23 @@ impl Chaos<'_> {
         }
 
         let ended = Instant::now();
+        let surveyor = Surveyor::new(self.fleet.cluster())?;
+        let doubted = plan::doubted_beside_a_lost_disk(&round);
+        let doubted = doubted.and_then(|name| self.fleet.cluster().node(name).ok()).map(|it| it.0);
+        let rotten = self.rotten.take();
+        let mut watch = |survey: &Survey| {
+            if let Some(node) = doubted.filter(|_| ended.elapsed() >= OPERATOR_DELAY) {
+                self.release(&surveyor, survey, node);
+            }
+            self.check_all_running()
+        };
         // Damage that it has not met yet would make the next round's loss a second one.
-        if let Some(run) = self.rotten.take() {
-            let gone = || (!run.exists()).then_some(()).context("the damaged run is still in use");
-            self.insist(|_| gone())?;
+        while rotten.as_ref().is_some_and(|run| run.exists()) {
+            watch(&surveyor.survey())?;
+            ensure!(ended.elapsed() < PATIENCE, "the damaged run is still in use");
+            sleep(Duration::from_millis(100));
         }
-        Surveyor::new(self.fleet.cluster())?
-            .wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
+        surveyor.wait_for(Goal::Whole, PATIENCE, watch)?;
         let recovery = ended.elapsed();
         for trouble in &round {
             match trouble {
@@ -127,6 +147,25 @@ impl Chaos<'_> {
         }
         self.linger(0..500);
         self.check_all_running().map(|()| recovery)
+    }
+
+    /// Does as the runbook says, for a node whose disk we know to be good. A refusal is left to the next survey.
+    fn release(&mut self, surveyor: &Surveyor, survey: &Survey, node: NodeId) {
+        let held = |group| {
+            let replica = survey.replica(node, group)?;
+            let waits = matches!(replica.role(), Role::Held | Role::CatchingUp);
+            Some(Replica { group, view: replica.view.filter(|_| waits)? })
+        };
+        let replicas: Vec<_> =
+            survey.groups_short_of(Goal::Led).into_iter().filter_map(held).collect();
+        let request = ReleaseRequest { replicas, write_off: vec![], epoch: survey.cluster.epoch };
+        if !request.replicas.is_empty()
+            && let Ok(groups) = block_on(surveyor.client().release(node, request))
+            && !groups.is_empty()
+        {
+            self.replicas_released += groups.len();
+            self.say(&format!("  released {} replicas on {}", groups.len(), survey.name(node)));
+        }
     }
 
     fn check_all_running(&self) -> Result<()> {
