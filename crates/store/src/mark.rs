@@ -13,7 +13,7 @@
 //! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing, WRITE_OFF_NOTICE};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
@@ -23,6 +23,8 @@ use crate::referees::{Arrival, Comparisons, DRIFT_ONE_IN, Finding, Referees, SLA
 const GAP_MAX: Span = Span::from_millis(300);
 /// The referees are then asked this often, since the replicas wait for them.
 const URGING: Span = Span::from_millis(50);
+/// A process that ends sooner does not end an absence. To an operator, a node that keeps failing to start is down.
+const BACK_FOR: Span = Span::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Mark {
@@ -91,11 +93,15 @@ impl Mark {
     /// The mark for a start, unless it has expired. It is then judged like a running node's, by the next moment.
     pub fn taken_over(self, counter: Monotonic) -> Option<Self> {
         let then = self.moment.filter(|then| counter - then.counter <= Self::LIFE)?;
-        let earliest = self.absence.unwrap_or(then.time).earliest;
+        // No write-off can have named the node for a brief absence, and it has been back since.
+        let is_over = |it: &Interval| {
+            it.latest - it.earliest < WRITE_OFF_NOTICE && then.time.earliest - it.latest >= BACK_FOR
+        };
+        let before = self.absence.filter(|it| !is_over(it)).unwrap_or(then.time);
         // If the counter has lost more than this, the next moment ends the era.
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
-        let latest = latest.max(self.absence.unwrap_or(then.time).latest);
-        Some(Self { absence: Some(Interval { earliest, latest }), ..self })
+        let absence = Interval { earliest: before.earliest, latest: latest.max(before.latest) };
+        Some(Self { absence: Some(absence), ..self })
     }
 
     /// None while no lane may take a turn.

@@ -133,6 +133,7 @@ pub struct Standing {
     pub old_line: Option<(Monotonic, Interval)>,
     /// Holds each time that the node had no process, since
     /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
+    /// It may leave out those that were too brief for a write-off.
     pub absence: Option<Interval>,
 }
 

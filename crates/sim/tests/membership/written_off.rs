@@ -111,6 +111,35 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     story.end(&[])
 }
 
+/// Two are killed for `down`, and then run for `up` out of each other's reach, again and again.
+fn go_on_after_restarts(down: Span, up: Span, times: usize) -> Result<bool, Violation> {
+    let mut story = Story::begin(4, 3, Options::default())?;
+    let [absent, second, third] = story.nodes();
+    story.stop(absent);
+    story.wait(secs(2))?;
+    story.part(&[second], &[third]);
+    for _ in 0..times {
+        kill(&mut story, &[second, third]);
+        story.wait(down)?;
+        [second, third].into_iter().for_each(|node| story.start(node));
+        story.wait(up)?;
+    }
+    story.then(Fault::Mend);
+    let goes_on = story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?;
+    story.start(absent);
+    story.end(&[]).map(|()| goes_on)
+}
+
+#[test]
+fn brief_restarts_do_not_add_up_to_an_absence_that_could_have_been_written_off() {
+    assert_eq!(go_on_after_restarts(secs(1), secs(3), 4), Ok(true));
+}
+
+#[test]
+fn but_those_of_nodes_that_keep_failing_to_start_do() {
+    assert_eq!(go_on_after_restarts(secs(1), secs(1), 4), Ok(false));
+}
+
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
