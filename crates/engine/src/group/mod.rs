@@ -392,6 +392,9 @@ impl<B: Book> Group<B> {
         if !self.replica.tick(lane) {
             return has_compared;
         }
+        if let Some(term) = self.tenure.as_ref().and_then(|it| it.term_to_pass) {
+            self.replica.pass_given_up_term(lane, term);
+        }
         self.end_lost_tenure(lane);
         if self.tenure.is_none() {
             if self.is_trusted() {

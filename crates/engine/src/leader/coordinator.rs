@@ -242,7 +242,7 @@ impl<B: Book> Leader<'_, B> {
                 let then = Rare::Recalled(serial, participant, vote);
                 self.tenure.log_then(&Record::Close(Timestamp::ZERO), then);
             }
-            Vote::Recalled(_) => {}
+            Vote::Recalled(_) | Vote::Outdated(_) => {}
             _ if attempt.inherited => {}
             // What it rode on there was aborted.
             Vote::Fenced => self.abort(serial, Ending::Lost),
@@ -362,6 +362,7 @@ impl<B: Book> Leader<'_, B> {
     ) {
         // Of a later term's attempt, knowing nothing proves nothing.
         if serial.term > self.tenure.term {
+            self.hear_of_term(serial.term);
             return self.tell_not_leading(from, None);
         }
         self.lane.routes.learn(participant, from);

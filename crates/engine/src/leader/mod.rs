@@ -28,7 +28,7 @@ use rustc_hash::FxHashMap;
 use crate::lane::{Caller, Lane};
 use crate::ledger::{Draft, Ledger, Posting, PrepareNumber, Prepared, Record};
 use crate::ports::{Book, Safeguard, Serial, Slot};
-use crate::replica::may_have_lost_entries;
+use crate::replica::{may_have_gone_back, may_have_lost_entries};
 use crate::sizes::{ENTRY_BYTES_FULL, UNFINISHED_BYTES_MAX};
 use crate::wire::{self, Answer, AttemptId, LedgerMessage, Query, Vote};
 use coordinator::Attempt;
@@ -62,6 +62,7 @@ enum Rare {
     Answer(Caller, Timestamp, Answer),
     Opened,
     Leased(Timestamp),
+    Outdated(u64),
 }
 
 impl Then {
@@ -78,6 +79,9 @@ impl Then {
 
 pub struct Tenure {
     term: u64,
+    /// The highest term that another group knows ours by, and the highest that we have committed an entry after.
+    term_heard_of: u64,
+    pub term_to_pass: Option<u64>,
     floor: Timestamp,
     /// The highest timestamp that has been proposed.
     closing: Timestamp,
@@ -145,6 +149,8 @@ impl Tenure {
         let leased = if lane.keeps(Safeguard::Lease) { state.lease_end } else { Timestamp::ZERO };
         let mut tenure = Box::new(Self {
             term,
+            term_heard_of: term,
+            term_to_pass: None,
             floor: state.closed.max(leased),
             closing: state.closed,
             lease_end: Timestamp::ZERO,
@@ -326,6 +332,7 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Prepare(ref prepare) => self.prepare(from, prepare),
             LedgerMessage::Fence { attempt, trace } => self.fence(from, attempt, trace),
             LedgerMessage::Resolve { attempt, committed } => self.resolve(attempt, committed),
+            LedgerMessage::Vote { vote: Vote::Outdated(term), .. } => self.hear_of_term(term),
             // It may be for another transfer, if that term's leader was restored from a snapshot.
             LedgerMessage::Vote { serial, vote: Vote::Prepared(_), .. }
                 if serial.term != self.tenure.term => {}
@@ -338,6 +345,16 @@ impl<B: Book> Leader<'_, B> {
             LedgerMessage::Inquire { serial, participant, identity } => {
                 self.inquired(from, serial, participant, identity);
             }
+        }
+    }
+
+    /// A leader that has merely been deposed commits nothing more. If we still do, that term was of a history
+    /// which a write-off has given up, and other groups will ignore our attempts until we are above it.
+    #[cold]
+    fn hear_of_term(&mut self, term: u64) {
+        if term > self.tenure.term_heard_of && may_have_gone_back(self.tenure.term, term) {
+            self.tenure.term_heard_of = term;
+            self.tenure.log_then(&Record::Close(Timestamp::ZERO), Rare::Outdated(term));
         }
     }
 
@@ -371,6 +388,7 @@ impl<B: Book> Leader<'_, B> {
             Rare::Answer(caller, after, answer) => self.answer(caller, after, answer),
             Rare::Opened => self.tenure.openings.finish_oldest(),
             Rare::Leased(end) => self.tenure.lease_end = end,
+            Rare::Outdated(term) => self.tenure.term_to_pass = Some(term),
         }
     }
 

@@ -12,6 +12,7 @@ use super::{Leader, Rare, Tenure, Then, Unfit};
 use crate::lane::Sent;
 use crate::ledger::{Memory, Posting, PrepareNumber, Prepared, Record, Standing};
 use crate::ports::Book;
+use crate::replica::may_have_gone_back;
 use crate::timing;
 use crate::wire::{AttemptId, LedgerMessage, Prepare, Trace, Vote, digest};
 
@@ -116,7 +117,13 @@ impl<B: Book> Leader<'_, B> {
     fn is_unseen(&mut self, from: Endpoint, attempt: AttemptId, asked: Option<u64>) -> bool {
         match self.ledger.state.visitors.recall(attempt) {
             Memory::Unseen => return true,
-            Memory::Past => self.lane.counters.late_prepares += 1,
+            Memory::Past => {
+                self.lane.counters.late_prepares += 1;
+                let term = self.ledger.state.visitors.watermark(attempt.owner).term;
+                if may_have_gone_back(attempt.serial.term, term) {
+                    self.vote(from, attempt, Vote::Outdated(term));
+                }
+            }
             Memory::Riding => {
                 self.tenure.guests.entry(attempt).and_modify(|it| it.coordinator = Some(from));
             }

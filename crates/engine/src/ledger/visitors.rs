@@ -67,6 +67,10 @@ impl Visitors {
         }
     }
 
+    pub fn watermark(&self, owner: GroupId) -> Serial {
+        self.ranges.get(&owner).map(|it| it.watermark).unwrap_or_default()
+    }
+
     /// Hints that this owner's attempt is about to be recalled.
     #[inline]
     pub fn prefetch(&self, owner: GroupId) {

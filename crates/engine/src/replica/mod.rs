@@ -48,7 +48,7 @@ use polls::Answers;
 use proof::Proof;
 use rejoin::Rejoin;
 use salvage::Salvage;
-pub use salvage::may_have_lost_entries;
+pub use salvage::{may_have_gone_back, may_have_lost_entries};
 use shortcut::Shortcut;
 use tail::Tail;
 use words::Words;

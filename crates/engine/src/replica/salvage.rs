@@ -16,6 +16,7 @@ use rand::Rng;
 
 use super::Replica;
 use super::polls::Answer;
+use super::vetting::NUMBER_MAX;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::timing;
@@ -25,9 +26,8 @@ use crate::wire::{LogEnd, Members, ReplicaId, Report, Takeover};
 /// other groups' logs, as the names of attempts, and must not be used again.
 const TERMS_SKIPPED: u64 = 1 << 16;
 /// Where the time does not keep two write-offs apart, they skip by chance up to so many. Terms within half a
-/// skip of each other pass for one history. But the time must soon overtake them: other groups ignore the
-/// attempts of a later write-off whose term is lower.
-const TERMS_SKIPPED_MAX: u64 = 1 << 24;
+/// skip of each other pass for one history. The time overtakes them in 72 minutes.
+const TERMS_SKIPPED_MAX: u64 = 1 << 32;
 /// In microseconds. Without a step back, the terms are never so far ahead of the time.
 const LEAD_MAX: u64 = 1_000_000;
 /// More than the survivors hold between their takeover and the last removal.
@@ -38,7 +38,13 @@ pub fn may_have_lost_entries(from_term: u64, to_term: u64) -> bool {
     to_term.saturating_sub(from_term) >= TERMS_SKIPPED
 }
 
-/// The same for terms of two logs, of which one may have skipped from a little further back.
+/// Whether a group that is in `term` may have been in `other` before. Only a skip can land below an earlier
+/// term. A leader that has never skipped may be the one that was written off, and must stay ignored.
+pub fn may_have_gone_back(term: u64, other: u64) -> bool {
+    may_have_lost_entries(0, term) && term < other && other < NUMBER_MAX / 2
+}
+
+/// As [`may_have_lost_entries`], for terms of two logs, of which one may have skipped from a little further back.
 fn is_a_skip(from_term: u64, to_term: u64) -> bool {
     to_term.saturating_sub(from_term) > TERMS_SKIPPED / 2
 }
@@ -228,6 +234,17 @@ impl Replica {
     /// from the time puts us above it, and if the sources have stepped back, chance keeps the two apart.
     pub(super) fn skip_lost_terms(&mut self, lane: &mut Lane) {
         let seen = self.answers.reports(lane.now).map(|it| it.term).fold(self.term(), u64::max);
+        self.skip_past(lane, seen);
+    }
+
+    /// For a leader whose group is known to others by this higher term. It loses no entry, and stands again.
+    pub fn pass_given_up_term(&mut self, lane: &mut Lane, term: u64) {
+        lane.note(self.group, self.term(), "skipping past the terms that a write-off has given up");
+        self.skip_past(lane, term);
+        self.await_leader(lane);
+    }
+
+    fn skip_past(&mut self, lane: &mut Lane, seen: u64) {
         let micros =
             lane.rough_time().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
         let is_ahead = seen > micros + LEAD_MAX && lane.keeps(Safeguard::FarSkips);

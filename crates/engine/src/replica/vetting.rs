@@ -13,7 +13,7 @@ use crate::lane::Lane;
 use crate::wire::{ReplicaId, ReplicaMessage};
 
 /// Of terms and indexes. It leaves room to count on.
-const NUMBER_MAX: u64 = 1 << 62;
+pub(super) const NUMBER_MAX: u64 = 1 << 62;
 
 /// Whether a replica on `sender` could have said this, whatever the state of the group.
 pub fn is_well_formed(message: &ReplicaMessage, sender: NodeId, receiver: NodeId) -> bool {

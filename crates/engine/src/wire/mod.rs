@@ -480,6 +480,8 @@ pub enum Vote {
     Invalid(Invalid),
     /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].
     Upheld(Timestamp),
+    /// The attempt is ignored, since its owner's group has been in this later term.
+    Outdated(u64),
 }
 
 impl Message {

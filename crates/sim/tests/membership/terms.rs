@@ -1,6 +1,6 @@
 //! A term has one leader and logs match even after a write-off, when no survivor knows what the lost did.
 
-use meridian_model::NodeId;
+use meridian_model::{NodeId, WalletId};
 use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
 
@@ -140,6 +140,17 @@ fn a_sole_voter_that_has_forgotten_its_election_takes_a_higher_term() -> Ending 
 /// Group 0 has `count` write-offs, the last of them in turn. During the `early` one the sources are two minutes back.
 /// Returns whether it can then still pay into group 1, which remembers the attempts of the first survivor.
 fn pays_abroad_after_write_offs(count: usize, early: Option<usize>) -> Result<bool, Violation> {
+    let (mut story, pair) = written_off_in_turn(count, early, false)?;
+    let [_, payer, _] = story.nodes();
+    story.pay_from(payer, pair, secs(60))
+}
+
+/// Returns two wallets that have yet to pay. With `leaves_open`, the first survivor is lost in the middle of that.
+fn written_off_in_turn(
+    count: usize,
+    early: Option<usize>,
+    leaves_open: bool,
+) -> Result<(Story, (WalletId, WalletId)), Violation> {
     let shape = Shape { nodes: 6, groups: 2, ..Shape::default() };
     let mut story = Story::begin_in(shape, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
@@ -175,11 +186,19 @@ fn pays_abroad_after_write_offs(count: usize, early: Option<usize>) -> Result<bo
         assert!(story.pay_from(survivor, pair, secs(5))?);
         story.wait(secs(2))?;
     }
+    if leaves_open {
+        let abroad = story.world.leader_of(1).unwrap();
+        story.pay_from(survivor, pairs[2], Span::ZERO)?;
+        while open_prepares(&story, abroad) == 0 {
+            story.wait(Span::from_micros(50))?;
+        }
+    }
 
+    story.then(Fault::BackUp { node: survivor });
     lose(&mut story, survivor);
     write_off(&mut story, count, &gone, &[survivor])?;
     story.wait(secs(120))?;
-    story.pay_from(gone[0], pairs[2], secs(60))
+    Ok((story, pairs[2]))
 }
 
 #[test]
@@ -190,8 +209,39 @@ fn a_skip_by_chance_does_not_outrun_the_next_write_off() {
 }
 
 #[test]
-#[should_panic(expected = "group 1 takes its attempts for old ones")]
-fn known_bug_a_group_whose_terms_have_gone_back_pays_into_others() {
+fn a_group_whose_terms_have_gone_back_pays_into_others() {
     let has_paid = pays_abroad_after_write_offs(2, Some(2)).unwrap();
     assert!(has_paid, "group 1 takes its attempts for old ones");
+}
+
+fn open_prepares(story: &Story, node: NodeId) -> usize {
+    story.world.replicas_on(node).iter().filter(|it| it.group == 1).map(|it| it.open_prepares).sum()
+}
+
+/// Nobody pays, so only group 1's inquiry tells of the higher term.
+#[test]
+fn and_ends_the_attempts_that_the_first_survivor_left_open_there() -> Ending {
+    let (story, _) = written_off_in_turn(2, Some(2), true)?;
+    assert_eq!(open_prepares(&story, story.world.leader_of(1).unwrap()), 0);
+    Ok(())
+}
+
+/// The skip puts the group above the first survivor, whose log has the later change of members.
+#[test]
+fn the_first_survivor_does_not_lead_once_its_terms_have_been_passed() -> Ending {
+    for restarts in 0..=2 {
+        let (mut story, pair) = written_off_in_turn(2, Some(2), false)?;
+        let [survivor, gone @ ..] = story.nodes::<3>();
+        assert!(story.pay_from(gone[0], pair, secs(60))?);
+        story.then(Fault::Mend);
+        story.then(Fault::Start { node: survivor, loss: Loss::SinceBackup });
+        gone[..restarts].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
+        story.wait(secs(15))?;
+        let replica = |node| story.replica(node).filter(|it| it.group == 0).unwrap();
+        assert!(
+            replica(survivor).written_off.contains(&gone[0]) && replica(survivor).leader.is_none()
+        );
+        assert!(gone.iter().all(|&it| replica(it).last_term > replica(survivor).last_term));
+    }
+    Ok(())
 }
