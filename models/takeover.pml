@@ -25,6 +25,7 @@ byte lost;                /* The voters that the word names. */
 bool had_notice;          /* They were down together for as long as a write-off takes. */
 byte told;                /* The nodes with the file that retires the lost. */
 bool is_one_wanted;       /* That file keeps node 0. It need not be retired, since it was up on an empty disk. */
+bool is_marked;           /* That file also has the heir as a survivor. An ordinary drain leaves no such mark. */
 byte answered;            /* Who has answered the heir's claim. */
 byte claimed;             /* Who remembers that. */
 byte new_life, new_boot;  /* What the heir will learn from each voter's next frame. */
@@ -55,7 +56,7 @@ bool is_backed[3], knows_claim[3];
 #elif defined(WANTED_VOTER_ENDS_THE_SEARCH)
 #define asks_all(n) (follows_claim(n) || has(told, n) && !(is_one_wanted && has(heard[n], 0)))
 #else
-#define asks_all(n) (follows_claim(n) || has(told, n))
+#define asks_all(n) (follows_claim(n) || has(told, n) && is_marked)
 #endif
 #define has_searched(n) (has(heard[n], HEIR) || !is_listed && !asks_all(n))
 #ifdef NO_CENSUS
@@ -156,9 +157,11 @@ end:
 #ifdef ANY_COPY_TAKES_OVER
 #define will_be_asked true
 #elif defined(ONLY_NEW_NODES_ARE_TOLD)
-#define will_be_asked (is_listed || left || told)
-#else
+#define will_be_asked (is_listed || left || told && is_marked)
+#elif defined(UNMARKED_COPY_TAKES_OVER)
 #define will_be_asked (is_listed || left || has(told, BYSTANDER))
+#else
+#define will_be_asked (is_listed || left || has(told, BYSTANDER) && is_marked)
 #endif
 
 init {
@@ -189,6 +192,8 @@ end:
     :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR) }
     /* Or only two, while node 0 has no copy to report. Its start is then from a backup. */
     :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR); is_one_wanted = true }
+    /* The mark is a later epoch, which at first only the heir may have. */
+    :: d_step { !up && told && !is_marked -> is_marked = true; told = bit(HEIR) }
     :: d_step { !up && told == bit(HEIR) -> told = told | bit(BYSTANDER) }
     :: d_step { heir == polling && answered == left && will_be_asked -> heir = taking_over }
     :: d_step { heir == taking_over && (has_entry || !left) -> heir = gone_on }

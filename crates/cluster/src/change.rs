@@ -15,6 +15,9 @@ use crate::{ClusterFile, Error, Node, Pin, Result, pieces};
 pub struct Change {
     pub add: Vec<Node>,
     pub retire: Vec<String>,
+    /// Retired nodes that are to be told of a write-off: see [`Node::survivor`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub survivors: Vec<String>,
     pub pin: Vec<Lead>,
 }
 
@@ -69,6 +72,7 @@ impl Change {
     pub(crate) fn extend(&mut self, more: Self) {
         self.add.extend(more.add);
         self.retire.extend(more.retire);
+        self.survivors.extend(more.survivors);
         self.pin.extend(more.pin);
     }
 }
@@ -91,6 +95,10 @@ impl ClusterFile {
         for name in &change.retire {
             let (id, _) = next.node(name)?;
             next.nodes[usize::from(id)].retired.get_or_insert(epoch);
+        }
+        for name in &change.survivors {
+            let (id, _) = next.node(name)?;
+            next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
         for &Lead { group, node, extra_load } in &change.pin {
             let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };

@@ -164,6 +164,8 @@ pub struct Node {
     pub joined: u32,
     /// The epoch from which it is given no replicas.
     pub retired: Option<u32>,
+    /// The epoch from which it may take a group over in a write-off, although it is retired.
+    pub survivor: Option<u32>,
     /// Drawn at random when it is added, so that no other node is ever taken for it. A founder has none.
     pub tag: Option<String>,
 }

@@ -15,6 +15,9 @@ impl ClusterFile {
         let mut text = format!("{} {} {}\n", self.id, self.epoch, self.shape());
         for node in &self.nodes {
             let _ = writeln!(text, "{} {}", node.retired.unwrap_or(u32::MAX), node.identity());
+            if let Some(epoch) = node.survivor {
+                let _ = writeln!(text, "survivor {epoch}");
+            }
         }
         for Pin { epoch, group, node, extra_load } in &self.pins {
             let _ = writeln!(text, "{epoch} {group} {extra_load} {node}");
@@ -31,7 +34,7 @@ impl ClusterFile {
         }
         let mut next = Self { epoch: other.epoch, pins: other.pins.clone(), ..self.clone() };
         for (ours, theirs) in next.nodes.iter_mut().zip(&other.nodes) {
-            ours.retired = theirs.retired;
+            (ours.retired, ours.survivor) = (theirs.retired, theirs.survivor);
         }
         next.nodes.extend_from_slice(&other.nodes[self.nodes.len()..]);
         next.validate().map(|()| next)

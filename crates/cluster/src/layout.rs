@@ -199,6 +199,7 @@ impl Node {
             weight: 1,
             joined: 0,
             retired: None,
+            survivor: None,
             tag: None,
         }
     }

@@ -169,6 +169,11 @@ fn check_nodes(cluster: &ClusterFile) -> Verdict {
             "the `retired` of `{name}` must be above its `joined` ({joined}) \
              and at most `epoch` ({epoch})"
         );
+        require!(
+            node.survivor
+                .is_none_or(|it| it <= epoch && node.retired.is_some_and(|retired| retired <= it)),
+            "the `survivor` of `{name}` must be at least its `retired` and at most `epoch` ({epoch})"
+        );
         if let Some(other) = folders.insert((&node.api.host, &node.data_dir), name) {
             return Err(format!("`{other}` and `{name}` have the same `data_dir` on one host"));
         }
@@ -232,8 +237,8 @@ pub(crate) fn check_successor(old: &ClusterFile, new: &ClusterFile) -> Verdict {
     let history = |cluster: &ClusterFile| {
         let nodes = cluster.nodes.iter().enumerate().filter(|(_, it)| it.joined <= old.epoch);
         let nodes = nodes.map(|(id, it)| {
-            let retired = it.retired.filter(|&retired| retired <= old.epoch);
-            (id, it.identity(), retired)
+            let by_then = |epoch: Option<u32>| epoch.filter(|&it| it <= old.epoch);
+            (id, it.identity(), by_then(it.retired), by_then(it.survivor))
         });
         let pins = cluster.pins.iter().filter(|pin| pin.epoch <= old.epoch).cloned();
         (nodes.collect::<Vec<_>>(), pins.collect::<Vec<_>>())

@@ -185,10 +185,15 @@ fn a_file_a_change_and_a_vote_of_many_pieces_read_back_whole() {
     let mut add: Vec<_> = vec![founding.next_node(0, meridian_cluster::LOOPBACK)];
     // A line of a string is no header.
     add[0].machine = "\n[[pins]]".repeat(60_000);
-    let change = Change { add, retire: vec!["node0".into()], pin: (0..9_000).map(lead).collect() };
+    let change = Change {
+        add,
+        retire: vec!["node0".into()],
+        pin: (0..9_000).map(lead).collect(),
+        survivors: vec!["node0".into()],
+    };
     assert!(Change::parse(&change.to_text().unwrap()).unwrap() == change);
 
-    let change = Change { retire: Vec::new(), ..change };
+    let change = Change { retire: Vec::new(), survivors: Vec::new(), ..change };
     founding.vote(folder.path(), 1, Some(&change)).unwrap();
     assert!(founding.vote(folder.path(), 2, None).unwrap().change.unwrap() == change);
 

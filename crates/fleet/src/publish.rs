@@ -170,7 +170,8 @@ fn describe(change: &Change) -> String {
     let added = change.add.iter().map(|node| format!("adds {} on {}", node.name, node.api.host));
     let retired = change.retire.iter().map(|name| format!("retires {name}"));
     let pinned = change.pin.first().map(|_| format!("pins {} groups", change.pin.len()));
-    added.chain(retired).chain(pinned).collect::<Vec<_>>().join(", ")
+    let marked = change.survivors.iter().map(|name| format!("marks {name} as a survivor"));
+    added.chain(retired).chain(marked).chain(pinned).collect::<Vec<_>>().join(", ")
 }
 
 pub(crate) fn parted(node: &str, why: &impl std::fmt::Display) -> anyhow::Error {

@@ -31,6 +31,8 @@ pub struct NodeInfo {
     pub retired: bool,
     /// The epoch that retired it.
     pub retired_in: Option<u32>,
+    /// It was retired, and a write-off has since been said to it. So it may have taken a group over.
+    pub is_survivor: bool,
 }
 
 impl NodeInfo {

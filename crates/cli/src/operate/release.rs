@@ -13,6 +13,7 @@ use meridian_api::pb::group_status::Role;
 use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
 use meridian_client::{Client, Error, Options};
+use meridian_cluster::Change;
 use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
@@ -111,6 +112,10 @@ pub fn run(args: Args) -> Result<()> {
         bail!("nothing was released; to go ahead, add --accept-data-loss");
     }
 
+    let epoch = match write_off.is_empty() {
+        true => cluster.epoch,
+        false => mark_survivors(&canvass, waiting.keys().copied())?,
+    };
     let client = Client::new(cluster, Options { deadline: RULING_WAIT, ..Options::default() })?;
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
     let patience = if write_off.is_empty() { SEARCH_WAIT } else { Duration::ZERO };
@@ -118,7 +123,7 @@ pub fn run(args: Args) -> Result<()> {
     while !waiting.is_empty() {
         // All at once, since the first to act ends the others' views as soon as it leads.
         let tell = |(node, replicas): (NodeId, Vec<Replica>)| {
-            let (write_off, epoch) = (write_off.clone(), cluster.epoch);
+            let write_off = write_off.clone();
             let request = ReleaseRequest { replicas: replicas.clone(), write_off, epoch };
             let reply = client.release(node, request);
             async move { (node, replicas, reply.await) }
@@ -189,6 +194,29 @@ pub fn run(args: Args) -> Result<()> {
              leader or a restart a few seconds ago, just try again. Otherwise {}",
             way_out(&survey, &leaderless, &write_off)
         ),
+    }
+}
+
+/// A retired node takes over only once the cluster file says that it may. Returns the newest epoch.
+fn mark_survivors(canvass: &Canvass, told: impl Iterator<Item = NodeId>) -> Result<u32> {
+    let nodes = told.map(|node| &canvass.newest.nodes[usize::from(node)]);
+    let unmarked = nodes.filter(|it| it.retired.is_some() && it.survivor.is_none());
+    let survivors: Vec<_> = unmarked.map(|it| it.name.clone()).collect();
+    if survivors.is_empty() {
+        return Ok(canvass.newest.epoch);
+    }
+    let names = survivors.join(", ");
+    match canvass.publish(&Change { survivors, ..Change::default() }) {
+        // A change is handed only to the active nodes.
+        Ok((next, _)) => Canvass::of(&next)?.spread().map(|()| next.epoch),
+        // The groups may well do without.
+        Err(error) => {
+            eprintln!(
+                "{names} cannot take over, being retired and not marked as a survivor in the cluster \
+                 file. The mark failed: {error:#}"
+            );
+            Ok(canvass.newest.epoch)
+        }
     }
 }
 

@@ -127,7 +127,7 @@ pub fn replace(args: ReplaceArgs) -> Result<()> {
     ensure!(old.retired.is_none(), "{} is already retired", old.name);
     let host = args.host.map_or_else(|| local_host(cluster), Ok)?;
     let add = vec![args.new.applied_to(cluster.next_node(old.region, &host), old)];
-    args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], pin: Vec::new() })
+    args.follow.carry_out(&canvass, Change { add, retire: vec![args.node], ..Change::default() })
 }
 
 impl Follow {

@@ -135,8 +135,10 @@ fn parted_over_a_new_node(layout: &LocalLayout, epochs: u32) -> (Hosts, ClusterF
     hosts.saved_by(2).commit(&pin(2, 2)).unwrap();
     let operator = &mut hosts.cluster.fleet;
     let add = vec![operator.cluster().next_node(0, LOOPBACK)];
-    let changes =
-        [Change { add, pin: [pin(1, 3).pin, pin(2, 2).pin].concat(), retire: vec![] }, pin(0, 0)];
+    let changes = [
+        Change { add, pin: [pin(1, 3).pin, pin(2, 2).pin].concat(), ..Change::default() },
+        pin(0, 0),
+    ];
     for change in &changes[..epochs as usize] {
         Canvass::of(operator.cluster()).unwrap().publish(change).unwrap();
         operator.reload().unwrap();
@@ -243,7 +245,7 @@ fn a_node_whose_file_names_no_living_peer_is_given_the_new_one() {
     let operator = &mut hosts.cluster;
     for (old, new) in [(0, "node3"), (1, "node4")] {
         let add = vec![operator.fleet.cluster().next_node(0, LOOPBACK)];
-        let change = Change { add, retire: vec![format!("node{old}")], pin: Vec::new() };
+        let change = Change { add, retire: vec![format!("node{old}")], ..Change::default() };
         Canvass::of(operator.fleet.cluster()).unwrap().publish(&change).unwrap();
         operator.fleet.reload().unwrap();
         operator.fleet.start(new).unwrap();

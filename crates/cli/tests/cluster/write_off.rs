@@ -174,3 +174,42 @@ fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
     cluster.fleet.wait_for(Goal::Led).unwrap();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
+
+/// The drained node misses its removal, and is then the only one with a copy.
+#[test]
+fn a_write_off_marks_a_retired_node_as_a_survivor_so_that_it_takes_over() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 100);
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    eventually("node0 has all that is committed", || {
+        let survey = surveyor.survey();
+        let end =
+            |node, group| survey.replica(node, group).map(|it| (it.last_index, it.open_prepares));
+        (0..groups).all(|it| (0..3).all(|node| end(node, it) == end(0, it).map(|it| (it.0, 0))))
+    });
+    cluster.fleet.stop("node0").unwrap();
+    cluster.run("replace node0 --no-wait").succeeds();
+    cluster.fleet.reload().unwrap();
+    for name in ["node1", "node2"] {
+        cluster.fleet.kill(name).unwrap();
+    }
+    cluster.fleet.kill("node3").unwrap();
+    disk::erase(&cluster.fleet.data_dir("node3").unwrap()).unwrap();
+    ["node0", "node3"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
+    for name in ["node1", "node2"] {
+        cluster.run(&format!("replace {name} --no-wait")).succeeds();
+    }
+    cluster.fleet.reload().unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("node0 misses both", || {
+        let survey = surveyor.survey();
+        (0..groups).all(|it| survey.replica(0, it).is_some_and(|it| it.waiting_for == [1, 2]))
+    });
+    cluster.run("release --write-off node1,node2 --accept-data-loss").succeeds();
+    cluster.fleet.reload().unwrap();
+    let marks = Vec::from_iter(cluster.fleet.cluster().nodes.iter().map(|it| it.survivor));
+    assert_eq!(marks, [Some(4), None, None, None, None, None]);
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}

@@ -86,6 +86,7 @@ impl<'a> Placer<'a> {
                 joined: node.joined,
                 retired,
                 retired_in: node.retired,
+                is_survivor: node.survivor.is_some(),
             }
         });
         let topology = Topology {

@@ -61,8 +61,14 @@ impl Replica {
         nodes.extend(members.voters.iter().map(|it| it.node()));
         // Any copy may have taken over, even on a node that is no longer listed: see `will_be_asked`.
         let retired = members.voters.iter().filter(|it| lane.is_retired(it.node())).count();
-        if self.has_heard_of_a_claim() || retired > 0 && 2 * retired >= members.voters.len() {
-            nodes.extend(self.placement(lane).holders());
+        let is_claimed = self.has_heard_of_a_claim();
+        if is_claimed || retired > 0 && 2 * retired >= members.voters.len() {
+            // A node that was retired before the log's epoch can have done so only as a survivor.
+            let may_have_acted = |&node: &NodeId| {
+                let it = &lane.config.topology.nodes[usize::from(node)];
+                is_claimed || it.is_survivor || it.retired_in.is_none_or(|it| it > members.epoch)
+            };
+            nodes.extend(self.placement(lane).holders().filter(may_have_acted));
             nodes.extend(members.learners.iter().map(|it| it.node()));
         }
         nodes.extend(lane.strays(self.group).filter(|_| self.may_all_be_old()));
@@ -74,7 +80,8 @@ impl Replica {
 
     /// Whether these silent nodes would wait for us if they were started with their data. Their census finds
     /// any active node, but they cannot wait for every retired one. They do if a listed node tells them of our
-    /// claim, or if their census is sure to find the file that shows that they have been retired themselves.
+    /// claim, or if their census is sure to find the file that shows that they have been retired themselves,
+    /// and that has us as a survivor.
     /// Even one may be a majority, after a write-off that we have missed.
     pub(super) fn will_be_asked(&self, lane: &Lane, silent: &[NodeId]) -> bool {
         let is_listed = |node| self.placement(lane).listed().any(|it| it == node);
@@ -86,8 +93,16 @@ impl Replica {
         !lane.is_retired(self.id.node())
             || reports.any(|it| is_listed(it.from.node()) && voters.contains(&it.from))
             || silent.is_empty()
-            || silent.iter().all(|&it| lane.is_retired(it)) && will_be_told()
+            || silent.iter().all(|&it| lane.is_retired(it))
+                && self.may_take_over(lane)
+                && will_be_told()
             || !lane.keeps(Safeguard::Backers)
+    }
+
+    /// The lost look for their group on a retired node only if the file has it as a survivor.
+    pub(super) fn may_take_over(&self, lane: &Lane) -> bool {
+        let me = &lane.config.topology.nodes[usize::from(self.id.node())];
+        !me.retired || me.is_survivor || !lane.keeps(Safeguard::Backers)
     }
 
     /// Whether most of the voters that we know of are to go, or are only the few that a write-off left,

@@ -133,8 +133,10 @@ impl Replica {
         if has_lowered {
             lane.note(self.group, self.term(), "told by an operator to do without lost voters");
         }
-        let has_taken_over =
-            self.has_rejoined() && !it.is_outranked && self.take_over(lane, &it.word.lost, rounds);
+        let has_taken_over = self.has_rejoined()
+            && !it.is_outranked
+            && self.may_take_over(lane)
+            && self.take_over(lane, &it.word.lost, rounds);
         has_lowered || has_taken_over
     }
 

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use meridian_cluster::{ClusterFile, Pin};
-use meridian_engine::{Damage, Input};
-use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
+use meridian_engine::{Damage, GroupStatus, Input};
+use meridian_model::{Endpoint, GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
@@ -305,6 +305,12 @@ pub enum Fault {
         group: GroupId,
         lost: Vec<NodeId>,
     },
+    /// The same from a caller of the API, which marks no survivor in the cluster file.
+    BareWriteOff {
+        node: NodeId,
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
     /// The operator's words to the node arrive only after `length`, or at once and then again.
     LateWords {
         node: NodeId,
@@ -463,7 +469,11 @@ impl World {
                 self.crash(node, Loss::Unsynced, Span::MAX);
                 self.nodes[usize::from(node)].disk = self.disk_after(node, Loss::Everything, 0);
             }
-            Fault::WriteOff { node, group, lost } => self.write_off(node, group, lost),
+            Fault::WriteOff { node, group, lost } => {
+                self.mark_survivor(node, group);
+                self.write_off(node, group, lost)
+            }
+            Fault::BareWriteOff { node, group, lost } => self.write_off(node, group, lost),
             Fault::Release { node, group } => self.say(node, group, vec![]),
             Fault::LateWords { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
@@ -564,6 +574,26 @@ impl World {
         // The others may hear from it before they hear of it.
         let at = self.now + self.dice.up_to(millis(300));
         self.schedule(at, id, Event::Start { after: 0 });
+    }
+
+    /// As the command does before it tells a retired node of a write-off. It hands that file to all that answer.
+    fn mark_survivor(&mut self, node: NodeId, group: GroupId) {
+        let waits = |it: &GroupStatus| it.group == group && !it.waiting_for.is_empty();
+        let info = &self.topology.nodes[usize::from(node)];
+        if !info.retired || info.is_survivor || !self.replicas_on(node).iter().any(waits) {
+            return;
+        }
+        self.count("survivors marked");
+        self.file.nodes[usize::from(node)].survivor = Some(self.file.epoch + 1);
+        self.publish_file();
+        for node in self.node_ids() {
+            if self.is_running(node) && self.nodes[usize::from(node)].own_file.is_none() {
+                self.give_newest_file(node);
+                for lane in 0..self.shape.lanes {
+                    self.deliver(Endpoint { node, lane }, Input::Topology(self.topology.clone()));
+                }
+            }
+        }
     }
 
     /// Each node notices the new cluster file in its own time.

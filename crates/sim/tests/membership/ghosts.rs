@@ -199,6 +199,83 @@ fn written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node
     Ok(())
 }
 
+/// Retiring the voters is not enough, since a drain does that too, and they do not look for it then.
+#[test]
+fn a_retired_node_does_not_take_over_unless_the_file_has_it_as_a_survivor() -> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    voters.into_iter().for_each(|node| _ = story.replace(node));
+    story.wait(secs(7))?;
+    story.then(Fault::BareWriteOff { node: retired, group: 0, lost: voters.to_vec() });
+    story.wait(secs(3))?;
+    assert!(!story.replica(retired).unwrap().ruling.unwrap().has_acted);
+
+    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
+    voters.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(15), |it| it.world.leader_of(0).is_some())?);
+    story.end(&[])
+}
+
+/// They were drained while they ran, so they have the file that retires them, and not the one with the mark.
+#[test]
+fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while_they_were_down()
+-> Ending {
+    let mut story = Story::begin(6, 3, Options::default())?;
+    let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
+    voters.into_iter().for_each(|node| _ = story.replace(node));
+    voters.into_iter().for_each(|node| story.then(Fault::StaleFile { node, length: secs(30) }));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[retired], &voters)?);
+    story.part(&[retired], &Vec::from_iter(story.world.node_ids().filter(|&it| it != retired)));
+    await_voters(&mut story, &[retired])?;
+
+    voters.into_iter().for_each(|node| story.start(node));
+    for _ in 0..40 {
+        voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        story.wait(secs(1))?;
+    }
+    hold(&mut story, &voters, retired)?;
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.end(&voters)
+}
+
+/// It needed no mark, since it was still active, though no longer listed for the group.
+#[test]
+fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() -> Ending {
+    let mut story = Story::begin(9, 3, Options::default())?;
+    let [survivor, ..] = story.nodes::<3>();
+    let listed = |it: &Story| Vec::from_iter(it.world.topology().placement[0].listed());
+    story.stop(survivor);
+    for node in (0..9).rev() {
+        if listed(&story).contains(&survivor)
+            && !story.nodes::<3>().contains(&node)
+            && node != survivor
+        {
+            story.then(Fault::Pin { group: 0, node });
+            let wanted = story.nodes::<3>();
+            await_voters(&mut story, &wanted)?;
+        }
+    }
+    assert!(!listed(&story).contains(&survivor));
+    story.wait(secs(5))?;
+    let voters = story.nodes::<3>();
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.start(survivor);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &voters)?);
+    story.part(&[survivor], &Vec::from_iter((0..9).filter(|&it| it != survivor)));
+    await_voters(&mut story, &[survivor])?;
+
+    story.then(Fault::Retire { node: survivor });
+    let successors = voters.map(|node| story.replace(node));
+    story.part(&[survivor], &successors);
+    voters.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    hold(&mut story, &voters, survivor)?;
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.end(&voters)
+}
+
 /// The survivor restarts as soon as it has confirmed a transfer, and forgets that it was taking over.
 #[test]
 fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> Ending {

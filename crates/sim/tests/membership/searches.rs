@@ -208,27 +208,32 @@ fn a_power_cut_during_a_move_does_not_wait_for_a_node_that_was_retired_before() 
     story.end(&[])
 }
 
-/// To the voters this is a run in which the retired node has taken over, and is cut off: see `ghosts`.
+/// Returns whether the group has a leader again. Its moves have been held up `for_a_while` when the power fails.
+fn power_cut_during_a_drain(drained: usize, for_a_while: Span) -> Result<bool, Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [retired, ..] = story.nodes::<3>();
+    story.replace(retired);
+    story.settle()?;
+    story.wait(secs(5))?;
+    story.stop(retired);
+    let voters @ [.., last] = story.nodes::<3>();
+    assert!(story.pay(last, 2, secs(1))?);
+    voters[..drained].iter().for_each(|&node| _ = story.replace(node));
+    let added = Vec::from_iter(4..story.world.node_ids().end);
+    story.part(&voters, &added);
+    story.wait(for_a_while)?;
+    story.restart_all(&voters, Loss::Unsynced);
+    story.then(Fault::Mend);
+    let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
+    story.end(&[retired]).map(|()| is_led)
+}
+
+/// The file does not have that node as a survivor, so it cannot have taken over: see `ghosts`.
 #[test]
-#[should_panic(expected = "it waits for a node that was retired and erased")]
-fn known_bug_a_power_cut_during_a_drain_of_most_voters_waits_for_a_node_that_was_retired_before() {
-    let waits = || {
-        let mut story = Story::begin(3, 3, Options::default())?;
-        let [retired, ..] = story.nodes::<3>();
-        story.replace(retired);
-        story.settle()?;
-        story.wait(secs(5))?;
-        story.stop(retired);
-        let voters @ [first, second, stays] = story.nodes();
-        assert!(story.pay(stays, 2, secs(1))?);
-        voters.into_iter().for_each(|node| story.stop(node));
-        [first, second].into_iter().for_each(|node| _ = story.replace(node));
-        voters.into_iter().for_each(|node| story.start(node));
-        let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
-        let waits = !is_led && story.replica(stays).unwrap().waiting_for == [retired];
-        story.end(&[retired]).map(|()| waits)
-    };
-    assert!(!waits().unwrap(), "it waits for a node that was retired and erased");
+fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before() {
+    for (drained, for_a_while) in [(2, Span::ZERO), (2, secs(5)), (3, Span::ZERO), (3, secs(5))] {
+        assert_eq!(power_cut_during_a_drain(drained, for_a_while), Ok(true));
+    }
 }
 
 /// No member changes, so the log needs an entry just to say that the spare is one no more.

@@ -47,6 +47,7 @@ impl Scene {
             joined: 0,
             retired: false,
             retired_in: None,
+            is_survivor: false,
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
