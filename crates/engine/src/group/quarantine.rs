@@ -64,7 +64,7 @@ impl<D: Disk> Groups<D> {
                         && replica.members.voters.contains(&replica.id)
                         && is_whole(lane, id, &replica.members) =>
                 {
-                    let keeps_files = may_hold_what_was_given_up(lane, id, &replica.members);
+                    let keeps_files = may_hold_what_was_given_up(&replica.members);
                     self.end_quarantine(lane, id, keeps_files)
                 }
                 // No replica will come here to tell, so the others are asked.
@@ -91,7 +91,7 @@ impl<D: Disk> Groups<D> {
     pub(super) fn hear_of_repair(&mut self, lane: &mut Lane, id: GroupId, members: &Members) {
         if lane.quarantined.contains_key(&id) && !is_wanted(lane, id) && is_whole(lane, id, members)
         {
-            self.end_quarantine(lane, id, may_hold_what_was_given_up(lane, id, members));
+            self.end_quarantine(lane, id, may_hold_what_was_given_up(members));
         }
     }
 
@@ -123,10 +123,10 @@ fn note_if_overdue(lane: &mut Lane, id: GroupId) {
     }
 }
 
-/// The old files may be its only record if they were written off, or have differed since others were.
-fn may_hold_what_was_given_up(lane: &Lane, id: GroupId, members: &Members) -> bool {
-    let has_diverged = lane.quarantined.get(&id).is_some_and(|it| it.damage == Damage::Diverged);
-    members.written_off.iter().any(|it| has_diverged || it.0.node() == lane.config.me.node)
+/// The old files may be its only record. That the survivor has not named them shows nothing, since it may
+/// never have heard of their replica.
+fn may_hold_what_was_given_up(members: &Members) -> bool {
+    !members.written_off.is_empty()
 }
 
 fn is_wanted(lane: &Lane, id: GroupId) -> bool {

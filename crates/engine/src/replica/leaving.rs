@@ -8,13 +8,19 @@ use crate::ports::{Incarnation, Safeguard};
 use crate::wire::{Members, ReplicaId, Report};
 
 impl Replica {
+    /// Whether they have gone on without us and our last entries. The survivor may never have heard of us,
+    /// and then they neither remove us nor name us as written off.
+    fn is_given_up_by(&self, members: &Members) -> bool {
+        members.all().all(|it| it != self.id)
+            && members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
+    }
+
     /// Whether the reporter has removed us, and has all that we know to be committed. It has not if
     /// we were written off while we held more than the survivors, and then our files stay for good.
     fn is_outlived_by(&self, report: &Report) -> bool {
-        let mut written_off = report.members.written_off.iter();
         report.members.has_removed(self.id)
             && report.log.index >= self.raft.raft.raft_log.committed
-            && !written_off.any(|(replica, it)| *replica == self.id && it.gave_up(self.log_end()))
+            && !self.is_given_up_by(&report.members)
     }
 
     /// Whether a full set of voters have each said that they are well, and have outlived us.
@@ -27,7 +33,9 @@ impl Replica {
         let is_whole =
             || members.voters.len() >= wanted.len() && members.voters.iter().all(is_well);
         // A damaged replica's files are kept in quarantine whatever becomes of it.
-        if self.has_withdrawn && self.successor_since_write_off(lane).is_some() {
+        if self.has_withdrawn
+            && (self.successor_since_write_off(lane).is_some() || self.is_given_up_by(members))
+        {
             return true;
         }
         !self.leads()
@@ -43,27 +51,20 @@ impl Replica {
         self.answers
             .reports(lane.now)
             .any(|report| report.members.has_written_off(self.id) && !self.is_outlived_by(report))
-            || self.holds_what_was_given_up(lane)
+            || self.is_given_up_by(self.newest_members(lane))
     }
 
     /// Another replica that our node has after a write-off, while all our log is from before it.
-    /// Tells too whether we hold what was given up.
     ///
     /// The survivor may have lacked the entry that added us. Then that id may be below ours, and nothing
     /// will ever say that we were removed. If instead the report is old, our id is from after the
     /// write-off too, and with such a log it has never counted.
-    fn successor_since_write_off(&self, lane: &Lane) -> Option<(ReplicaId, bool)> {
+    fn successor_since_write_off(&self, lane: &Lane) -> Option<ReplicaId> {
         let reported = self.answers.reports(lane.now).map(|report| &report.members);
         let members = reported.reduce(Members::or_newer)?;
         let new = members.all().find(|it| it.node() == self.id.node() && *it != self.id)?;
-        let (mut takeovers, ours) = (members.written_off.iter().map(|it| it.1), self.log_end());
-        let has_given_up = takeovers.clone().any(|it| it.gave_up(ours));
-        let is_since = takeovers.any(|it| ours.term < it.term);
-        (is_since && self.is_orphaned(lane)).then_some((new, has_given_up))
-    }
-
-    fn holds_what_was_given_up(&self, lane: &Lane) -> bool {
-        self.successor_since_write_off(lane).is_some_and(|(_, has_given_up)| has_given_up)
+        let is_since = members.written_off.iter().any(|it| self.log_end().term < it.1.term);
+        (is_since && self.is_orphaned(lane)).then_some(new)
     }
 
     /// If our node has been added again, we go on as that learner. What we hold is a part of the
@@ -74,7 +75,7 @@ impl Replica {
         let is_later = |it: &&Report| it.log.term >= self.log_end().term && self.is_outlived_by(it);
         let reports = self.answers.reports(lane.now).filter(is_later);
         let new = reports.filter_map(|report| report.members.all().find(is_ours)).max();
-        let lower = self.successor_since_write_off(lane).map(|it| it.0).filter(|&it| it < self.id);
+        let lower = self.successor_since_write_off(lane).filter(|&it| it < self.id);
         // The survivor may never have heard of us, and then no list of the written off names us.
         let has_given_up = |report: &Report| {
             report.members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))

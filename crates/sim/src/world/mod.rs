@@ -118,6 +118,8 @@ pub struct World {
     pub(crate) topology: Arc<Topology>,
     /// Every file that has parted from it, mended or not.
     parted_files: Vec<Arc<Topology>>,
+    /// What each node has ever logged.
+    notes: std::collections::BTreeSet<(NodeId, &'static str)>,
     /// In percent: how often a fault strikes in a turn in which a replica's life takes a rare step,
     /// such as an election, a change of members or the swapping of a book.
     pub(crate) spite: u32,
@@ -185,6 +187,7 @@ impl World {
                 .collect(),
             topology: Arc::new(file.topology()),
             parted_files: Vec::new(),
+            notes: Default::default(),
             shape,
             spite: 0,
             stops_at_moments: false,
@@ -251,6 +254,10 @@ impl World {
 
     pub fn node_ids(&self) -> std::ops::Range<NodeId> {
         0..self.nodes.len() as NodeId
+    }
+
+    pub fn has_noted(&self, node: NodeId, words: &str) -> bool {
+        self.notes.iter().any(|it| it.0 == node && it.1.contains(words))
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

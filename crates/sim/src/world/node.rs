@@ -351,10 +351,13 @@ impl World {
             Effect::Quarantined { group, damage } => {
                 self.narrate(format_args!("node {} group {group} is damaged: {damage:?}", me.node));
             }
-            Effect::Note(note) => self.narrate(format_args!(
-                "node {} group {} term {}: {}",
-                me.node, note.group, note.term, note.what
-            )),
+            Effect::Note(note) => {
+                self.notes.insert((me.node, note.what));
+                self.narrate(format_args!(
+                    "node {} group {} term {}: {}",
+                    me.node, note.group, note.term, note.what
+                ));
+            }
         }
     }
 

@@ -91,6 +91,42 @@ fn a_half_filled_learner_that_is_damaged_too_is_filled_anew() -> Ending {
     story.end(&[second])
 }
 
+/// No list of the written-off names it, since the survivor has never heard of it.
+fn keeps_what_was_given_up(is_damaged: bool, is_wanted: bool) -> Result<bool, Violation> {
+    let (mut story, [leader, second, survivor, learner]) = learner_with_a_checkpoint()?;
+    let last_index = |story: &Story, node| story.replica(node).unwrap().last_index;
+    let has_saved = |it: &Story| it.replica(learner).unwrap().saved_index == last_index(it, leader);
+    assert!(story.wait_until(secs(1), has_saved)?);
+    [leader, second].into_iter().for_each(|node| story.stop(node));
+    if is_damaged {
+        story.then(Fault::Rot { node: learner, group: 0, damage: Damage::Book, ticks: 0 });
+        assert!(
+            story.wait_until(secs(20), |it| it.replica(learner).unwrap().role == Role::Damaged)?
+        );
+    }
+    story.stop(learner);
+    story.start(survivor);
+    story.wait(secs(9))?;
+    assert!(story.write_off(&[survivor], &[leader, second, learner])?);
+    if !is_wanted {
+        story.replace(learner);
+    }
+    story.then(Fault::Start { node: leader, loss: Loss::Everything });
+    story.wait(secs(15))?;
+    open(&mut story, survivor, 20..80)?;
+    story.start(learner);
+    story.wait(secs(30))?;
+    let is_kept = story.world.has_noted(learner, "its files stay");
+    story.end(&[second]).map(|()| is_kept)
+}
+
+#[test]
+fn a_learner_that_the_survivor_never_knew_keeps_the_files_with_what_was_given_up() {
+    let cases = [(false, true), (true, true), (false, false), (true, false)];
+    let kept = cases.map(|(is_damaged, is_wanted)| keeps_what_was_given_up(is_damaged, is_wanted));
+    assert_eq!(kept.map(Result::unwrap), [true; 4]);
+}
+
 /// Ends as the learner installs it. The third voter is down, and lacks the entry that added the learner.
 fn learner_with_a_checkpoint() -> Result<(Story, [NodeId; 4]), Violation> {
     learner_added_after(20)
@@ -150,11 +186,16 @@ fn is_filled(story: &Story, node: NodeId) -> bool {
 #[test]
 fn a_replica_is_repaired_while_its_link_to_the_leader_is_cut() {
     for has_old_checkpoint in [false, true] {
-        repair_beside_a_cut_link(has_old_checkpoint).unwrap();
+        repair_beside_a_cut_link(has_old_checkpoint, Loss::Log).unwrap();
     }
 }
 
-fn repair_beside_a_cut_link(has_old_checkpoint: bool) -> Ending {
+#[test]
+fn so_is_an_emptied_node_filled() -> Ending {
+    [false, true].into_iter().try_for_each(|it| repair_beside_a_cut_link(it, Loss::Everything))
+}
+
+fn repair_beside_a_cut_link(has_old_checkpoint: bool, loss: Loss) -> Ending {
     let hardware = Some(meridian_sim::Hardware::default());
     let shape = Shape { groups: 1, hardware, ..Shape::default() };
     let mut story = Story::begin_in(shape, Options::default())?;
@@ -167,7 +208,7 @@ fn repair_beside_a_cut_link(has_old_checkpoint: bool) -> Ending {
     }
     assert!(story.pay(leader, 2, secs(1))?);
     story.part(&[leader], &[damaged]);
-    story.restart(damaged, Loss::Log);
+    story.restart(damaged, loss);
     let is_repaired = story.wait_until(secs(20), |it| is_filled(it, damaged))?;
     assert_eq!(story.world.leader_of(0), Some(leader));
     assert!(is_repaired, "the repair waits for the cut link");
