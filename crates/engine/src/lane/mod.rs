@@ -282,7 +282,8 @@ impl Lane {
     }
 
     pub fn fitness(&self) -> Fitness {
-        if self.is_unknown_to_a_peer() { Fitness::Unfit } else { self.own_fitness() }
+        let at_best = if self.is_unknown_to_a_peer() { Fitness::Unknown } else { Fitness::Fit };
+        self.own_fitness().min(at_best)
     }
 
     /// A leader here could finish no transfer with a group that the peer leads.
@@ -308,11 +309,14 @@ impl Lane {
         self.catching_up_until = self.now + timing::LOYALTY;
     }
 
-    /// Whether its groups would soon have no leader at all, or have one that not all others can reach.
+    /// Whether its groups would soon have no leader at all.
+    pub fn cannot_serve(&self) -> bool {
+        self.is_leaving || self.now - self.clock_well_at > timing::CLOCK_GRACE
+    }
+
+    /// Or have one that not all others can reach.
     pub fn must_give_up_leads(&self) -> bool {
-        self.is_leaving
-            || self.is_unknown_to_a_peer()
-            || self.now - self.clock_well_at > timing::CLOCK_GRACE
+        self.cannot_serve() || self.is_unknown_to_a_peer()
     }
 
     #[inline]

@@ -84,13 +84,19 @@ impl Replica {
     /// Who should lead in our place, if anyone should and can.
     pub fn successor(&self, lane: &Lane) -> Option<ReplicaId> {
         let (me, line) = (self.id.node(), self.acting_line(lane));
-        let mut others = line.iter().copied().filter(|&node| node != me);
+        let others = line.iter().copied().filter(|&node| node != me);
         let steady = |node| self.ready(lane, node, Fitness::Fit, timing::STEADY);
         let loss = |node| self.loss_by_moving(lane, node).unwrap_or(Span::MAX);
         let well = others.clone().filter(|&node| !lane.is_sick(node));
         if lane.must_give_up_leads() {
             let strained = |node| self.ready(lane, node, Fitness::Strained, Span::ZERO);
-            return well.clone().find_map(steady).or_else(|| others.find_map(strained));
+            // Two that are unknown to a peer must not pass the lead to and fro.
+            let is_better =
+                |&node: &NodeId| lane.cannot_serve() || lane.is_sick(me) && !lane.is_sick(node);
+            let unknown = |node| self.ready(lane, node, Fitness::Unknown, Span::ZERO);
+            return (well.clone().find_map(steady))
+                .or_else(|| others.clone().find_map(strained))
+                .or_else(|| others.filter(is_better).find_map(unknown));
         }
         // One follower alone should not get them all.
         let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;

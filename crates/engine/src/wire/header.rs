@@ -67,14 +67,14 @@ impl BorshDeserialize for Header {
             BorshDeserialize::deserialize_reader(reader)?;
         let (count, gaps) = BorshDeserialize::deserialize_reader(reader)?;
         let [knows_boot, has_sequel, doubts] = [0, 1, 2].map(|bit| small >> bit & 1 == 1);
-        let fitness = [Fitness::Unfit, Fitness::Strained, Fitness::Fit];
+        let fitness = [Fitness::Unfit, Fitness::Unknown, Fitness::Strained, Fitness::Fit];
         Ok(Self {
             from_boot,
             sequence,
             heard,
             knows_boot,
             time,
-            fitness: *fitness.get(usize::from(small >> 3 & 3)).ok_or(io::ErrorKind::InvalidData)?,
+            fitness: fitness[usize::from(small >> 3 & 3)],
             vitals,
             echo,
             backlog_ms,

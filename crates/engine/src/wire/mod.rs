@@ -118,10 +118,12 @@ impl From<Brief> for Span {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub enum Fitness {
-    /// It cannot tell the time, is about to stop, or is missing from a peer's cluster file.
+    /// It cannot tell the time, or is about to stop.
     #[default]
     Unfit,
-    /// It is behind with its own work, and only better than a leader that is unfit.
+    /// A peer's cluster file lacks it, so it could serve all but the transfers with that peer's groups.
+    Unknown,
+    /// It is behind with its own work, and only better than a leader that is unfit or unknown.
     Strained,
     Fit,
 }

@@ -285,7 +285,11 @@ pub enum Fault {
         nodes: Vec<NodeId>,
         retire: NodeId,
     },
-    /// The same, with one that pins a group.
+    /// The node finds, just once, that a peer's parted file lacks it. Frames go on passing.
+    UnknownToPeer {
+        node: NodeId,
+    },
+    /// As `PartFiles`, with an epoch that pins a group.
     PartFilesByPin {
         nodes: Vec<NodeId>,
         group: GroupId,
@@ -345,6 +349,15 @@ impl World {
                     self.schedule_for(node, now, Event::Input { lane, input: Input::Leave });
                 }
                 self.schedule_for(node, now + notice, Event::Exit { length });
+            }
+            Fault::UnknownToPeer { node } => {
+                for lane in 0..self.shape.lanes {
+                    self.schedule_for(
+                        node,
+                        now,
+                        Event::Input { lane, input: Input::UnknownToPeer },
+                    );
+                }
             }
             Fault::BackUp { node } => {
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);

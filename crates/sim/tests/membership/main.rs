@@ -11,6 +11,7 @@ mod leaders;
 mod marks;
 mod old_copies;
 mod operator;
+mod parted;
 mod searches;
 mod second_entries;
 mod second_futures;
