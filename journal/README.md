@@ -114,6 +114,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
+- [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
@@ -164,6 +165,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [lending-stopped-early](lending-stopped-early.md): an overloaded lane stopped lending while it was still late.
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
@@ -192,7 +194,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
-- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waits for a node that was retired long before.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
@@ -264,7 +266,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-between-write-offs](tail-between-write-offs.md): a second write-off loses a tail that the first dropped.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
-- [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
+- [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -277,6 +279,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
+- [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.

@@ -6,6 +6,6 @@
 
 **The fix.** It is also dropped once the newest report shows that its node was given another id after a write-off, while all its own log is from before. Its book stays in quarantine meanwhile. That costs nothing.
 
-**What is left**, by reading. If it also held commits that were given up, its damaged book is deleted once the repair is done, since no list of those written off names its node.
+If it also held commits that were given up, [its files stay](learner-that-nobody-named.md).
 
 **The test** is `a_half_filled_learner_that_is_damaged_too_is_filled_anew` in `crates/sim/tests/membership/filling.rs`.

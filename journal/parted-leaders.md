@@ -6,12 +6,12 @@ those between a group that it led and one that was led by a node with the other 
 **The cause.** A node exchanges no frames with one that its file lacks. It has no address for it, and cannot tell it from [a twin](parted-twins.md) with the same number. A Prepare goes from leader to leader.
 
 **The fix.** That rule stays, and the new node leaves the lead to the nodes that both files have. It compares files with each peer that refuses its calls. If that peer's file has parted, lacks it, and has the peer as active, it tells its lanes so.
-They then hand over their groups and count as unfit, as when a node is about to stop, and clients are told to prefer another node. It keeps asking that peer, and takes its groups back once it has not found such a file for 5 s.
+They then hand over their groups and are [last in line](unknown-is-not-unfit.md) for any, and clients are told to prefer another node. It keeps asking that peer, and takes its groups back once it has not found such a file for 5 s.
 It still votes and takes replicas. Raft's election decides who leads, so no answer depends on any of this.
 
 A node that offered its file to a peer with a lower epoch used to ignore a conflict. It now fetches that peer's file, and so reports it too.
 
-**What it costs.** While the files are parted, the old nodes lead for the new ones, and each new node fetches such a peer's file up to four times a second. A group that only new nodes can lead takes 2 s to replace a lost leader.
+**What it costs.** While the files are parted, the old nodes lead for the new ones, and each new node fetches such a peer's file up to four times a second.
 Transfers with a new node's groups wait until it has called such a peer and has handed over.
 
 ## What is left

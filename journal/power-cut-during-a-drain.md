@@ -1,15 +1,25 @@
-# A power cut during a drain waits for a node that was retired long before
-
-This is open. Nothing is lost, and a write-off ends the wait.
+# A power cut during a drain waited for a node that was retired long before
 
 **How it showed.** A node was replaced, the cluster became whole, and the node was stopped and erased. Later two of a group's three voters were drained, and all lost power before they had been removed.
 Every node with any data was started. The group waited for the erased node, and `release` was refused. `release --write-off` of that node ended the wait.
 
-**The cause.** A start that finds half of its voters retired asks every node that its group was ever listed on. Retiring lost voters is what lets [a copy on a retired node take over](survivor-on-a-retired-node.md), and nothing tells the voters that this has not happened.
+**The cause.** A start that found half of its voters retired asked every node that its group was ever listed on. Retiring lost voters is what lets [a copy on a retired node take over](survivor-on-a-retired-node.md), and nothing told the voters that this had not happened.
+If each node that had served held such a replica, none was a [sponsor](old-disk-begins-a-line.md), and every group waited.
 
-## What was tried
+## The fix
 
-Each narrower search passes over a node that has the group. `models/takeover.pml` finds a second group under both.
+A takeover by a retired node now leaves a mark that a drain does not. Before `release --write-off` tells a retired node, it makes an epoch of the cluster file in which that node has `survivor`. Without the mark such a node takes nothing over,
+and acts on no write-off for which the silent nodes had to be retired. The lost get that file by their census, as they got the one that retires them.
+
+A start that finds half of its voters retired leaves out each node that has no mark and was retired by the epoch in its log (`unsearched` in `engine/src/replica/search.rs`).
+One that was retired later is still asked, since it may have taken over while it was active and needed no mark.
+
+**What it costs.** The mark takes a majority of the active nodes, so the successors of the lost may have to be started first. A caller of the API cannot make it, and must use the command.
+It is never taken back, so a later power cut during a drain still waits for a marked node, or for its write-off. So it does for a node that left the group earlier and was retired since the group last logged an epoch.
+
+## What was tried before
+
+Without a mark, each narrower search passes over a node that has the group. `models/takeover.pml` finds a second group under both.
 
 | the start would ask | the run that it cannot tell from this one | in the model |
 |---|---|---|
@@ -19,11 +29,5 @@ Each narrower search passes over a node that has the group. `models/takeover.pml
 It would not do to log that the node had erased its copy, since it may be restored and take over after that. Nor can the survivor refuse in just these runs: it does not know what the lost have logged since it left, nor who they all are.
 To let no retired node take over would end the wait, and give up a group whose last copy is on one.
 
-**The way out.** Start the node on an empty folder, or run `meridian release --write-off` of it. With the voters up that gives up nothing. `status` names the node, and a refused `release` prints the command.
-After such a write-off the command no longer says to replace a node that is retired already.
-
-**The tests.** `known_bug_a_power_cut_during_a_drain_of_most_voters_waits_for_a_node_that_was_retired_before` in `crates/sim/tests/membership/searches.rs` shows the wait.
-The two unsafe runs are in `ghosts.rs`: `written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node` and `a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_over`.
-
-**It can stop every group.** If each node that has served has a replica that is held so, no node is a [sponsor](old-disk-begins-a-line.md), and the clocks wait for the retired node too.
-On four nodes with twelve groups, six went on paying before that rule, and none does now. The same write-off ends both waits.
+**The tests.** `a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before` is in `crates/sim/tests/membership/searches.rs`.
+The unsafe runs are in `ghosts.rs`, from `written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node` on. `cli/tests/cluster/write_off.rs` has the command make the mark. The model fails with `UNMARKED_COPY_TAKES_OVER`.

@@ -9,7 +9,7 @@ To wait for every node that was ever listed would bring back [the wait for retir
 ## The fix
 
 A start's [census](old-files-wider.md) finds a copy on any active node. One on a retired node takes over only if the lost would come to ask it. Either a listed voter has answered its claim, and tells them so, or the file has retired them.
-A start that finds half of its voters retired waits for every node that has ever been listed. One that lacks that file learns of it by its census, and is not released while the census and a node that the group has left are both unheard.
+A start that finds half of its voters retired waits for every node that has ever been listed, unless the file [shows that it cannot have taken over](power-cut-during-a-drain.md). One that lacks that file learns of it by its census, and is not released while the census and a node that the group has left are both unheard.
 
 Such a survivor may have missed whole moves, and so may never have heard of the lost. That showed three more ways to a second group:
 
@@ -20,7 +20,6 @@ Such a survivor may have missed whole moves, and so may never have heard of the 
 ## What it costs
 
 - Before such a write-off the operator must `replace` the lost nodes. A refused command says so.
-- If half of a group's voters are retired but not yet removed, a power cut makes it wait for every node that it was ever listed on, or for a write-off of those.
 - A group that is taken over serves a few heartbeats later.
 
 ## If every node that they know of is lost

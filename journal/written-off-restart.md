@@ -9,7 +9,7 @@ Their messages could also abort the survivor.
 
 **A proved replica waits for backers** (`replica/proof.rs`). It keeps its incarnation, but recovers until enough voters back it to make a majority with it. A voter backs it if that voter has rejoined.
 So does one that is waiting too, if the two were down together for less than 5 s. The command now waits for that long before it asks anything, so it cannot have named both.
-The mark remembers when the node was down, over any number of restarts, until all its replicas have rejoined.
+The mark remembers when the node was down, over any number of restarts, until all its replicas have rejoined. It may forget [brief absences](brief-restarts.md).
 
 So the first written-off node to come back can be backed only by the survivors, and three rules keep those from doing it:
 
