@@ -115,6 +115,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [breach-that-the-leader-missed](breach-that-the-leader-missed.md): a breach that only the followers had found did not stop the group.
+- [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
@@ -167,6 +168,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [lending-stopped-early](lending-stopped-early.md): an overloaded lane stopped lending while it was still late.
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
@@ -195,7 +197,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
-- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waits for a node that was retired long before.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
@@ -270,7 +272,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
-- [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
+- [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -283,6 +285,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
+- [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.

@@ -5,8 +5,8 @@
 use std::sync::Arc;
 
 use meridian_cluster::{ClusterFile, Pin};
-use meridian_engine::{Damage, Input};
-use meridian_model::{GroupId, Identity, NodeId, Topology, WalletId};
+use meridian_engine::{Damage, GroupStatus, Input};
+use meridian_model::{Endpoint, GroupId, Identity, NodeId, Topology, WalletId};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::raw;
@@ -285,7 +285,11 @@ pub enum Fault {
         nodes: Vec<NodeId>,
         retire: NodeId,
     },
-    /// The same, with one that pins a group.
+    /// The node finds, just once, that a peer's parted file lacks it. Frames go on passing.
+    UnknownToPeer {
+        node: NodeId,
+    },
+    /// As `PartFiles`, with an epoch that pins a group.
     PartFilesByPin {
         nodes: Vec<NodeId>,
         group: GroupId,
@@ -301,6 +305,12 @@ pub enum Fault {
     },
     /// The operator's word for a group whose majority is gone.
     WriteOff {
+        node: NodeId,
+        group: GroupId,
+        lost: Vec<NodeId>,
+    },
+    /// The same from a caller of the API, which marks no survivor in the cluster file.
+    BareWriteOff {
         node: NodeId,
         group: GroupId,
         lost: Vec<NodeId>,
@@ -339,6 +349,15 @@ impl World {
                     self.schedule_for(node, now, Event::Input { lane, input: Input::Leave });
                 }
                 self.schedule_for(node, now + notice, Event::Exit { length });
+            }
+            Fault::UnknownToPeer { node } => {
+                for lane in 0..self.shape.lanes {
+                    self.schedule_for(
+                        node,
+                        now,
+                        Event::Input { lane, input: Input::UnknownToPeer },
+                    );
+                }
             }
             Fault::BackUp { node } => {
                 let (memory, node) = (self.memory(node), &mut self.nodes[usize::from(node)]);
@@ -463,7 +482,11 @@ impl World {
                 self.crash(node, Loss::Unsynced, Span::MAX);
                 self.nodes[usize::from(node)].disk = self.disk_after(node, Loss::Everything, 0);
             }
-            Fault::WriteOff { node, group, lost } => self.write_off(node, group, lost),
+            Fault::WriteOff { node, group, lost } => {
+                self.mark_survivor(node, group);
+                self.write_off(node, group, lost)
+            }
+            Fault::BareWriteOff { node, group, lost } => self.write_off(node, group, lost),
             Fault::Release { node, group } => self.say(node, group, vec![]),
             Fault::LateWords { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
@@ -564,6 +587,26 @@ impl World {
         // The others may hear from it before they hear of it.
         let at = self.now + self.dice.up_to(millis(300));
         self.schedule(at, id, Event::Start { after: 0 });
+    }
+
+    /// As the command does before it tells a retired node of a write-off. It hands that file to all that answer.
+    fn mark_survivor(&mut self, node: NodeId, group: GroupId) {
+        let waits = |it: &GroupStatus| it.group == group && !it.waiting_for.is_empty();
+        let info = &self.topology.nodes[usize::from(node)];
+        if !info.retired || info.is_survivor || !self.replicas_on(node).iter().any(waits) {
+            return;
+        }
+        self.count("survivors marked");
+        self.file.nodes[usize::from(node)].survivor = Some(self.file.epoch + 1);
+        self.publish_file();
+        for node in self.node_ids() {
+            if self.is_running(node) && self.nodes[usize::from(node)].own_file.is_none() {
+                self.give_newest_file(node);
+                for lane in 0..self.shape.lanes {
+                    self.deliver(Endpoint { node, lane }, Input::Topology(self.topology.clone()));
+                }
+            }
+        }
     }
 
     /// Each node notices the new cluster file in its own time.
