@@ -31,7 +31,7 @@ struct Tail {
     state: ReplicaState,
     /// The first entry of each term.
     firsts: Vec<LogEnd>,
-    /// The index of the last entry, until the replica has been judged for forgetting it.
+    /// The highest index that the log has had since the end of the last turn.
     last: u64,
 }
 
@@ -52,7 +52,7 @@ impl Tail {
     /// Returns the term of the entry before.
     fn append(&mut self, index: u64, term: u64) -> Option<u64> {
         while self.firsts.pop_if(|first| first.index >= index).is_some() {}
-        self.last = index;
+        self.last = self.last.max(index);
         let previous = self.firsts.last().map(|first| first.term);
         if previous != Some(term) {
             self.firsts.push(LogEnd { term, index });
@@ -157,9 +157,12 @@ impl Watch<'_> {
         for replica in engine.replicas() {
             let group = replica.group;
             self.applies(&mut logs[group as usize], &replica).map_err(in_group(group))?;
-            if let Some(tail) = tails.0.get_mut(&group).filter(|it| it.last > replica.log_end.index)
+            let last = replica.log_end.index;
+            if tails
+                .0
+                .get_mut(&group)
+                .is_some_and(|it| std::mem::replace(&mut it.last, last) > last)
             {
-                tail.last = 0;
                 self.forgets(&logs[group as usize], &replica).map_err(in_group(group))?;
             }
         }
@@ -325,10 +328,9 @@ impl Watch<'_> {
         let voters = log.members.voters.iter().map(|it| it.node()).filter(|&it| it != self.node);
         let others = Vec::from_iter(voters.filter(|&it| self.ever_had(log, group, it, had)));
         require!(
-            others.len() > self.world.shape.replicas as usize / 2
-                || !log.written_off.is_empty()
-                || self.is_second_future()
-                || self.is_put_back(log, group, had),
+            others.len() + usize::from(self.is_put_back(log, group, had))
+                > self.world.shape.replicas as usize / 2
+                || !log.written_off.is_empty(),
             Erasure,
             "a tail up to entry {had} is forgotten, which only voters {others:?} have too"
         );
@@ -336,9 +338,11 @@ impl Watch<'_> {
     }
 
     /// Whether a fault has undone what this node logged after `had`, or in its place. It then counts as a bad disk,
-    /// and cannot know that its copy was ever counted.
+    /// and cannot know that its copy was ever counted. So that one copy is excused.
     fn is_put_back(&self, log: &GroupLog, group: GroupId, had: u64) -> bool {
-        self.ever_had(log, group, self.node, had + 1) || log.is_second_entry_of(self.node, had)
+        self.is_second_future()
+            || self.ever_had(log, group, self.node, had + 1)
+            || log.is_second_entry_of(self.node, had)
     }
 
     /// The copy on `disk` gives way to a checkpoint at the index `kept`, or with 0 to nothing.
@@ -360,9 +364,7 @@ impl Watch<'_> {
             && kept >= state.commit.max(1)
             && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
             && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
-        if is_own_tail && self.is_put_back(log, group, had) {
-            return Ok(());
-        } else if is_own_tail && !is_damaged {
+        if is_own_tail && !is_damaged {
             self.is_spare(log, group, had)?;
         } else if !is_damaged {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
@@ -375,8 +377,9 @@ impl Watch<'_> {
             );
         }
         let others = others_with(had);
+        let excused = usize::from(is_own_tail && self.is_put_back(log, group, had));
         require!(
-            others.len() > configured / 2 || is_damaged && !log.written_off.is_empty(),
+            others.len() + excused > configured / 2 || is_damaged && !log.written_off.is_empty(),
             Erasure,
             "a copy up to entry {had} is destroyed, which only nodes {others:?} have too"
         );
