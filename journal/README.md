@@ -233,6 +233,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
 - [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
+- [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.
 - [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
@@ -284,6 +285,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
+- [uncounted-entries](uncounted-entries.md): a write-off passed over entries that a former leader had dropped as uncounted.
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
 - [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.

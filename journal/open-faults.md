@@ -5,8 +5,6 @@ The bugs that have been shown, and are not mended, are in [the README](../README
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- A restored leader keeps its second entries if no node that it asks has the first. A replica that has those, uncommitted, could turn up later: from a backup newer than the disk that it reported from, or on a node that was removed meanwhile.
-- A former leader whose process has run on drops the entries for which nobody has counted its copy. If the others commit them and are then all written off, it takes over without them.
 - In seed 13002108, under stock servers, a node still refused 1.4 s after all sources began to step forward by 216 ms, against 1 s. Another had come back on an empty disk 6 s before. Seed 13004380 is alike.
 - In seed 13005676, under stock servers with one of four machines dead, another's process was down while all sources stepped back by 557 ms. A group then waited for the dead voter.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.

@@ -5,8 +5,10 @@ The voters took the second entry, so two members had different entries under one
 
 **The cause.** A start asks only the voters if they are where the file wants them and most have rejoined.
 
-**The fix.** While no peer has shown that it has the whole tail, the start also waits for every learner and every listed node (`is_tail_unconfirmed` in `engine/src/replica/tail.rs`).
+**The first fix** had the start wait for every learner and listed node, until some peer had shown that it had the whole tail. Beside a dead spare, a leader that had merely rebooted then took no part in the next election. That wait is gone.
 
-**The cost.** If one of those is down, the former leader waits to be vouched for. Most voters have rejoined in that case, so they can elect a leader without it. If one of them dies first, the group waits for that one or for an operator.
+**The fix.** If most voters have rejoined, the start [drops the entries that no voter has](second-entry-that-nobody-contradicts.md). If not, its search asks the listed nodes anyway.
 
-**The test** is `a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared` in `sim/tests/membership/second_entries.rs`. `models/tail.pml` finds it with `ASKS_ONLY_VOTERS`.
+**The cost.** None.
+
+**The test** is `a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared` in `sim/tests/membership/second_entries.rs`. `models/tail.pml` finds it with `KEEPS_THE_UNSHARED`.

@@ -5,7 +5,8 @@
  * then one of the others may come back on an old disk, or it was restored and they are second ones. A log is a length:
  * up to TAIL in node 0's term, and one more for an entry that node 0 has never had. Any voter may have any part of what
  * is committed in its checkpoint. A recovering node asks each of the others, whose answer may be from any moment since
- * its start. Node 3 is a learner, which may have first entries that no voter has.
+ * its start. Node 3 is a learner, which may have first entries that no voter has. If both peers have rejoined, node 0
+ * forgets what neither has. Otherwise its search asks the learner too.
  *
  * Left out: terms, changes of members and operators. `futures.pml` has how a second entry comes about.
  */
@@ -15,7 +16,7 @@
 
 byte length[4], applied[3], checkpoint[3], bar[3];
 bool is_second[4];         /* Its entries of that term are the second ones. */
-bool recovering[3], heard[4], is_confirmed, disk_went_bad;
+bool recovering[3], heard[4], had_rejoined[3], disk_went_bad;
 byte reported[4], committed;
 bool committed_second;
 
@@ -42,10 +43,20 @@ bool committed_second;
 #define forgets(f) (is_beyond(f) || can_compare(f) && differ(0, f))
 #endif
 
+#define most_have_rejoined (had_rejoined[1] && had_rejoined[2])
+
 #ifdef ASKS_ONLY_VOTERS
 #define has_asked_enough true
 #else
-#define has_asked_enough (!length[0] || is_confirmed || heard[LEARNER])
+#define has_asked_enough (most_have_rejoined || heard[LEARNER])
+#endif
+
+#if defined(KEEPS_THE_UNSHARED)
+#define forgets_unshared false
+#elif defined(TRUSTS_A_RECOVERING_PEER)
+#define forgets_unshared true
+#else
+#define forgets_unshared most_have_rejoined
 #endif
 
 proctype peer(byte f) {
@@ -54,7 +65,7 @@ end:
     :: d_step { recovering[0] ->
             heard[f] = true; reported[f] = length[f];
             length[0] = (forgets(f) -> 0 : length[0]);
-            is_confirmed = is_confirmed || can_compare(f) && length[f] >= TAIL }
+            had_rejoined[f] = !recovering[f] && length[f] >= bar[f] }
     :: d_step { applied[f] < min(length[f], committed) -> applied[f]++ }
     :: d_step { checkpoint[f] < applied[f] -> checkpoint[f]++ }
     :: d_step { !disk_went_bad ->
@@ -81,7 +92,9 @@ end:
     do
     :: d_step { recovering[0] -> heard[LEARNER] = true; length[0] = (differ(0, LEARNER) -> 0 : length[0]) }
     :: d_step { recovering[0] && heard[1] && heard[2] && has_asked_enough ->
-            recovering[0] = false; bar[0] = max(reported[1], reported[2]) }
+            recovering[0] = false; bar[0] = max(reported[1], reported[2]);
+            length[0] = (forgets_unshared -> min(length[0], bar[0]) : length[0]);
+            had_rejoined[1] = false; had_rejoined[2] = false; reported[1] = 0; reported[2] = 0 }
     od
 }
 
@@ -95,6 +108,7 @@ init {
         :: skip
         :: is_second[0] = true; disk_went_bad = true
         fi;
+        if :: skip :: recovering[1] = true fi; /* It has rebooted too. */
         recovering[0] = true;
         run former_leader(); run peer(1); run peer(2);
         run pair(0, 1); run pair(0, 2); run pair(1, 0); run pair(1, 2); run pair(2, 0); run pair(2, 1)

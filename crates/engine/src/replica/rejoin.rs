@@ -117,7 +117,7 @@ impl Replica {
     /// Where the group seems to be in place, the voters' reports decide that, and the spares are left in peace.
     pub(super) fn is_searching(&self, lane: &Lane) -> bool {
         let Some(rejoin) = &self.rejoin else { return false };
-        (self.may_have_moved(lane) || self.is_tail_unconfirmed(lane))
+        self.may_have_moved(lane)
             && (!self.is_in_place(lane) || self.unreported(lane, rejoin).is_empty())
     }
 
@@ -233,6 +233,9 @@ impl Replica {
             let members = rejoin.members(&self.members);
             let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
             let is_sole_voter = members.voters == [self.id] && has_peers;
+            if !self.forget_unshared(lane) {
+                return;
+            }
             if self.is_recovering() && is_sole_voter {
                 self.skip_lost_terms(lane);
             }
@@ -288,7 +291,7 @@ impl Replica {
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
         // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
-        if entry.term < self.log_end().term || !self.set_tail_aside(lane) {
+        if entry.term < self.log_end().term || !self.forget_tail(lane, 0) {
             return;
         }
         lane.counters.vouches += 1;

@@ -71,10 +71,6 @@ impl Replica {
             nodes.extend(self.placement(lane).holders().filter(may_have_acted));
             nodes.extend(members.learners.iter().map(|it| it.node()));
         }
-        // A learner that is being removed is not listed. If we wait for it in vain, a leader vouches for us.
-        if self.is_tail_unconfirmed(lane) && self.most_have_rejoined() {
-            nodes.extend(members.learners.iter().map(|it| it.node()));
-        }
         nodes.extend(lane.strays(self.group).filter(|_| self.may_all_be_old()));
         // A file that is older than the log does not say where the group may be.
         let has_the_file = members.epoch <= lane.config.topology.epoch;

@@ -10,10 +10,11 @@
 //!   If they differ, ours are the second ones, and it forgets them. A node that lacked some compares again whenever its log has changed.
 //!   One that has some only in its checkpoint compares by a checksum of all that it has applied in that term.
 //! - It commits none on the word of a node that has not compared them.
-//! - If no node has shown that it has them all, it asks the learners and spares too, which may have the first ones.
+//! - If most voters have rejoined, it forgets those that no peer has, since they were never committed. Otherwise its
+//!   search asks the learners and spares too, which may have the first ones.
 //! - When a leader vouches for it, or a node that cannot compare has applied an entry that we lack, it forgets them
 //!   unseen. That entry was committed without us, so a majority of the others has all that was committed before.
-//! - It takes those back if an operator would have it go on with less.
+//! - It takes back what may be the first ones if an operator would have it go on with less.
 //!
 //! It cannot simply forget them all. A follower may have committed one by the shortcut, and a restart forgets the
 //! last commits. It may then have one of only two copies.
@@ -27,7 +28,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::sizes::APPEND_BYTES;
-use crate::wire::{Common, LogEnd, Overlap, Report, Sequence, Stretch};
+use crate::wire::{Common, LogEnd, Members, Overlap, Report, Sequence, Stretch};
 
 #[derive(Default)]
 pub struct Tail {
@@ -38,14 +39,16 @@ pub struct Tail {
     /// The last entry that it has told followers is on its disk. None unless it was this process that led.
     pub announced: Option<u64>,
     /// The newest from each node since this start.
-    pub compared: Vec<Comparison>,
+    compared: Vec<Comparison>,
+    /// The last entry that any of them has had since then.
+    shared: u64,
     /// The disk still has it, until the next entry takes its place.
     pub is_forgotten: bool,
-    /// The first index and the costs of those that it forgot unseen, while the disk has them.
+    /// The first index and the costs of those that it forgot and that may be committed, while the disk has them.
     set_aside: Option<(u64, Vec<u64>)>,
 }
 
-pub struct Comparison {
+struct Comparison {
     node: NodeId,
     log: LogEnd,
     finding: Finding,
@@ -69,6 +72,10 @@ impl Tail {
     /// Something has taken its place on the disk.
     pub fn overwrite(&mut self) {
         (self.is_forgotten, self.set_aside) = (false, None);
+    }
+
+    pub fn compare_anew(&mut self) {
+        (self.compared, self.shared) = (Vec::new(), 0);
     }
 
     fn finding_of(&self, node: NodeId) -> Option<Finding> {
@@ -169,25 +176,28 @@ impl Replica {
         self.tail.compared.retain(|it| it.node != node || still_holds(it));
         let Some(tail) = self.tail_to_compare(lane, node) else { return true };
         let Some(theirs) = report.overlap.filter(|it| it.asked == tail) else { return false };
-        let by_end = |end| if end < tail.end { Finding::Shorter } else { Finding::Same };
-        let (differs, finding) = match theirs.found {
+        let (differs, end) = match theirs.found {
             Common::InLog { end, checksum } => {
-                (self.checksum(0, Stretch { end, ..tail }).0 != checksum, by_end(end))
+                (self.checksum(0, Stretch { end, ..tail }).0 != checksum, Some(end))
             }
             // We would have to read all that we have yet to replay.
             Common::InTerm { .. } if !self.knows_its_members() => return false,
             Common::InTerm { end, checksum } => {
-                (self.checksum_of_term(tail.term, end).0 != checksum, by_end(end))
+                (self.checksum_of_term(tail.term, end).0 != checksum, Some(end))
             }
-            Common::Beyond if self.may_rely_on(report) => return self.set_tail_aside(lane),
-            Common::Beyond => (false, Finding::Unknown),
+            Common::Beyond if self.may_rely_on(report) => return self.forget_tail(lane, 0),
+            Common::Beyond => (false, None),
         };
         if self.log().is_damaged.get() || differs && !self.forget_tail(lane, 0) {
             return false;
         } else if differs {
+            self.tail.set_aside = None;
             lane.counters.tails_forgotten += 1;
             lane.note(self.group, self.term(), "dropping entries that it logged after a restore");
         } else {
+            let by_end = |end| if end < tail.end { Finding::Shorter } else { Finding::Same };
+            let finding = end.map_or(Finding::Unknown, by_end);
+            self.tail.shared = self.tail.shared.max(end.unwrap_or(tail.end).saturating_sub(1));
             self.tail.compared.push(Comparison { node, log: report.log, finding });
         }
         true
@@ -196,14 +206,27 @@ impl Replica {
     /// Whether the reporter could give us again what the tail has of the group's log. If not, and ours are
     /// the second entries, a sound voter has the first. Entries that a write-off gave up are kept for the operator.
     fn may_rely_on(&self, report: &Report) -> bool {
-        let is_given_up = report.members.written_off.iter().any(|it| it.1.gave_up(self.log_end()));
-        report.log >= self.log_end() && !report.is_damaged && !is_given_up
+        report.log >= self.log_end()
+            && !report.is_damaged
+            && !self.is_tail_given_up(&report.members)
     }
 
-    /// Whether we are about to keep entries that no peer has shown to be the first ones.
-    pub(super) fn is_tail_unconfirmed(&self, lane: &Lane) -> bool {
-        self.doubted_tail(lane).is_some()
-            && self.tail.compared.iter().all(|it| it.finding != Finding::Same)
+    fn is_tail_given_up(&self, members: &Members) -> bool {
+        members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
+    }
+
+    /// For when every voter has reported. One that has rejoined has all that it helped to commit, so if most have, an
+    /// entry that none has was never committed. It may be a second one that nothing is left to contradict, such as a
+    /// transfer below a read that we served in the undone time. Returns whether we may go on.
+    pub(super) fn forget_unshared(&mut self, lane: &Lane) -> bool {
+        let is_due = self.doubted_tail(lane).is_some_and(|it| self.tail.shared + 1 < it.end)
+            && self.most_have_rejoined()
+            && !self.is_tail_given_up(self.known_members());
+        if is_due && self.forget_tail(lane, self.tail.shared) {
+            self.tail.set_aside = None;
+            return true;
+        }
+        !is_due
     }
 
     /// Whether an entry that the node has committed is ours too, if it has the same index and term.
@@ -214,23 +237,14 @@ impl Replica {
         self.own_tail(lane).is_none() || !self.is_tail_unheard(lane) && (is_sound || has_compared)
     }
 
-    /// Forgets a tail that may be the first entries, because others have them. Returns whether it is gone.
-    pub(super) fn set_tail_aside(&mut self, lane: &Lane) -> bool {
-        let Some(tail) = self.doubted_tail(lane) else { return true };
-        let costs = self.log().costs_from(tail.first);
-        let is_gone = self.forget_tail(lane, 0);
-        if is_gone {
-            self.tail.set_aside = Some((tail.first, costs));
-        }
-        is_gone
-    }
-
     /// For an operator's word. If `bar` is below the entries that we set aside, those who had them are gone. We then do as a restart
     /// would, which finds them on the disk and compares them anew. Returns whether it came to that.
     pub(super) fn take_tail_back(&mut self, lane: &mut Lane, bar: LogEnd) -> bool {
         let (term, log) = (self.tail.term, &mut self.raft.raft.raft_log);
+        let counted = self.tail.announced.unwrap_or(u64::MAX);
         let is_wanted = |(first, costs): &mut (u64, Vec<u64>)| {
-            bar < LogEnd { term, index: *first + costs.len() as u64 - 1 }
+            let index = counted.min(*first + costs.len() as u64 - 1);
+            *first <= index && bar < LogEnd { term, index }
         };
         // A leader's entries that have yet to be written have taken their place already.
         let is_on_disk = log.unstable.entries.is_empty();
@@ -250,12 +264,14 @@ impl Replica {
     }
 
     /// Returns whether none of it is left after `kept`. A write that is under way would pass for that of a later entry.
-    fn forget_tail(&mut self, lane: &Lane, kept: u64) -> bool {
+    pub(super) fn forget_tail(&mut self, lane: &Lane, kept: u64) -> bool {
         let Some(Stretch { first, end, .. }) = self.doubted_tail(lane) else { return true };
         let (log, first) = (&mut self.raft.raft.raft_log, first.max(kept + 1));
         if first >= end || log.persisted + 1 < end {
             return first >= end;
         }
+        let later = self.tail.set_aside.take().map(|it| it.1).unwrap_or_default();
+        self.tail.set_aside = Some((first, [log.store.costs_from(first), later].concat()));
         log.store.truncate(first);
         (log.unstable.offset, log.persisted) = (first, first - 1);
         self.tail.is_forgotten = true;

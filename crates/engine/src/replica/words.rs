@@ -124,6 +124,12 @@ impl Replica {
         // The voters that are left may have lost what a learner still has, and then that takes over.
         let reports = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
         let bar = reports.map(|it| it.log).max().unwrap_or_default();
+        // A commit that did not count our copy is on most of the other voters, so only now can ours be the last.
+        let voters = &self.known_members().voters;
+        let lost = voters.iter().filter(|voter| it.word.lost.contains(&voter.node()));
+        if 2 * lost.count() >= voters.len() {
+            self.tail.announced = None;
+        }
         if self.take_tail_back(lane, bar) {
             return false;
         }

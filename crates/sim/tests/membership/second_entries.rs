@@ -2,7 +2,7 @@
 //! restores that no clock shows, frames with no date, and peers that cannot compare.
 
 use meridian_engine::{Limits, Role, Safeguard};
-use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
+use meridian_model::{Currency, Endpoint, NodeId, ReadAt, Request, Terms};
 use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
 
@@ -549,8 +549,7 @@ fn a_former_leader_keeps_its_tail_until_the_others_have_saved_it() -> Ending {
     let (end, its) = (story.replica(leader).unwrap().last_index, story.replica(third).unwrap());
     assert!(its.saved_index < end && end < its.last_index);
     story.then(Fault::Mend);
-    story.wait(secs(2))?;
-    assert!(story.replica(leader).unwrap().last_index >= end);
+    assert!(!story.wait_until(secs(2), |it| it.replica(leader).unwrap().saved_index < end)?);
     story.restart(second, Loss::SinceBackup);
     story.restart(third, Loss::Unsynced);
     story.end(&[])
@@ -841,11 +840,13 @@ fn a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared() -> 
     deafen(&mut story, leader);
     revert(&mut story, leader)?;
     story.wait(ms(20))?;
+    let end = story.replica(leader).unwrap().last_index;
     story.restart(leader, Loss::Unsynced);
     story.then(Fault::Mend);
     story.part(&[second], &[third]);
+    assert!(story.wait_until(secs(3), |it| !is_recovering(it, leader))?);
+    assert!(story.replica(leader).unwrap().last_index < end);
     story.wait(secs(3))?;
-    assert!(story.replica(leader).unwrap().waiting_for.contains(&learner));
     story.end(&[])
 }
 
@@ -924,5 +925,131 @@ fn a_write_off_brings_back_a_tail_that_was_set_aside() -> Ending {
     assert!(story.replica(leader).unwrap().last_index < end);
     story.restart(second, Loss::Everything);
     story.then(Fault::Start { node: third, loss: Loss::Everything });
+    story.end(&[second, third])
+}
+
+/// In the undone time the leader logs nothing, and serves a read under its lease. Once it has been put back it stamps
+/// a transfer below that read, and reboots. Its peers cannot elect a leader without it.
+fn with_an_entry_below_a_read(is_peer_rebooted: bool) -> Ending {
+    let tell = || {
+        let mut story = Story::begin_in(one_group(), Options::default())?;
+        let [leader, _, third] = story.nodes();
+        story.read(leader);
+        story.wait(ms(5))?;
+        story.delay(third, leader, UNDONE + ms(15));
+        story.pay(third, 3, ms(5)).map(|_| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let ([leader, second, third], revert_at) = (story.nodes(), story.world.now() + UNDONE);
+    story.world.take_snapshot_from(leader, copy.world);
+    let end = story.replica(leader).unwrap().last_index;
+    story.mute(&[third], &[leader, second]);
+    story.wait(ms(30))?;
+    let (wallets, at) = ((1..=3).collect(), ReadAt::Timestamp(story.world.now()));
+    story.world.ask(Endpoint { node: leader, lane: 0 }, Request::Balances { wallets, at });
+    story.wait(revert_at - story.world.now())?;
+    assert_eq!(story.replica(leader).unwrap().last_index, end);
+    story.mute(&[second], &[leader]);
+    story.part(&[second], &[third]);
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    if is_peer_rebooted {
+        story.restart(second, Loss::Unsynced);
+    }
+    story.then(Fault::Mend);
+    if !is_peer_rebooted {
+        story.part(&[second], &[third]);
+    }
+    assert!(story.wait_until(secs(10), |it| leads(it, leader))?);
+    story.end(&[])
+}
+
+#[test]
+fn a_restored_leader_commits_nothing_below_a_read_of_the_undone_time() -> Ending {
+    with_an_entry_below_a_read(false)
+}
+
+/// The peer may be on an old disk, and then the leader has the last copy of a confirmed transfer.
+#[test]
+#[should_panic(expected = "Whole")]
+fn known_bug_a_restored_leader_that_reboots_with_a_peer_commits_below_a_read() {
+    with_an_entry_below_a_read(true).unwrap();
+}
+
+/// Of five, only the second node gets the first entry. It is put back to a backup from before that, and later to one from after.
+fn with_the_first_entry_in_a_backup(is_peer_rebooted: bool) -> Ending {
+    let shape = Shape { nodes: 6, replicas: 5, ..one_group() };
+    let mut story = with_second_entries(shape, |story| {
+        let [leader, second, third, fourth, fifth] = story.nodes();
+        story.part(&[third], &[leader, second, fourth, fifth]);
+        story.part(&[fourth], &[leader, second, fifth]);
+        story.part(&[fifth], &[leader, second]);
+        story.then(Fault::BackUp { node: second });
+        story.pay(leader, 2, secs(1))?;
+        story.then(Fault::BackUp { node: second });
+        Ok(())
+    })?;
+    let [leader, second, third, fourth, fifth] = story.nodes();
+    story.restart(leader, Loss::Unsynced);
+    story.restart(second, Loss::SinceBackupNumber(0));
+    story.then(Fault::Mend);
+    if is_peer_rebooted {
+        story.restart(third, Loss::Unsynced);
+    } else {
+        story.part(&[third], &[fourth, fifth]);
+    }
+    story.wait(secs(15))?;
+    story.restart(second, Loss::SinceBackup);
+    story.end(&[])
+}
+
+#[test]
+fn a_first_entry_that_is_only_in_a_backup_meets_no_second_one() -> Ending {
+    with_the_first_entry_in_a_backup(false)
+}
+
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_restored_leader_that_reboots_with_a_peer_differs_from_a_backup() {
+    with_the_first_entry_in_a_backup(true).unwrap();
+}
+
+/// Both peers lack the transfer when they report, one because it is on an old disk.
+#[test]
+fn a_former_leader_keeps_a_tail_that_only_a_recovering_peer_can_have_had() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::BackUp { node: second });
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.restart(leader, Loss::Unsynced);
+    story.restart(second, Loss::SinceBackup);
+    story.end(&[])
+}
+
+/// The leader hears no answer to its last entry, and its counter freezes. The others commit that entry, and are lost.
+#[test]
+fn a_write_off_brings_back_entries_that_nobody_had_counted() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    let end = story.replica(leader).unwrap().last_index + 1;
+    story.pay(leader, 2, Span::ZERO)?;
+    while story.replica(leader).unwrap().last_index < end {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.mute(&[second, third], &[leader]);
+    story.wait(ms(20))?;
+    story.mute(&[leader], &[second, third]);
+    story.then(Fault::Freeze { node: leader, length: secs(2) });
+    story.wait(secs(10))?;
+    assert!(story.pay(second, 2, secs(3))?);
+    assert!(story.replica(leader).unwrap().last_index < end);
+    [second, third].into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.end(&[second, third])
 }

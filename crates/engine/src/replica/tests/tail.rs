@@ -89,3 +89,40 @@ fn a_release_brings_back_a_tail_that_was_set_aside() {
     assert!(scene.replica.is_recovering());
     assert_eq!(scene.replica.log_end(), end);
 }
+
+/// What is left of the tail once B and C have reported that they have `shared` of its two entries.
+fn left_after(shared: [u64; 2], edit: impl Fn(&mut Report)) -> u64 {
+    let mut scene = with_a_tail();
+    let asked = scene.replica.tail_to_compare(&scene.lane, B.node()).unwrap();
+    for (from, count) in [B, C].into_iter().zip(shared) {
+        let end = asked.first + count;
+        let found = scene.replica.overlap(wire::Stretch { end, ..asked }).found;
+        let report = scene.report(from, asked.term, LogEnd { term: asked.term, index: end - 1 });
+        let mut report = Report { overlap: Some(Overlap { asked, found }), ..report };
+        edit(&mut report);
+        scene.hear(report);
+    }
+    scene.replica.log_end().index + 1 - asked.first
+}
+
+/// Neither the learner nor a spare has answered.
+#[test]
+fn only_entries_that_no_voter_has_are_taken_for_uncommitted() {
+    for (shared, left) in [([0, 0], 0), ([1, 0], 1), ([0, 1], 1), ([2, 0], 2)] {
+        assert_eq!(left_after(shared, |_| ()), left);
+    }
+}
+
+/// The write-off may have given up commits, and then ours is the copy that is kept for the operator.
+#[test]
+fn but_none_that_a_write_off_gave_up() {
+    let takeover = wire::Takeover { kept: BASE, term: 1 << 20 };
+    let left = left_after([0, 0], |report| {
+        report.members.changed_at += 9;
+        report.members.changed_in = takeover.term;
+        report.members.written_off.push((LEARNER, takeover));
+        report.log = LogEnd { term: takeover.term, index: report.members.changed_at };
+        report.term = takeover.term;
+    });
+    assert_eq!(left, 2);
+}
