@@ -135,6 +135,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [drained-tellers](drained-tellers.md): draining two missing machines forgot a time.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
@@ -151,7 +152,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
-- [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
+- [gaps-in-joining](gaps-in-joining.md): a way past joining that is open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
@@ -162,6 +163,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.

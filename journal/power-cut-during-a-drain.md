@@ -25,5 +25,6 @@ After such a write-off the command no longer says to replace a node that is reti
 **The tests.** `known_bug_a_power_cut_during_a_drain_of_most_voters_waits_for_a_node_that_was_retired_before` in `crates/sim/tests/membership/searches.rs` shows the wait.
 The two unsafe runs are in `ghosts.rs`: `written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node` and `a_voter_that_is_still_wanted_does_not_show_that_no_retired_node_has_taken_over`.
 
-**It can stop every group.** If each node that has served has a replica that is held so, no node is a [sponsor](old-disk-begins-a-line.md), and the clocks wait for the retired node too.
-On four nodes with twelve groups, six went on paying before that rule, and none does now. The same write-off ends both waits.
+**It used to stop every group.** A node with one held replica was no [sponsor](old-disk-begins-a-line.md), so the clocks waited for the retired node too. Now any one replica that has recovered makes it one:
+that has heard a good disk, and the node's other lanes take its proof. What that strictness also prevented, [a rule of its own](drained-tellers.md) now does.
+The test is `a_power_cut_during_a_drain_stops_only_the_groups_that_are_held` in `crates/sim/tests/clocks/old_disks.rs`.

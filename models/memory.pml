@@ -9,7 +9,9 @@
  *
  * One of those that agree may be on an old disk, with an old file. It counts among those that begin only if nobody is missing.
  *
- * Left out: time itself, and machines with no replica that must wait for the missing, which take an old disk for a good one.
+ * That its replicas need none of the missing changes nothing, and nor does it that the missing are drained.
+ *
+ * Left out: time itself, and an old disk that has heard every node since, which is then as good as any.
  * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.
  */
 #define ACTIVE 31
@@ -56,7 +58,9 @@ init {
         any(beginners);
         select(old : 0 .. 5);
         old = ACTIVE & 1 << old;
-#ifndef OLD_DISK_COUNTS
+#ifdef REPLICAS_CLEAR_A_DISK
+        beginners = (old & NEW_PLACE && NEW_PLACE & ~beginners -> beginners & ~old : beginners);
+#elif !defined(OLD_DISK_COUNTS)
         beginners = (beginners == ACTIVE -> ACTIVE : beginners & ~old);
 #endif
         informed = informed & ~old;
@@ -68,6 +72,9 @@ init {
     if
     :: !(beginners & informed) && !is_old_support(~beginners) -> assert(beginners & support)
     :: front && size(ACTIVE & ~beginners) <= 1 -> assert(beginners & saved)
+#ifdef DRAIN_ENDS_THE_WAIT
+    :: front && size(ACTIVE & beginners) >= 2 -> assert(beginners & (saved | support))
+#endif
     :: front && !is_needed(~beginners) ->
 #ifdef REACH
         assert(beginners & saved);

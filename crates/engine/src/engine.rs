@@ -106,6 +106,9 @@ impl<D: Disk> Engine<D> {
                 true
             });
         }
+        if !self.is_caught_up() {
+            self.watch_memory();
+        }
         self.take_all(inputs);
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
@@ -167,23 +170,28 @@ impl<D: Disk> Engine<D> {
         self.lane.note_saved_past(saved);
     }
 
-    /// What this lane can tell of its node's saved proof.
     #[inline]
-    pub fn memory(&self) -> Memory {
-        if !self.lane.goes_by_its_disk() {
-            return Memory::Sound;
-        }
-        // An empty disk has no replica that would recover.
-        if !self.lane.has_ever_joined() && self.groups.lack_any(&self.lane) {
-            return Memory::Doubted;
-        }
-        self.groups.iter().map(|it| it.replica.memory(&self.lane)).max().unwrap_or_default()
+    pub fn caught_up(&self) -> Option<CaughtUp> {
+        self.lane.caught_up()
     }
 
-    /// Before each turn: the greatest [`Self::memory`] of the node's lanes. One that is yet to say counts as doubted.
     #[inline]
-    pub fn note_memory(&mut self, of_node: Memory) {
-        self.lane.note_memory(of_node);
+    pub fn is_caught_up(&self) -> bool {
+        self.lane.is_caught_up()
+    }
+
+    /// Before each reading until [`Self::is_caught_up`]: the [`Self::caught_up`] of each lane of the node.
+    pub fn note_caught_up(&mut self, sibling: CaughtUp) {
+        self.lane.note_caught_up(sibling);
+    }
+
+    /// With no time saved, only the replicas tell a founder's first start from one on an empty disk.
+    fn watch_memory(&mut self) {
+        let Config { me, topology, .. } = &self.lane.config;
+        let is_wanted = topology.placement.iter().any(|it| it.wanted.contains(&me.node));
+        let is_formatted = is_wanted && !self.groups.lack_any(&self.lane);
+        let has_recovered = self.groups.iter().any(|it| !it.replica.is_recovering());
+        self.lane.watch_memory(is_formatted, has_recovered);
     }
 
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
@@ -269,6 +277,8 @@ impl<D: Disk> Engine<D> {
             load: self.lane.load.wanted,
             sickness: self.lane.health.sickness,
             clock_waits_for: self.lane.clock_waits_for(),
+            memory: self.lane.memory(),
+            era: self.lane.config.era,
             leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
@@ -324,6 +334,7 @@ impl<D: Disk> Engine<D> {
                     group.replica.take_word(lane, word);
                 }
             }
+            Input::ClockWord { era, lost } => lane.take_clock_word(era, lost),
             Input::Resume { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.resume(lane);

@@ -11,9 +11,47 @@ use crate::Survey;
 const NAMES_SHOWN: usize = 10;
 
 impl Survey<'_> {
-    /// In words: whom the replicas of leaderless groups wait for, and what ends that.
+    /// In words: whom the clocks and the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
-        self.holds().or_else(|| self.lost_majorities())
+        let groups = self.holds().or_else(|| self.lost_majorities());
+        [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
+    }
+
+    /// The nodes that the clocks wait for. There are none while two nodes serve, since those let the others in.
+    pub fn awaited_by_clocks(&self) -> BTreeSet<u32> {
+        let up = || self.nodes.iter().flatten();
+        let is_stopped = up().filter(|it| it.serving).count() < 2;
+        let is_silent = |&it: &u32| self.nodes.get(it as usize).is_some_and(Result::is_err);
+        let awaited = up().flat_map(|it| it.clock_waits_for.iter().copied());
+        awaited.filter(|it| is_stopped && is_silent(it)).collect()
+    }
+
+    /// The nodes whose clocks a release would let count beside a missing one.
+    pub fn doubted_clocks(&self) -> BTreeSet<u32> {
+        let nodes = (0..).zip(&self.nodes);
+        nodes
+            .filter(|it| it.1.as_ref().is_ok_and(|it| it.saved_time_in_doubt))
+            .map(|it| it.0)
+            .collect()
+    }
+
+    fn clock_waits(&self) -> Option<String> {
+        let (awaited, doubted) = (self.awaited_by_clocks(), self.doubted_clocks());
+        let release = match self.names(doubted) {
+            names if names.is_empty() => names,
+            names => format!(
+                " If you cannot, and no disk of {names} was restored from an older copy, run \
+                 `meridian release`."
+            ),
+        };
+        (!awaited.is_empty()).then(|| {
+            format!(
+                "The clocks wait for {}, which may know of a later time. Start those: that is always \
+                 safe.{release} If the wait lasts over a minute and they are gone for good, `replace` \
+                 them and run `meridian release --write-off` of them.",
+                self.names(awaited)
+            )
+        })
     }
 
     /// No replica is held, so a plain release has nothing to end.

@@ -3,6 +3,8 @@
 //! A restarted replica is silent until its peers have told it what it may have forgotten. If one of
 //! them is gone for good, only a person can decide to do without its word. The replicas judge for
 //! themselves whether that word is enough, so this command reports what they did, not what it asked.
+//!
+//! A node's clock waits likewise for those that may know of a later time, and it takes the same word.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -87,7 +89,11 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     let groups: BTreeSet<_> = waiting.values().flatten().map(|it| it.group).collect();
-    if groups.is_empty() {
+    let clocks = clocks_to_tell(&survey, &args, &waiting);
+    let by_clocks = survey.awaited_by_clocks();
+    let is_given_up = |node: &u32| write_off.is_empty() || write_off.contains(node);
+    let is_for_clocks = !clocks.is_empty() && by_clocks.iter().any(is_given_up);
+    if groups.is_empty() && !(is_for_clocks && args.groups.is_empty()) {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"
         );
@@ -97,7 +103,12 @@ pub fn run(args: Args) -> Result<()> {
     groups.iter().take(GROUPS_SHOWN).for_each(|&group| eprintln!("{}", survey.describe(group)));
     let (holders, awaited) = (names(&survey, waiting.keys().copied()), names(&survey, awaited));
     let warning = warning(&holders, &awaited, !write_off.is_empty());
-    eprintln!("\n{} groups wait, {warning}\n", groups.len());
+    if !groups.is_empty() {
+        eprintln!("\n{} groups wait, {warning}\n", groups.len());
+    }
+    if !clocks.is_empty() {
+        eprintln!("{}\n", clock_warning(&survey, &clocks, &write_off));
+    }
     let damaged = groups.iter().flat_map(|&group| survey.damaged(group)).map(|it| it.0);
     let damaged = names(&survey, damaged.collect::<BTreeSet<_>>());
     if !damaged.is_empty() {
@@ -115,11 +126,13 @@ pub fn run(args: Args) -> Result<()> {
     let (mut released, mut unsure) = (BTreeSet::new(), BTreeSet::new());
     let patience = if write_off.is_empty() { SEARCH_WAIT } else { Duration::ZERO };
     let last_try = Instant::now() + patience;
+    clocks.iter().for_each(|&node| _ = waiting.entry(node).or_default());
     while !waiting.is_empty() {
         // All at once, since the first to act ends the others' views as soon as it leads.
         let tell = |(node, replicas): (NodeId, Vec<Replica>)| {
             let (write_off, epoch) = (write_off.clone(), cluster.epoch);
-            let request = ReleaseRequest { replicas: replicas.clone(), write_off, epoch };
+            let era = survey.nodes[usize::from(node)].as_ref().map_or(0, |it| it.era);
+            let request = ReleaseRequest { replicas: replicas.clone(), write_off, epoch, era };
             let reply = client.release(node, request);
             async move { (node, replicas, reply.await) }
         };
@@ -143,6 +156,9 @@ pub fn run(args: Args) -> Result<()> {
         }
         std::thread::sleep(SEARCH_POLL);
         waiting = still_waiting(&survey, &surveyor.survey(), refused);
+    }
+    if groups.is_empty() {
+        return await_clocks(&surveyor, &args.output);
     }
     let survey = await_leaders(&surveyor, &released);
     // A write-off answers for every group that was stuck, also one that had no survivor to tell.
@@ -189,6 +205,56 @@ pub fn run(args: Args) -> Result<()> {
              leader or a restart a few seconds ago, just try again. Otherwise {}",
             way_out(&survey, &leaderless, &write_off)
         ),
+    }
+}
+
+/// A write-off is for every clock, since one that serves may be about to lose its support.
+fn clocks_to_tell(
+    survey: &Survey,
+    args: &Args,
+    holders: &BTreeMap<NodeId, Vec<Replica>>,
+) -> Vec<NodeId> {
+    let doubted = survey.doubted_clocks();
+    let is_vouched_for = |node: NodeId| {
+        doubted.contains(&node.into()) && (args.groups.is_empty() || holders.contains_key(&node))
+    };
+    let up = (0..).zip(&survey.nodes).filter(|it| it.1.is_ok()).map(|it| it.0);
+    up.filter(|&node| !args.write_off.is_empty() || is_vouched_for(node)).collect()
+}
+
+fn clock_warning(survey: &Survey, clocks: &[NodeId], write_off: &[u32]) -> String {
+    let condition = match write_off {
+        [] => format!(
+            "The clocks of {} will trust their disks. If one is an older copy",
+            names(survey, clocks.iter().copied())
+        ),
+        lost => format!(
+            "The clocks will do without {}. If those knew of a later time",
+            names(survey, lost.iter().map(|&it| it as NodeId))
+        ),
+    };
+    format!("{condition}, and the time sources have stepped back since, `now` can go back.")
+}
+
+fn await_clocks(surveyor: &Surveyor, output: &Output) -> Result<()> {
+    let deadline = Instant::now() + ELECTION_WAIT;
+    let mut survey = surveyor.survey();
+    while !survey.awaited_by_clocks().is_empty() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(100));
+        survey = surveyor.survey();
+    }
+    let leaderless = survey.groups_short_of(Goal::Led);
+    if !survey.awaited_by_clocks().is_empty() {
+        bail!("the clocks still wait.\n{}", survey.waits().unwrap_or_default());
+    }
+    let survey = await_leaders(surveyor, &leaderless.into_iter().collect());
+    let leaderless = survey.groups_short_of(Goal::Led);
+    output.print(&json!({ "released": [], "leaderless": leaderless }), |_| {
+        "The clocks wait no longer.".into()
+    })?;
+    match leaderless.len() {
+        0 => Ok(()),
+        count => bail!("{count} groups still have no leader; see `meridian status --groups`"),
     }
 }
 

@@ -87,7 +87,7 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
         ReleaseRequest {
             replicas: (0..groups).map(named).collect(),
             write_off: vec![1, 2],
-            epoch: 0,
+            ..Default::default()
         }
     };
     let late = request();
@@ -119,7 +119,7 @@ fn a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_
     let survey = surveyor.survey();
     let named = |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
     let replicas = (0..groups).map(named).collect();
-    let request = ReleaseRequest { replicas, write_off: vec![1, 2], epoch: 0 };
+    let request = ReleaseRequest { replicas, write_off: vec![1, 2], ..Default::default() };
     let (hasty, patient) = (client_within(&cluster, 3), client_within(&cluster, 12));
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
     let hasty = block_on(hasty.release(0, request.clone()));
@@ -173,4 +173,30 @@ fn a_write_off_says_so_if_its_new_leaders_wait_for_the_time() {
     cluster.fleet.reload().unwrap();
     cluster.fleet.wait_for(Goal::Led).unwrap();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// The group has its majority. But the two nodes that are not in doubt are only half of the cluster.
+#[test]
+fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() {
+    let mut layout = LocalLayout { nodes: 4, ..small() };
+    layout.shape.shards = 1;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(2, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node2", "node3"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    for name in ["node0", "node1"] {
+        cluster.fleet.kill_process(name).unwrap();
+        cluster.fleet.start(name).unwrap();
+    }
+    cluster.fleet.start("node3").unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("the clocks wait", || {
+        let survey = surveyor.survey();
+        survey.nodes.iter().flatten().filter(|it| it.clock_waits_for == [2]).count() == 3
+    });
+    let advice = surveyor.survey().waits().unwrap();
+    assert!(advice.contains("clocks wait for node2") && advice.contains("node3 was"), "{advice}");
+    cluster.run("release").fails(1, "node3 will trust");
+    cluster.run("release --accept-data-loss").succeeds();
+    cluster.pay(1, &[(1, -10), (2, 10)]);
 }

@@ -64,7 +64,7 @@ pub struct Referees {
     /// From when until when the masters have lately checked the clock without a break.
     masters_heard: Option<(Monotonic, Monotonic)>,
     must_recover: bool,
-    recovered_at: Option<Monotonic>,
+    pub(super) recovered_at: Option<Monotonic>,
     /// To our own questions, until the driver takes them.
     pub answers: Vec<(NodeId, CounterAnswer)>,
     /// Of each peer, under its newest id.

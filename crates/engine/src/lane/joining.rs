@@ -16,9 +16,16 @@
 //! 4. It has only lost its support, and two machines agree that are support and have kept their line since
 //!    they joined. Any other line would have taken one of them away.
 //!
-//! The second and third rules rest on what disks remember. So a node whose [`Memory`] is doubted counts for them
-//! only if no other is missing. And one that agrees must be a *sponsor*, whose memory is sound, unless even the
-//! retired all agree. A [newcomer](super::newcomers) is none.
+//! The second and third rules rest on what disks remember, and `models/memory.pml` has that:
+//!
+//! - A node whose [`Memory`] is in doubt counts for them only if no other is missing.
+//! - They must also hold by the last file with which a node here had joined, if one that it lists is silent and
+//!   has been retired since.
+//! - One that agrees must be a *sponsor*, unless even the retired all agree. That is a node whose memory is sound, or
+//!   that has heard a group's, since a replica has recovered. A [newcomer](super::newcomers) is none.
+//!
+//! The first two are waived if two machines have seen no step since their line last had support.
+//! An operator's release makes a memory sound, and a write-off gives up what the lost remember.
 //!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
 //! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
@@ -29,8 +36,7 @@
 //! That rule does not wait for a retired node, so such a node's disk counts for nothing.
 //!
 //! Known gap: two machines that are wrong alike still bear each other out. The one that the second
-//! rule leaves behind counts as wrong until it hears its masters. And an old disk passes for sound
-//! if it has no replica that must wait for the missing nodes.
+//! rule leaves behind counts as wrong until it hears its masters.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,12 +46,12 @@ use meridian_time::{ClockRefusal, Interval, Monotonic, Run, Span, Timestamp};
 use super::Lane;
 use super::newcomers::{Newcomers, Report, last_founding_epoch};
 use super::support::{
-    Epochs, Supporters, are_two_machines, is_quorum, is_support, usual_supporters,
+    Epochs, Supporters, are_two_machines, is_quorum, is_support, usual_supporters, was_support,
 };
-use crate::ports::{Memory, Proof, Reading, Safeguard};
+use crate::ports::{CaughtUp, Config, Memory, Proof, Reading, Safeguard};
 use crate::relay::DIRECT_PEERS_MAX;
 use crate::timing;
-use crate::wire::{ClockAnswer, ClockQuestion, Message, Support};
+use crate::wire::{ClockAnswer, ClockQuestion, Message, Sequence, Support};
 
 /// In a large cluster only so many nodes ask all others. The rest join by two that have joined.
 const ANCHORS: usize = 6;
@@ -59,9 +65,14 @@ struct Heard {
     has_joined: bool,
     has_kept_line: bool,
     memory: Memory,
+    is_sponsor: bool,
+    has_seen_no_step: bool,
+    joined_with: u32,
+    written_off: Vec<NodeId>,
     doubt: Span,
     support: Support,
     settled_for: Span,
+    epoch: u32,
     /// Its cluster file is newer, so ours may not list all nodes.
     knows_more: bool,
 }
@@ -92,10 +103,20 @@ pub struct Joining {
     supporters: Supporters,
     epochs: Epochs,
     newcomers: Newcomers,
-    /// The worst that the replicas of any of our node's lanes say of its disk.
-    disk: Memory,
-    /// As in [`Proof::era`].
+    /// As in [`Proof::era`] and [`Proof::epoch`].
     joined_in: u32,
+    joined_with: u32,
+    is_formatted: bool,
+    caught_up: CaughtUp,
+    /// Another lane's waits for our next reading. Beside the last, its proof would show our clock to be behind.
+    offered: Option<CaughtUp>,
+    /// Until we have caught up: the era, our first frame in it, and the nodes that have answered since.
+    told_in: (u32, Sequence),
+    told_by: BTreeSet<NodeId>,
+    /// When our masters were last silent for long enough to hide a step.
+    deaf_at: Monotonic,
+    /// Until they are heard, or two machines serve without them.
+    written_off: BTreeSet<NodeId>,
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
@@ -156,8 +177,11 @@ impl Lane {
             // We speak for the node's other lanes too, which may have answered from further on.
             self.past.raise(joining.saved);
         }
+        if reading.counter >= joining.run.fresh_until {
+            joining.deaf_at = reading.counter;
+        }
         joining.run = reading.run;
-        if joining.has_joined || self.has_lost_nothing_since_joining() {
+        if self.has_lost_nothing_since_joining() {
             self.joining.joined_in = self.config.era;
         }
         // The others do not wait for a retired node, so it must notice a step within their pause.
@@ -177,6 +201,8 @@ impl Lane {
         }
         if !self.has_joined() {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
+        } else {
+            self.joining.joined_with = self.joining.joined_with.max(self.config.topology.epoch);
         }
     }
 
@@ -224,43 +250,121 @@ impl Lane {
         self.has_told_time() && (era == self.config.era || is_borne_out)
     }
 
-    /// Whether our bar is only as good as our disk, since we have yet to join a line.
-    #[inline]
-    pub fn goes_by_its_disk(&self) -> bool {
-        !self.has_joined() && !self.has_lost_nothing_since_joining()
-    }
-
-    pub fn has_ever_joined(&self) -> bool {
-        self.joining.joined_in != 0
-    }
-
-    fn memory(&self) -> Memory {
-        match self.joining.disk {
-            _ if !self.goes_by_its_disk() => Memory::Sound,
-            Memory::Sound if self.is_newcomer() => Memory::Unchecked,
-            disk => disk,
+    pub fn memory(&self) -> Memory {
+        if self.has_lost_nothing_since_joining() || !self.needs_joining() {
+            Memory::Sound
+        } else if self.is_caught_up() {
+            Memory::Refreshed
+        } else if self.joining.newcomers.has_past || self.joining.is_formatted {
+            Memory::Doubted
+        } else {
+            Memory::Blank
         }
     }
 
+    fn is_sponsor(&self) -> bool {
+        (self.memory() == Memory::Sound || self.caught_up().is_some()) && !self.is_newcomer()
+    }
+
     #[inline]
-    pub fn note_memory(&mut self, disk: Memory) {
-        self.joining.disk = disk;
+    pub fn caught_up(&self) -> Option<CaughtUp> {
+        Some(self.joining.caught_up).filter(|it| it.era == self.config.era)
+    }
+
+    #[inline]
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up().is_some_and(|it| it.with_all == Some(self.config.topology.epoch))
+    }
+
+    pub fn note_caught_up(&mut self, sibling: CaughtUp) {
+        if sibling.era == self.config.era && !self.is_caught_up() {
+            let offered = self.joining.offered.filter(|it| it.with_all > sibling.with_all);
+            self.joining.offered = offered.or(Some(sibling));
+        }
+    }
+
+    fn catch_up(&mut self, new: CaughtUp) {
+        let is_news = self.caught_up().is_none_or(|it| new.with_all > it.with_all);
+        if is_news && new.with_all <= Some(self.config.topology.epoch) {
+            self.past.raise(new.proved);
+            self.joining.caught_up = new;
+        }
+    }
+
+    /// `heard` is the last of our frames that it had taken.
+    #[inline]
+    pub(super) fn note_proof_from(&mut self, from: NodeId, heard: Sequence) {
+        if !self.is_caught_up()
+            && (self.joining.told_in.1..self.links.next_sequence()).contains(&heard)
+        {
+            self.note_told_by(from);
+        }
+    }
+
+    pub fn note_told_by(&mut self, node: NodeId) {
+        self.joining.told_by.insert(node);
+    }
+
+    /// A replica recovers by the frames of a good disk, and each frame has its sender's proof.
+    pub fn watch_memory(&mut self, is_formatted: bool, has_recovered: bool) {
+        // Once we have found a restore that the mark has missed, what other lanes say may be from before it.
+        let is_valid =
+            |it: &CaughtUp| it.era == self.config.era && self.referees.recovered_at.is_none();
+        if let Some(offered) = self.joining.offered.take().filter(is_valid) {
+            self.catch_up(offered);
+        }
+        let (Config { me, era, topology, .. }, is_sound) =
+            (&self.config, self.memory() == Memory::Sound);
+        let joining = &mut self.joining;
+        joining.is_formatted = is_formatted;
+        if joining.told_in.0 != *era {
+            (joining.told_in, joining.told_by) =
+                ((*era, self.links.next_sequence()), [me.node].into());
+        }
+        if is_sound || has_recovered || joining.caught_up.era == *era {
+            let mut needed = (0..).zip(&topology.nodes);
+            let has_heard_all = needed.all(|(node, it)| {
+                joining.told_by.contains(&node)
+                    || it.retired_in.is_some_and(|at| at <= joining.joined_with)
+            });
+            let with_all = (is_sound || has_heard_all).then_some(topology.epoch);
+            self.catch_up(CaughtUp { era: *era, proved: self.past.proved(), with_all });
+        }
+    }
+
+    fn has_kept_line(&self) -> bool {
+        self.joining.is_sure() || self.joining.lapsed_in.is_some()
+    }
+
+    fn has_seen_no_step(&self) -> bool {
+        self.has_kept_line() && self.joining.supporters.have_agreed_since(self.joining.deaf_at)
+    }
+
+    pub fn take_clock_word(&mut self, era: u32, lost: Vec<NodeId>) {
+        if era != self.config.era {
+            return;
+        }
+        if lost.is_empty() {
+            self.joining.joined_in = era;
+        }
+        self.joining.written_off.extend(lost);
     }
 
     /// We may have been put back to a snapshot.
     pub(super) fn go_by_the_disk_again(&mut self) {
-        self.joining.joined_in = 0;
+        (self.joining.joined_in, self.joining.caught_up, self.joining.told_in) = Default::default();
     }
 
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
     pub fn proof_to_save(&self) -> Proof {
-        let proof = Proof { era: self.joining.joined_in, ..self.past.proof() };
+        let Joining { joined_in: era, joined_with: epoch, .. } = self.joining;
+        let proof = Proof { era, epoch, ..self.past.proof() };
         if self.is_newcomer() { Proof { time: Timestamp::ZERO, ..proof } } else { proof }
     }
 
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.past.recall(saved, counter);
-        self.joining.joined_in = saved.era;
+        (self.joining.joined_in, self.joining.joined_with) = (saved.era, saved.epoch);
         self.joining.newcomers.has_past = saved.time > Timestamp::ZERO;
     }
 
@@ -291,7 +395,8 @@ impl Lane {
         let has_need = self.is_held_up()
             || supporters.are_due(self.counter())
             || *doubt > Span::ZERO
-            || is_file_new;
+            || is_file_new
+            || self.joining.joined_in != self.config.era;
         if !has_need || !self.needs_joining() {
             self.joining.asking_since = None;
             return Span::MAX;
@@ -304,11 +409,15 @@ impl Lane {
             (None, Some(own)) if is_due && self.is_used_time(own.latest, own) => {
                 // Their frames are the votes that end the wait of a counter that has jumped.
                 self.joining.ask_at = self.now + timing::ASKING_GAP;
-                self.joining
-                    .witnesses
-                    .clone()
-                    .into_iter()
-                    .for_each(|it| self.send(it, Message::Ping));
+                // Other lanes may have joined, and their proofs raise our bar. Ours may all be waiting for us.
+                self.joining.strangers_asked += 1;
+                for to in self.joining.witnesses.clone() {
+                    let lanes = self.config.topology.nodes[usize::from(to.node)].lanes;
+                    let other = (self.joining.strangers_asked % usize::from(lanes)) as u16;
+                    for lane in BTreeSet::from([to.lane, other]) {
+                        self.send(Endpoint { lane, ..to }, Message::Ping);
+                    }
+                }
             }
             (None, _) => return Span::MAX,
             _ => {}
@@ -387,6 +496,7 @@ impl Lane {
 
     pub fn answer_clock_question(&mut self, from: Endpoint, question: ClockQuestion) {
         let reading = self.settled_reading();
+        self.joining.written_off.remove(&from.node);
         let is_first = self.config.me.lane == 0;
         if is_first && reading.is_some() {
             self.joining.newcomers.meet(from.node);
@@ -396,8 +506,12 @@ impl Lane {
             question,
             reading,
             has_joined: self.has_joined() && reading.is_some(),
-            has_kept_line: self.joining.is_sure() || self.joining.lapsed_in.is_some(),
+            has_kept_line: self.has_kept_line(),
             memory: self.memory(),
+            is_sponsor: self.is_sponsor(),
+            has_seen_no_step: self.has_seen_no_step(),
+            joined_with: self.joining.joined_with,
+            written_off: self.joining.written_off.iter().copied().collect(),
             is_fresh: self.is_fresh(),
             doubt: self.joining.doubt,
             support: self.joining.supporters.support(),
@@ -419,6 +533,7 @@ impl Lane {
         if run != self.run_id() || usize::from(from) >= self.config.topology.nodes.len() {
             return;
         }
+        self.joining.written_off.remove(&from);
         if let Some(machine) = self.other_machine(from).filter(|_| !self.is_retired(from)) {
             self.hear_saved(machine, answer.saved);
         }
@@ -435,9 +550,14 @@ impl Lane {
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,
+            is_sponsor: answer.is_sponsor,
+            has_seen_no_step: answer.has_seen_no_step,
+            joined_with: answer.joined_with,
+            written_off: answer.written_off.clone(),
             doubt: answer.doubt,
             support: answer.support,
             settled_for: answer.settled_for,
+            epoch: answer.epoch,
             knows_more: answer.epoch > self.config.topology.epoch,
         };
         self.joining.heard.insert(from, heard);
@@ -448,7 +568,7 @@ impl Lane {
             let newest = self.joining.epochs.newest();
             self.joining.newcomers.join(newest);
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
-            self.joining.asking_since = None;
+            (self.joining.asking_since, self.joining.joined_in) = (None, self.config.era);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), self.now);
         }
@@ -461,6 +581,10 @@ impl Lane {
         let Some(theirs) = theirs else { return };
         let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
         let support = Support { agreed, saved: answer.saved }.up_to(agreed);
+        // A restore need not begin a new run. But this frame has brought a proof from after it.
+        if self.joining.has_joined && self.is_other_machine(from) {
+            self.joining.joined_in = self.config.era;
+        }
         if self.is_newcomer() {
             // We may have counted as having saved that.
             self.past.raise(support.saved);
@@ -475,6 +599,10 @@ impl Lane {
         supporters.adopt(answer.support.up_to(agreed), own, counter);
         if was_due && self.joining.has_joined {
             self.count_support(own);
+        }
+        let serve = self.joining.has_joined && answer.has_joined && self.is_other_machine(from);
+        if serve && !self.joining.supporters.are_due(counter) {
+            self.joining.written_off.clear();
         }
     }
 
@@ -565,26 +693,77 @@ impl Lane {
         Some(doubt)
     }
 
-    /// Which of us and `agreed` count towards a new line. None if it lacks a sponsor.
-    fn those_that_count(&self, agreed: &BTreeSet<NodeId>) -> Option<BTreeSet<NodeId>> {
-        let theirs = agreed.iter().map(|it| (*it, self.joining.heard[it].memory));
-        let all: BTreeMap<_, _> = theirs.chain([(self.config.me.node, self.memory())]).collect();
-        let has_sponsor = all.values().any(|&it| it == Memory::Sound)
-            || all.len() == self.config.topology.nodes.len();
-        let are_all_here = self.missing(agreed).next().is_none();
-        let counted = all.into_iter().filter(|it| are_all_here || it.1 != Memory::Doubted);
-        has_sponsor.then(|| counted.map(|it| it.0).collect())
+    /// Whether what it remembers is neither here nor given up.
+    fn is_absent(&self, agreed: &BTreeSet<NodeId>, node: NodeId) -> bool {
+        node != self.config.me.node
+            && !agreed.contains(&node)
+            && !self.joining.written_off.contains(&node)
+            && !agreed.iter().any(|it| self.joining.heard[it].written_off.contains(&node))
+    }
+
+    fn absent(&self, agreed: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
+        (0..self.config.topology.nodes.len() as NodeId).filter(|&it| self.is_absent(agreed, it))
+    }
+
+    /// Those of us and `agreed` whose memory is in doubt. One with an older file may not have heard all of ours.
+    fn doubted(&self, agreed: &BTreeSet<NodeId>) -> impl Iterator<Item = NodeId> {
+        let ours = self.config.topology.epoch;
+        let theirs = agreed.iter().map(|it| (*it, &self.joining.heard[it]));
+        let all = theirs.map(|(node, it)| (node, it.memory, it.epoch));
+        let all = all.chain([(self.config.me.node, self.memory(), ours)]);
+        let is_trusted = move |memory, epoch| {
+            memory == Memory::Sound || memory == Memory::Refreshed && epoch == ours
+        };
+        all.filter(move |it| !is_trusted(it.1, it.2)).map(|it| it.0)
+    }
+
+    /// If there has been no step, nothing was told above the present time, and nobody need remember it.
+    fn needs_memory(&self, agreed: &BTreeSet<NodeId>) -> bool {
+        let theirs = agreed.iter().copied().filter(|it| self.joining.heard[it].has_seen_no_step);
+        let ours = self.has_seen_no_step().then_some(self.config.me.node);
+        !self.span_two_machines(&theirs.chain(ours).collect())
+    }
+
+    fn has_sponsor(&self, agreed: &BTreeSet<NodeId>) -> bool {
+        self.is_sponsor()
+            || agreed.iter().any(|it| self.joining.heard[it].is_sponsor)
+            || self.absent(agreed).next().is_none()
+    }
+
+    /// The nodes that a new line by our file would be without: the missing, and beside those the doubted.
+    fn lacking(&self, agreed: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let mut lacking: BTreeSet<_> = self.missing(agreed).collect();
+        if lacking.iter().any(|&it| self.is_absent(agreed, it)) && self.needs_memory(agreed) {
+            lacking.extend(self.doubted(agreed).filter(|&it| !self.is_retired(it)));
+        }
+        lacking
+    }
+
+    /// The same for the last file with which any of us had joined, and its epoch. To retire a silent node does not
+    /// undo what it has told by that file. There are none unless such a node is absent.
+    fn lacking_before(&self, agreed: &BTreeSet<NodeId>) -> (u32, BTreeSet<NodeId>) {
+        let theirs = agreed.iter().map(|it| self.joining.heard[it].joined_with);
+        let epoch = theirs.fold(self.joining.joined_with, u32::max);
+        let nodes = &self.config.topology.nodes;
+        let was_active = |node: &NodeId| nodes[usize::from(*node)].is_active_in(epoch);
+        let is_any_drained = self.absent(agreed).any(|it| self.is_retired(it) && was_active(&it))
+            && self.needs_memory(agreed);
+        let lacking = self.absent(agreed).chain(self.doubted(agreed));
+        (epoch, lacking.filter(|it| is_any_drained && was_active(it)).collect())
+    }
+
+    fn span_two_machines(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        are_two_machines(
+            nodes.iter().map(|&it| self.config.topology.nodes[usize::from(it)].machine),
+        )
     }
 
     fn all_but_one_agree_within(&self) -> Option<Span> {
-        let nodes = &self.config.topology.nodes;
         let agreed = self.joining.agreed(timing::JOINING_ROUND, self.counter());
-        let counted = self.those_that_count(&agreed)?;
-        let doubted = agreed.iter().copied().chain([self.config.me.node]);
-        let doubted = doubted.filter(|&it| !counted.contains(&it) && !self.is_retired(it));
-        let lacking = self.missing(&agreed).chain(doubted);
         let are_enough = agreed.iter().any(|&node| self.is_other_machine(node))
-            && !are_two_machines(lacking.map(|it| nodes[usize::from(it)].machine));
+            && !self.span_two_machines(&self.lacking(&agreed))
+            && !self.span_two_machines(&self.lacking_before(&agreed).1)
+            && self.has_sponsor(&agreed);
         let hidden = agreed.iter().filter_map(|node| self.joining.heard[node].hidden);
         are_enough.then(|| hidden.max()).flatten()
     }
@@ -618,9 +797,11 @@ impl Lane {
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let waited = recent.filter(|it| it.1.counts() && it.1.settled_for >= wait);
         let waited: BTreeSet<_> = waited.map(|it| it.0).collect();
-        let Some(counted) = self.those_that_count(&waited) else { return false };
+        let (lacking, (epoch, before)) = (self.lacking(&waited), self.lacking_before(&waited));
         waited.iter().any(|&node| self.is_other_machine(node))
-            && is_quorum(&self.config.topology, |node| counted.contains(&node))
+            && is_quorum(&self.config.topology, |node| !lacking.contains(&node))
+            && !was_support(&self.config.topology, epoch, |node| before.contains(&node))
+            && self.has_sponsor(&waited)
     }
 
     /// They must be two machines that are not retired, or the second rule could have done without them.
@@ -631,20 +812,17 @@ impl Lane {
             .filter(|it| it.1.counts() && it.1.has_kept_line && it.1.hidden == Some(Span::ZERO));
         let kept = kept.map(|it| it.0).chain([self.config.me.node]);
         let kept: BTreeSet<_> = kept.filter(|&node| !self.is_retired(node)).collect();
-        let topology = &self.config.topology;
-        are_two_machines(kept.iter().map(|&node| topology.nodes[usize::from(node)].machine))
-            && is_support(topology, established, |node| kept.contains(&node))
+        self.span_two_machines(&kept)
+            && is_support(&self.config.topology, established, |node| kept.contains(&node))
     }
 
     /// While only joining keeps the clock from serving: the nodes that have not lately agreed.
     pub fn clock_waits_for(&self) -> Option<Vec<NodeId>> {
         (self.clock == Err(ClockRefusal::NotJoined)).then(|| {
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
-            if self.those_that_count(&agreed).is_some() {
-                return self.missing(&agreed).collect();
-            }
-            let all = 0..self.config.topology.nodes.len() as NodeId;
-            all.filter(|it| *it != self.config.me.node && !agreed.contains(it)).collect()
+            let (has_sponsor, before) = (self.has_sponsor(&agreed), self.lacking_before(&agreed).1);
+            let absent = self.absent(&agreed).filter(|it| !has_sponsor || before.contains(it));
+            Vec::from_iter(BTreeSet::from_iter(absent.chain(self.missing(&agreed))))
         })
     }
 }

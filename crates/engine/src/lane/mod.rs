@@ -325,6 +325,7 @@ impl Lane {
     pub fn hear_time(&mut self, from: Endpoint, header: &Header) {
         let Time { earliest, proved } = header.time;
         self.past.raise(proved);
+        self.note_proof_from(from.node, header.heard);
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);

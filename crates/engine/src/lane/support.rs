@@ -12,11 +12,11 @@
 //! count only once it is [established](Epochs).
 //!
 //! Known gap: nodes that have missed a change may be support by their old file, and none by the new.
-//! That is so if it retires them.
+//! That is so if it retires them, and the others have served by the new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use meridian_model::{Endpoint, NodeId, Topology};
+use meridian_model::{Endpoint, NodeId, NodeInfo, Topology};
 use meridian_time::{Interval, Monotonic, Timestamp};
 
 use crate::timing;
@@ -109,6 +109,10 @@ impl Supporters {
         self.agreed_at.is_some_and(|at| counter - at <= timing::UNSUPPORTED_MAX)
     }
 
+    pub fn have_agreed_since(&self, counter: Monotonic) -> bool {
+        self.agreed_at > Some(counter)
+    }
+
     #[inline]
     pub fn cover_stamps(&self, counter: Monotonic) -> bool {
         self.saved_at.is_some_and(|at| counter - at <= timing::UNSUPPORTED_MAX)
@@ -152,6 +156,11 @@ pub fn is_support(topology: &Topology, epoch: u32, is_member: impl Fn(NodeId) ->
     indispensable(topology, epoch, is_member)
 }
 
+/// Whether these nodes are support to those whose newest file is that of `epoch`.
+pub fn was_support(topology: &Topology, epoch: u32, is_member: impl Fn(NodeId) -> bool) -> bool {
+    by_halves(topology, epoch, |it| it.is_active_in(epoch), is_member)
+}
+
 pub fn are_two_machines(mut machines: impl Iterator<Item = u32>) -> bool {
     machines.next().is_some_and(|first| machines.any(|it| it != first))
 }
@@ -162,16 +171,23 @@ fn indispensable<T: Copy + Default + Ord>(
     epoch: u32,
     of: impl Fn(NodeId) -> T,
 ) -> T {
-    // A group may work on with less than half of its wanted nodes, through stand-ins. So regions count too.
-    let mut regions = BTreeMap::<_, Vec<T>>::new();
     let of = |node: NodeId| {
         let info = &topology.nodes[usize::from(node)];
         if info.retired || info.joined > epoch { T::default() } else { of(node) }
     };
     // By an older file the retired may still be among them.
-    for (node, info) in
-        (0..).zip(&topology.nodes).filter(|it| !it.1.retired || epoch < topology.epoch)
-    {
+    by_halves(topology, epoch, |it| !it.retired || epoch < topology.epoch, of)
+}
+
+fn by_halves<T: Copy + Default + Ord>(
+    topology: &Topology,
+    epoch: u32,
+    is_listed: impl Fn(&NodeInfo) -> bool,
+    of: impl Fn(NodeId) -> T,
+) -> T {
+    // A group may work on with less than half of its wanted nodes, through stand-ins. So regions count too.
+    let mut regions = BTreeMap::<_, Vec<T>>::new();
+    for (node, info) in (0..).zip(&topology.nodes).filter(|it| is_listed(it.1)) {
         regions.entry(info.region).or_default().push(of(node));
     }
     let mut scratch = vec![];
@@ -185,7 +201,7 @@ fn indispensable<T: Copy + Default + Ord>(
     let by_regions = by_half(&mut regions.into_iter());
     // Nodes that have missed a change still count by the places from before it.
     let places = topology.placement.iter().flat_map(|it| it.places_up_to(epoch));
-    places.map(|it| by_half(&mut it.iter().copied().map(of))).fold(by_regions, T::max)
+    places.map(|it| by_half(&mut it.iter().copied().map(&of))).fold(by_regions, T::max)
 }
 
 /// Whom a lane asks first: the replicas of a group of its own, with which it speaks anyway.

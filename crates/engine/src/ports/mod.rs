@@ -51,20 +51,22 @@ pub struct Reading {
 pub struct Proof {
     pub time: Timestamp,
     pub counter: Monotonic,
-    /// The last [era](Config::era) in which the clock had joined, or 0. While that lasts, the disk is no old one.
+    /// The last [era](Config::era) in which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
     pub era: u32,
+    /// Of the last cluster file with which it had joined.
+    pub epoch: u32,
 }
 
 impl Proof {
     /// The higher of the two times, with the era of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
-        Self { era: newer.era, ..self.max(newer) }
+        Self { era: newer.era, epoch: self.epoch.max(newer.epoch), ..self.max(newer) }
     }
 
     /// For two lanes of one node. An era counts only if both name it.
     pub fn beside(self, other: Self) -> Self {
-        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.max(other) }
+        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.followed_by(other) }
     }
 }
 
@@ -98,17 +100,27 @@ pub struct Config {
     pub former: Option<FormerEra>,
 }
 
-/// Whether a node's saved proof is known to be the last that it saved. Its mark or its replicas find that out.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
+/// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Memory {
-    /// It has no replica.
-    #[default]
-    Unchecked,
+    /// By its mark, or by an operator's word.
     Sound,
-    /// The disk may be an old or an empty one.
+    /// The disk may be an old one, but every node of its cluster file has since told it their proof.
+    Refreshed,
+    /// The disk may be an old one.
     Doubted,
+    /// The disk is new or has been emptied, so no operator can vouch for it.
+    Blank,
+}
+
+/// What a lane has learned of the time since its node's era began. The node's other lanes may go by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CaughtUp {
+    pub era: u32,
+    /// It is at least what some group remembered.
+    pub proved: Timestamp,
+    /// And what all nodes did, by the cluster file of this epoch.
+    pub with_all: Option<u32>,
 }
 
 /// What the node's mark says of its disk and memory.
@@ -239,6 +251,12 @@ pub enum Input<B> {
     Word {
         group: GroupId,
         word: Word,
+    },
+    /// An operator's [`Word`] to the node's clock, for each lane. It holds only in the era that the operator had read.
+    /// A release is not for a node of which any lane is [blank](Memory::Blank).
+    ClockWord {
+        era: u32,
+        lost: Vec<NodeId>,
     },
     /// The operator's word that a replica may take transfers again after a [`Breach`].
     Resume {

@@ -161,6 +161,10 @@ pub struct Status {
     pub sickness: Option<Sickness>,
     /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
     pub clock_waits_for: Option<Vec<NodeId>>,
+    #[serde(skip)]
+    pub memory: super::Memory,
+    /// For [`Input::ClockWord`](super::Input::ClockWord).
+    pub era: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,
     /// Running totals by name, the same names in the same order every time. Besides the paths

@@ -22,7 +22,7 @@ use super::Replica;
 use super::eras::Doubt;
 use super::rejoin::Rejoin;
 use crate::lane::Lane;
-use crate::ports::{Memory, Safeguard};
+use crate::ports::Safeguard;
 use crate::timing;
 use crate::wire::{Backing, Report};
 
@@ -69,12 +69,6 @@ impl Replica {
 
     pub fn awaits_backers(&self) -> bool {
         self.proof.is_held && !self.has_rejoined()
-    }
-
-    /// The saved time is on the same disk as our log, so it is in doubt for as long as that is.
-    pub fn memory(&self, lane: &Lane) -> Memory {
-        let is_proved = self.proof.is_held && self.is_judged(lane);
-        if self.is_recovering() && !is_proved { Memory::Doubted } else { Memory::Sound }
     }
 
     /// One that had rejoined when its era was doubted has not been absent since.

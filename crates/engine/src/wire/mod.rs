@@ -275,6 +275,13 @@ pub struct ClockAnswer {
     /// It has joined without doubt in its present run, though it may have lost support since.
     pub has_kept_line: bool,
     pub memory: Memory,
+    pub is_sponsor: bool,
+    /// It has kept its line, and has heard its masters without a break since that had support.
+    pub has_seen_no_step: bool,
+    /// Of the last cluster file with which it had joined.
+    pub joined_with: u32,
+    /// By an operator's word to its sender. The asker may have started since.
+    pub written_off: Vec<NodeId>,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,

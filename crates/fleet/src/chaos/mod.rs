@@ -158,7 +158,8 @@ impl Chaos<'_> {
         };
         let replicas: Vec<_> =
             survey.groups_short_of(Goal::Led).into_iter().filter_map(held).collect();
-        let request = ReleaseRequest { replicas, write_off: vec![], epoch: survey.cluster.epoch };
+        let request =
+            ReleaseRequest { replicas, epoch: survey.cluster.epoch, ..Default::default() };
         if !request.replicas.is_empty()
             && let Ok(groups) = block_on(surveyor.client().release(node, request))
             && !groups.is_empty()

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
 use meridian_engine::{
-    Config, Effect, Engine, Input, LogBatch, Memory, Proof, Reading, Standing, Stored,
+    CaughtUp, Config, Effect, Engine, Input, LogBatch, Proof, Reading, Standing, Stored,
 };
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
@@ -50,7 +50,7 @@ pub struct Driver {
     batches: Vec<LogBatch>,
     has_replied: bool,
     awaits_backers: bool,
-    memory: Memory,
+    caught_up: CaughtUp,
     standing: Known,
     turns: u64,
     busy: Duration,
@@ -63,6 +63,9 @@ impl Work for Driver {
         self.read_in_bulk();
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
+        if !self.engine.is_caught_up() {
+            lanes.lanes.iter().for_each(|it| self.engine.note_caught_up(*it.caught_up.lock()));
+        }
         // Rule 1 needs a reading taken after these requests and frames arrived.
         let (clock, standing) = self.node.mark.read_clock(&mut self.standing);
         let now = (Instant::now(), clock.counter);
@@ -80,7 +83,6 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
-        self.engine.note_memory(lanes.memory.of_node());
         let wait = self.engine.turn(reading, inputs, &mut effects);
         for (node, answer) in self.engine.take_referees_answers() {
             self.node.mark.hear_referee(node.into(), answer, clock.counter);
@@ -92,7 +94,10 @@ impl Work for Driver {
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
         lanes.period.set(self.engine.period());
-        lanes.memory.change(&mut self.memory, self.engine.memory());
+        let caught_up = self.engine.caught_up().unwrap_or_default();
+        if std::mem::replace(&mut self.caught_up, caught_up) != caught_up {
+            *lane.caught_up.lock() = caught_up;
+        }
 
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = proof.followed_by(self.engine.proved_past());
@@ -158,7 +163,7 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
-            memory: Memory::Doubted,
+            caught_up: CaughtUp::default(),
             awaits_backers: true,
             standing: Known::default(),
             turns: 0,

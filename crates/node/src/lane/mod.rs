@@ -12,10 +12,10 @@ mod payments;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU16, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicIsize, AtomicU64};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{Input, Memory, Proof, Status};
+use meridian_engine::{CaughtUp, Input, Proof, Status};
 use meridian_model::{Endpoint, GroupId, NodeId, Overload, Refusal, Reply, Request, Topology};
 use meridian_store::Book;
 use parking_lot::Mutex;
@@ -59,29 +59,7 @@ struct Lane {
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<Proof>,
-}
-
-/// How many lanes say each thing of the node's saved proof. It changes only around a start.
-struct Memories([AtomicU16; 3]);
-
-impl Memories {
-    fn new(lanes: u16) -> Self {
-        let counts = Self(Default::default());
-        counts.0[Memory::Doubted as usize].store(lanes, SeqCst);
-        counts
-    }
-
-    fn change(&self, said: &mut Memory, now: Memory) {
-        if *said != now {
-            self.0[now as usize].fetch_add(1, SeqCst);
-            self.0[std::mem::replace(said, now) as usize].fetch_sub(1, SeqCst);
-        }
-    }
-
-    fn of_node(&self) -> Memory {
-        let is_said = |it: &Memory| self.0[*it as usize].load(SeqCst) > 0;
-        [Memory::Doubted, Memory::Sound].into_iter().find(is_said).unwrap_or_default()
-    }
+    caught_up: Mutex<CaughtUp>,
 }
 
 /// Every thread reads it for every request, so it keeps off the cache line of its count of owners.
@@ -97,7 +75,6 @@ pub struct Lanes {
     pub period: SharedPeriod,
     pub payments: Payments,
     pub saved_past: SavedPast,
-    memory: Memories,
 }
 
 impl Lanes {
@@ -113,7 +90,6 @@ impl Lanes {
             period,
             payments: Payments::new(Instant::now()),
             saved_past: SavedPast::default(),
-            memory: Memories::new(count),
         }
     }
 

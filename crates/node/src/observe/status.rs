@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use meridian_api::pb;
 use meridian_cluster::ClusterFile;
-use meridian_engine::{CopyProgress, Damage, Disk as _, GroupStatus, Limits, Role, Sickness};
+use meridian_engine::{
+    CopyProgress, Damage, Disk as _, GroupStatus, Limits, Memory, Role, Sickness,
+};
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
@@ -108,6 +110,15 @@ impl Survey {
     /// Of a lane whose clock has yet to be borne out.
     fn clock_waits_for(&self) -> Option<&[NodeId]> {
         self.lanes().find_map(|lane| lane.status.clock_waits_for.as_deref())
+    }
+
+    /// None until a lane has reported.
+    pub fn memory(&self) -> Option<Memory> {
+        self.lanes().map(|lane| lane.status.memory).max()
+    }
+
+    pub fn era(&self) -> u32 {
+        self.lanes().next().map_or(0, |lane| lane.status.era)
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.
@@ -261,6 +272,7 @@ impl Node {
         let (cluster, clock) = (self.cluster.load(), self.clock.diagnostics());
         let node = &cluster.nodes[usize::from(self.id)];
         let serving = survey.clock_waits_for().map_or(serving, |it| Err(not_joined(&cluster, it)));
+        let awaited = survey.clock_waits_for().unwrap_or_default();
         let (led, disk) = (|| survey.led(), self.disk_health(&survey));
         let counters = survey.counters().into_iter().chain(self.own_counters(&survey));
         let over_limit = self.ports.refusals.totals().filter(|&(_, count)| count > 0);
@@ -297,6 +309,9 @@ impl Node {
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
+            era: survey.era(),
+            clock_waits_for: awaited.iter().map(|&node| node.into()).collect(),
+            saved_time_in_doubt: survey.memory() == Some(Memory::Doubted),
             cpu_seconds: cpu_seconds(),
             resident_bytes: resident_bytes(),
             clock: clock.agreed.map(Into::into),

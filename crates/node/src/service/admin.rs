@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, WRITE_OFF, WRITE_OFF_NOTICE, Word};
+use meridian_engine::{Input, Memory, WRITE_OFF, WRITE_OFF_NOTICE, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
 use tokio::task::spawn_blocking;
@@ -97,7 +97,7 @@ impl pb::admin_server::Admin for Admin {
         require(&call, Role::Operator)?;
         self.check_has_the_newest_file()?;
         let deadline = Deadline::of(&call);
-        let pb::ReleaseRequest { replicas, write_off, epoch } = call.into_inner();
+        let pb::ReleaseRequest { replicas, write_off, epoch, era } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
             // The caller's file may have nodes that ours lacks, and then we write nothing off.
@@ -119,7 +119,19 @@ impl pb::admin_server::Admin for Admin {
         }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
-        for group in self.0.survey().await.groups().map(|it| it.group) {
+        let survey = self.0.survey().await;
+        let tell_clock = |era| {
+            if !lost.is_empty() || survey.memory() == Some(Memory::Doubted) {
+                tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
+                for lane in 0..self.0.lanes.count() {
+                    self.0.lanes.tell(lane, Input::ClockWord { era, lost: lost.clone() });
+                }
+            }
+        };
+        if era != 0 {
+            tell_clock(era);
+        }
+        for group in survey.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
                 tracing::warn!(group, write_off = ?lost, "the operator asks to release a waiting replica");
                 let word = Word { id, view, lost: lost.clone(), epoch };
@@ -142,6 +154,10 @@ impl pb::admin_server::Admin for Admin {
                     released.extend(Some(undecided.remove(at)).filter(|_| ruling.has_acted));
                 }
             }
+        }
+        // A replica's view shows as well as an era that the word is not late.
+        if era == 0 && !released.is_empty() {
+            tell_clock(survey.era());
         }
         Ok(Response::new(pb::ReleaseReply { released }))
     }

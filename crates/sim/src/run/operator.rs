@@ -4,7 +4,7 @@
 //! which have an empty disk, and which were restored from a backup. Who holds which commit is not
 //! known, so it is for the engine to refuse a word that would lose one.
 
-use meridian_engine::{GroupStatus, Role};
+use meridian_engine::{GroupStatus, Memory, Role};
 use meridian_model::{GroupId, NodeId};
 
 use crate::{Fault, Loss, World};
@@ -22,6 +22,22 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
             let words = words_for(world, is_damaged, group, Patience::UntilOnlyTheLostAreAwaited);
             words.into_iter().for_each(|word| world.inject(word));
         }
+    }
+    let words = world.node_ids().filter_map(|node| word_for_clock(world, is_damaged, node));
+    Vec::from_iter(words).into_iter().for_each(|word| world.inject(word));
+}
+
+/// If it waits only for nodes that are gone: `release` where that is true and may help, or else a write-off.
+fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
+    let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
+    let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
+    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group));
+    let is_any_retired = lost.iter().any(|&it| world.topology().nodes[usize::from(it)].retired);
+    match world.lanes_of(node).map(|it| it.memory).max()? {
+        _ if lost.is_empty() => None,
+        Memory::Doubted if is_good => Some(Fault::ClockWord { node, lost: vec![] }),
+        Memory::Sound | Memory::Refreshed if !is_any_retired => None,
+        _ => Some(Fault::ClockWord { node, lost }),
     }
 }
 

@@ -316,6 +316,11 @@ pub enum Fault {
         node: NodeId,
         group: GroupId,
     },
+    /// A release or a write-off for the node's clock alone. Those for its replicas include it.
+    ClockWord {
+        node: NodeId,
+        lost: Vec<NodeId>,
+    },
 }
 
 impl World {
@@ -465,6 +470,7 @@ impl World {
             }
             Fault::WriteOff { node, group, lost } => self.write_off(node, group, lost),
             Fault::Release { node, group } => self.say(node, group, vec![]),
+            Fault::ClockWord { node, lost } => self.say_to_clock(node, lost),
             Fault::LateWords { node, length, is_repeated } => {
                 self.nodes[usize::from(node)].late_words = (now + length, is_repeated);
             }

@@ -249,10 +249,11 @@ impl World {
         self.serve_mark(me);
         let words = self.status_before_words(me);
         let saved_past = self.nodes[usize::from(me.node)].saved_past.0.time;
-        let memory = self.process(me.node).lanes.iter().map(|it| it.engine.memory()).max();
+        let caught_up = self.process(me.node).lanes.iter().filter_map(|it| it.engine.caught_up());
+        let caught_up = caught_up.max_by_key(|it| it.with_all);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         lane.engine.note_saved_past(saved_past);
-        lane.engine.note_memory(memory.unwrap_or_default());
+        lane.engine.note_caught_up(caught_up.unwrap_or_default());
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);

@@ -1,7 +1,7 @@
 //! An operator's words to a replica, `release` and `release --write-off`, and the check that a
 //! replica acts only when it is named, and says that it has acted only if it has.
 
-use meridian_engine::{GroupStatus, Input, Word};
+use meridian_engine::{GroupStatus, Input, Memory, Word};
 use meridian_model::{Endpoint, GroupId, NodeId};
 
 use super::{Event, World};
@@ -11,6 +11,7 @@ use crate::{Check, Violation};
 impl World {
     /// As the command does it: the replica's view is read now, and the word then makes its way.
     pub(super) fn say(&mut self, node: NodeId, group: GroupId, lost: Vec<NodeId>) {
+        self.say_to_clock(node, lost.clone());
         let replica = self.replicas_on(node).into_iter().find(|it| it.group == group);
         let Some(view) = replica.and_then(|it| it.view).filter(|_| self.is_running(node)) else {
             return;
@@ -27,6 +28,17 @@ impl World {
         }
         if until <= self.now || is_repeated {
             self.deliver(to, Input::Word { group, word });
+        }
+    }
+
+    pub(super) fn say_to_clock(&mut self, node: NodeId, lost: Vec<NodeId>) {
+        let era = self.lanes_of(node).next().map(|it| it.era);
+        let Some(era) = era.filter(|_| self.is_running(node)) else { return };
+        if lost.is_empty() && self.lanes_of(node).any(|it| it.memory == Memory::Blank) {
+            return;
+        }
+        for lane in 0..self.shape.lanes {
+            self.deliver(Endpoint { node, lane }, Input::ClockWord { era, lost: lost.clone() });
         }
     }
 

@@ -263,7 +263,8 @@ fn a_majority_of_every_group_serves_once_the_missing_clocks_must_have_stopped()
 
 /// Two of five nodes are gone, and with them the majority of the one group.
 #[test]
-fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired() -> Result<(), Violation> {
+fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written_off()
+-> Result<(), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     let said = bank.insist(0, &Request::Now)?;
     bank.kill([0, 1]);
@@ -272,6 +273,8 @@ fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired() -> Result
     let refusal = Refusal::Clock(meridian_time::ClockRefusal::NotJoined);
     assert_eq!(bank.ask(3, Request::Now)?, Reply::Failed(refusal.into()));
     bank.world.inject(Fault::Retire { node: 0 });
+    assert_eq!(bank.try_for(ms(3_000), 3, &Request::Now)?, None);
+    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0, 1] }));
     assert!(bank.try_for(ms(3_000), 3, &Request::Now)? > Some(said));
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! A node that may have forgotten the time does not stand in for the machines that remember it.
 //! Each story ends with a step of all sources far back.
 
-use meridian_engine::Damage;
+use meridian_engine::{Damage, Role};
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Timestamp;
@@ -166,6 +166,156 @@ fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
     bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
     bank.world.run_for(ms(10))?;
     let told = bank.try_for(ms(75_000), 2, &Request::Now)?;
+    assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
+    Ok(())
+}
+
+/// Nodes 0, 3 and 4 are most of the cluster. Node 3 is the only one of them in the quorum, and has no
+/// replica that would doubt its disk.
+#[test]
+fn a_node_without_replicas_completes_no_quorum_from_an_old_disk() -> Result<(), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.world.inject(Fault::BackUp { node: 3 });
+    bank.end_processes(1..3);
+    let said = last_time_told(&mut bank, 3, ms(80_000))?;
+    bank.kill([0, 3, 4]);
+    bank.step(ms(-70_000));
+    for (node, loss) in [(1, Loss::Unsynced), (2, Loss::Unsynced), (3, Loss::SinceBackup)] {
+        bank.world.inject(Fault::Start { node, loss });
+    }
+    waits_for(bank, 1, &[0, 4], said)
+}
+
+/// Nodes 0 and 4 tell the time while the others are paused. They share no group, so node 0's replica recovers
+/// from an old disk without node 4, and learns nothing of that time.
+#[test]
+fn an_old_disk_whose_replicas_need_no_missing_node_forgets_no_time() -> Result<(), Violation> {
+    for is_drained in [false, true] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        bank.world.inject(Fault::BackUp { node: 0 });
+        bank.part(&[0, 4], &[1, 2, 3], ms(7_500));
+        (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(8_000) }));
+        let said = last_time_told(&mut bank, 0, ms(7_000))?;
+        bank.kill([0, 4]);
+        bank.step(ms(-20_000));
+        bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
+        bank.world.run_for(ms(2_000))?;
+        if is_drained {
+            bank.world.inject(Fault::Retire { node: 4 });
+        }
+        // The other three are a quorum, so no operator is needed.
+        let told = bank.try_for(ms(90_000), 1, &Request::Now)?;
+        assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
+    }
+    Ok(())
+}
+
+/// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other three are all
+/// the nodes that there are. Their marks prove their disks, before and after a second restart.
+fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Violation> {
+    let mut bank = Bank::with_two_spare_nodes(None)?;
+    bank.end_processes(2..5);
+    bank.world.run_for(ms(80_000))?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill(0..2);
+    bank.step(ms(-70_000));
+    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    bank.world.run_for(ms(10))?;
+    assert_eq!(bank.try_for(ms(20_000), 2, &Request::Now)?, None);
+    (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    assert_eq!(bank.try_for(ms(5_000), 2, &Request::Now)?, None, "time goes back");
+    bank.restart_processes(2..5)?;
+    Ok((bank, said))
+}
+
+#[test]
+fn draining_two_missing_machines_that_held_half_a_group_forgets_no_time() -> Result<(), Violation> {
+    let (bank, said) = after_draining_two_that_told_the_time()?;
+    waits_for(bank, 2, &[0, 1], Some(said))
+}
+
+/// A release says nothing of them. Once the others have served without them, no later start waits.
+#[test]
+fn only_a_write_off_ends_the_wait_for_two_drained_machines() -> Result<(), Violation> {
+    let (mut bank, _) = after_draining_two_that_told_the_time()?;
+    for lost in [vec![], vec![0, 1]] {
+        assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?, None);
+        (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: lost.clone() }));
+    }
+    let told = bank.try_for(ms(1_000), 2, &Request::Now)?;
+    bank.world.run_for(ms(1_000))?;
+    bank.restart_processes(2..5)?;
+    assert!(told.is_some() && bank.try_for(ms(5_000), 2, &Request::Now)? > told);
+    Ok(())
+}
+
+/// Node 3 has no replica. With node 2 it is half of the cluster, so the two may have told a time by themselves.
+#[test]
+fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Result<(), Violation>
+{
+    for loss in [Loss::Unsynced, Loss::Everything] {
+        let mut bank =
+            Bank::open(Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() }, None)?;
+        bank.kill([2]);
+        bank.world.inject(Fault::Crash { node: 3, loss, length: ms(1) });
+        bank.restart_processes(0..2)?;
+        assert_eq!(bank.try_for(ms(70_000), 0, &Request::Now)?, None);
+        bank.world.inject(Fault::ClockWord { node: 3, lost: vec![] });
+        let told = bank.try_for(ms(1_000), 0, &Request::Now)?;
+        assert_eq!(told.is_some(), loss == Loss::Unsynced);
+        bank.world.inject(Fault::ClockWord { node: 0, lost: vec![2] });
+        bank.world.inject(Fault::ClockWord { node: 1, lost: vec![2] });
+        bank.insist(3, &bank.payment(1, 2))?;
+    }
+    Ok(())
+}
+
+/// Node 0 was replaced and erased long ago. Each node has a replica that waits for it, since half of
+/// its voters are being drained. Each has others too, which recover.
+#[test]
+fn a_power_cut_during_a_drain_stops_only_the_groups_that_are_held() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() }, None)?;
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.world.inject(Fault::Retire { node: 0 });
+    bank.world.run_for(ms(60_000))?;
+    bank.kill([0]);
+    for node in [1, 2] {
+        bank.world.inject(Fault::AddNode { region: 0 });
+        bank.part(&[node + 4], &[1, 2, 3, 4], ms(1_001));
+        bank.world.inject(Fault::Retire { node });
+    }
+    bank.world.run_for(ms(1_000))?;
+    bank.restart(1..5)?;
+    assert!(bank.try_for(ms(30_000), 3, &Request::Now)?.is_some(), "all groups stop");
+    bank.world.run_for(ms(10_000))?;
+    for node in 1..5 {
+        assert!(bank.world.replicas_on(node).iter().any(|it| it.role == Role::Recovering));
+    }
+    let led = (0..12).filter(|&group| bank.world.leader_of(group).is_some()).count();
+    assert!((1..12).contains(&led), "{led} groups are led");
+    Ok(())
+}
+
+/// Nodes 0 and 4 tell the time while the others are paused. Node 0 is put back with its counter set forward, so its
+/// clock stays joined. Its masters end its era, and it hears no peer until the sources have stepped back.
+#[test]
+fn a_restored_machine_whose_clock_stays_joined_does_not_trust_its_disk() -> Result<(), Violation> {
+    let open = || Bank::with_two_spare_nodes(None);
+    let (mut bank, copy) = (open()?, open()?);
+    bank.world.take_snapshot_from(0, copy.world);
+    bank.part(&[0, 4], &[1, 2, 3], ms(9_500));
+    (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(10_000) }));
+    let said = last_time_told(&mut bank, 0, ms(7_000))?;
+    bank.kill([4]);
+    bank.world.run_for(ms(50))?;
+    let counter = bank.world.counter(0);
+    bank.world.inject(Fault::Revert { node: 0 });
+    let by = counter - bank.world.counter(0);
+    bank.world.inject(Fault::Jump { node: 0, by });
+    bank.world.run_for(ms(1_000))?;
+    bank.step(ms(-20_000));
+    bank.world.run_for(ms(3_000))?;
+    let told = bank.try_for(ms(90_000), 1, &Request::Now)?;
     assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
     Ok(())
 }

@@ -471,6 +471,8 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     listed.iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    // The same command speaks for the disks of the spares.
+    listed.iter().for_each(|&node| story.then(Fault::ClockWord { node, lost: vec![] }));
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
