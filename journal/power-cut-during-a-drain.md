@@ -31,3 +31,7 @@ To let no retired node take over would end the wait, and give up a group whose l
 
 **The tests.** `a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_retired_before` is in `crates/sim/tests/membership/searches.rs`.
 The unsafe runs are in `ghosts.rs`, from `written_off_voters_that_are_retired_too_wait_for_a_survivor_on_a_retired_node` on. `cli/tests/cluster/write_off.rs` has the command make the mark. The model fails with `UNMARKED_COPY_TAKES_OVER`.
+
+**It used to stop every group.** A node with one held replica was no [sponsor](old-disk-begins-a-line.md), so the clocks waited for the retired node too. Now any one replica that has recovered makes it one:
+that has heard a good disk, and the node's other lanes take its proof. What that strictness also prevented, [a rule of its own](drained-tellers.md) now does.
+The test is `a_power_cut_during_a_drain_stops_only_the_groups_that_are_held` in `crates/sim/tests/clocks/old_disks.rs`.
