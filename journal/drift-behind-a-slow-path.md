@@ -6,8 +6,8 @@ After 10 s or more, nodes on other hosts refused, for up to 9 s at a time. No ti
 **The cause.** The third reference saw the two contradict each other, followed neither, and grew ever less sure. The masters needed it, so they grew too wide as well.
 It is right whichever of the two is wrong, so it should lead, and the two gave way to it once they saw their contradiction. But their samples of each other were as wide as the delay, which hid it for longer than the third could serve.
 
-**The fix.** The third says that it is *torn*, and the other two give way on its word (`is_contested` in `clock/src/reference/pledging.rs`). It says so only while it has steady links to both, and is heeded only while it has a time to lead from.
-That changes whom a reference backs, and no rule by which an interval narrows. `models/time.pml` allows any such choice, and `models/ranking.pml` has no wrong clocks, so both are unchanged. One of 2,400 runs still stops nodes, [for another reason](drift-that-keeps-the-lead-moving.md).
+**The fix.** The third says that it is *torn*, and the other two give way on its word (`is_contested` in `clock/src/reference/pledging.rs`). It says so only while it has a steady link, and is heeded only while it has a time to lead from.
+That changes whom a reference backs, and no rule by which an interval narrows. `models/time.pml` allows any such choice, and `models/ranking.pml` has no wrong clocks, so both are unchanged. One of 2,400 runs still stopped nodes, [for another reason](drift-that-keeps-the-lead-moving.md).
 
 **What else was tried.** The third took the span of the other two for its own interval. That is sound, but it let the intervals grow to 14 ms before the lead moved, and 2 runs of 800 still stopped nodes.
 

@@ -55,13 +55,16 @@ impl Reference {
         let says_so = |it: Heard| it.status.is_torn && it.status.can_draw_line;
         self.peers.iter().filter_map(|it| it.fresh(now)).any(says_so)
             || self.three_opinions(now).is_some_and(|[own, first, second]| {
-                is_torn_between(first, own, second) || is_torn_between(second, own, first)
+                // One that is as sure as we are still follows us, and may meet the other by a mere edge.
+                let lags = |it: Interval| it.error_bound() > own.error_bound() + IN_TOUCH;
+                let is_torn = |it, other| lags(it) && is_torn_between(it, own, other);
+                is_torn(first, second) || is_torn(second, first)
             })
     }
 
-    /// The others then give up the lead, so only one whose links are fit for it says so.
+    /// The others then give up the lead, so it must have a steady link. Its other link is to the wrong one, perhaps.
     pub(super) fn is_torn(&self, now: Monotonic) -> bool {
-        self.count_links(now) == 2
+        self.count_links(now) > 0
             && self.three_opinions(now).is_some_and(|[own, a, b]| is_torn_between(own, a, b))
     }
 

@@ -6,7 +6,7 @@ use meridian_time::Span;
 use super::Run;
 use super::stories::{Story, tell};
 use super::storms::Handicap;
-use crate::dice::{Dice, millis, secs};
+use crate::dice::{Dice, micros, millis, secs};
 
 /// Longer than any holdover.
 const LONG: Span = secs(30);
@@ -165,10 +165,9 @@ fn nor_does_a_standbys_drift_behind_a_slow_path() {
     }
 }
 
-/// The wrong one is never outvoted, and the other two widen with each takeover.
+/// The wrong one is never outvoted, and stays at the edge of the other two. They would widen with each takeover.
 #[test]
-#[should_panic(expected = "one host stopped the others")]
-fn known_bug_a_drift_that_keeps_the_lead_moving_stops_no_node() {
+fn a_drift_that_stays_at_the_edge_does_not_keep_the_lead_moving() {
     for seed in 0..20 {
         let mut run = Run::new(seed, crate::Options::default());
         run.recover().expect("time begins");
@@ -176,13 +175,33 @@ fn known_bug_a_drift_that_keeps_the_lead_moving_stops_no_node() {
         run.only_victim = Some(active);
         run.break_clock(active, None);
         run.hosts.machines[active].cut_from = !0b111;
-        run.hosts.machines[active].lag_to[far] = crate::dice::micros(8_500);
+        run.hosts.machines[active].lag_to[far] = micros(8_500);
         for (machine, ppm) in [(active, 400), (far, -180), (near, -200)] {
             run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
         }
-        let failed = run.run_for(LONG * 4).err().map(|it| it.check);
-        assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
-        assert_eq!(failed, None);
+        assert_eq!(run.run_for(LONG * 4), Ok(()), "seed {seed}");
+    }
+}
+
+/// Its path to the other standby is too slow to count as a link, and still shows that one a contradiction.
+/// Its path to the active one hides that.
+#[test]
+fn a_standby_that_is_torn_leads_although_one_of_its_links_is_slow() {
+    for drift in [600, 900, -600, -900] {
+        tell(2, |run| {
+            let ([active, victim, torn], raw) = (run.cast(), run.hosts.raw());
+            run.only_victim = Some(victim);
+            run.break_clock(victim, None);
+            run.hosts.machines[victim].cut_from = !0b111;
+            for (from, to, lag) in [(victim, active, 7), (torn, victim, 9)] {
+                let (from, to) = if drift > 0 { (from, to) } else { (to, from) };
+                run.hosts.machines[from].lag_to[to] = millis(lag);
+            }
+            for (machine, ppm) in [(victim, drift), (active, 0), (torn, 0)] {
+                run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+            }
+            run.run_for(LONG * 2)
+        });
     }
 }
 
