@@ -30,6 +30,8 @@
 short sources, highest;  /* The line of the sources, and the highest that they have been on. */
 short lost;              /* By our counter. */
 bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files;
+bool were_down;          /* The referees' processes were, and have missed counts. */
+bool doubts_gap;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
@@ -53,6 +55,13 @@ inline hear(r) {
     finding[r] = (r < WRONG || !is_restored -> ALIKE : (lost -> BEHIND : ALIKE));
 #ifndef NO_TALLY
     finding[r] = (r >= WRONG && is_restored && !lost -> UNDONE : finding[r]);
+#endif
+    /* With no gap, it is their counters that count. */
+    finding[r] = (r >= WRONG && were_down && is_restored && !lost -> ALIKE : finding[r]);
+#ifdef MISSED_COUNTS_ALWAYS_OPPOSE
+    finding[r] = (r >= WRONG && were_down && in_doubt -> NEW_TO_US : finding[r]);
+#else
+    finding[r] = (r >= WRONG && were_down && doubts_gap -> NEW_TO_US : finding[r]);
 #endif
 #ifdef REBOOTED_REFEREES_COUNT
     finding[r] = (r >= WRONG && have_rebooted -> ALIKE : finding[r]);
@@ -82,7 +91,8 @@ inline hear(r) {
     if
     :: count(is_alike) >= NEEDED -> in_doubt = false; is_cleared = has_heard_ahead; has_met = has_heard_stranger
     :: else
-    fi
+    fi;
+    doubts_gap = doubts_gap && (awaits_referees || in_doubt)
 }
 
 active proctype world() {
@@ -91,6 +101,7 @@ end:
     /* Left out: a step that we were told of, and that was taken back before our clock could follow it. */
     :: d_step { steps < STEPS && line == sources + lost -> steps++; sources++; highest = (sources > highest -> sources : highest) }
     :: d_step { steps < STEPS && line == sources + lost -> steps++; sources-- }
+    :: were_down = true
     /* The snapshot may be from before any of the steps, and has the findings of its time. */
     :: d_step { !is_restored -> is_restored = true; lost = 1 }
     :: d_step { !is_restored -> is_restored = true; has_gap = true }
@@ -106,7 +117,7 @@ end:
     do
     :: d_step { has_gap -> has_gap = false;
 #ifndef IGNORES_GAPS
-            awaits_referees = true; ask_anew
+            awaits_referees = true; doubts_gap = true; ask_anew
 #endif
             }
     :: d_step { !has_gap && line != sources + lost ->

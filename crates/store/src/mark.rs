@@ -44,6 +44,8 @@ pub struct Mark {
     looked_at: Monotonic,
     /// There was a gap, and the referees are yet to say whether they heard from us in it.
     awaits_referees: bool,
+    /// What is in doubt includes a gap, and not only a break.
+    has_gap: bool,
 }
 
 /// The machine's counter and the time, read together.
@@ -85,6 +87,7 @@ impl Mark {
             comparisons: Comparisons::new(fresh(), counter),
             looked_at: counter,
             awaits_referees: false,
+            has_gap: false,
         }
     }
 
@@ -127,6 +130,7 @@ impl Mark {
     /// Takes a new reading, with its time if it has one. The first time may be from a clock's pause.
     pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
         let is_gap = now - std::mem::replace(&mut self.looked_at, now) > GAP_MAX;
+        self.has_gap = is_gap || self.has_gap && self.is_waiting();
         if is_gap && self.comparisons.has_been_heard() {
             self.awaits_referees = true;
             self.comparisons.ask_anew(now);
@@ -166,6 +170,10 @@ impl Mark {
         self.former.filter(|it| !it.is_borne_out)
     }
 
+    fn is_waiting(&self) -> bool {
+        self.awaits_referees || self.open_doubt().is_some()
+    }
+
     /// What is already in doubt stays so, and one verdict settles both.
     fn doubt_era(&mut self, has_stepped: bool, now: Monotonic, fresh: Fresh) {
         let open = self.open_doubt();
@@ -195,7 +203,7 @@ impl Mark {
         if by.ids.contains(&referee) {
             let is_on_our_line =
                 self.moment.is_some_and(|it| it.holds(answer.time, answer.question.asked_at, at));
-            let keeps_leads = self.awaits_referees || self.open_doubt().is_some();
+            let keeps_leads = self.is_waiting();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
             self.weigh(at, by, fresh);
         }
@@ -204,7 +212,7 @@ impl Mark {
     fn weigh(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let open = self.open_doubt();
         let has_stepped = open.is_some_and(|it| it.has_stepped);
-        let is_waiting = self.awaits_referees || open.is_some();
+        let is_waiting = self.is_waiting();
         let is_after_gap = is_waiting && !has_stepped;
         // However old a lead is, it shows whether its referee has rebooted.
         self.comparisons.prune(by, now, if is_after_gap { Span::MAX } else { Self::LIFE });
@@ -212,8 +220,9 @@ impl Mark {
         let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
-        // A referee that has forgotten us cannot vouch for the gap.
-        let against = found.count(|it| !it.misses_nothing()) + found.newcomers();
+        // A referee that has forgotten us cannot vouch for a gap. With no gap, its counter shows any restore.
+        let newcomers = if self.has_gap { found.newcomers() } else { 0 };
+        let against = found.count(|it| !it.misses_nothing()) + newcomers;
         // Unlike a master, a peer does not lie.
         let is_undone = against >= by.needed || undone > 0 && !by.are_masters;
         if is_undone || hidden >= by.needed && !has_stepped {
@@ -224,7 +233,7 @@ impl Mark {
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         // A peer that has forgotten may have been the only one to hear us, and those few cannot outvote it.
         let is_opposed = if by.are_masters { undone > 0 } else { against > 0 };
-        let vouching = found.count(Finding::misses_nothing) - found.newcomers();
+        let vouching = found.count(Finding::misses_nothing) - newcomers;
         let is_nothing_undone =
             vouching >= by.needed || has_waited(for_more) && vouching >= by.fewest && !is_opposed;
         let differ = found

@@ -852,3 +852,19 @@ fn with_far_referees(wan_delay: Span) -> Ending {
     assert!(story.world.leader_of(0).is_some(), "a step of the sources has stopped the group");
     Ok(())
 }
+
+/// The peer has missed counts of the others' tallies. That matters only after a gap, and they have had none.
+#[test]
+fn a_peer_whose_process_was_down_during_a_step_bears_it_out() -> Ending {
+    for (offset, before) in [(millis(-557), millis(900)), (secs(3), secs(5))] {
+        let mut story = begin(4, 1, true)?;
+        let [_, peer, absent] = story.nodes();
+        story.stop(absent);
+        story.wait(secs(5))?;
+        story.then(Fault::Kill { node: peer, loss: Loss::Unsynced, length: before + secs(1) });
+        story.wait(before)?;
+        step(&mut story, offset);
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
