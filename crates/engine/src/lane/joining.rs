@@ -337,7 +337,7 @@ impl Lane {
         self.joining.ask_at = self.now
             + match (is_held_up, is_large) {
                 (true, false) if lasted < timing::ANSWERS_KEPT => timing::TICK,
-                (true, _) => timing::ASKING_GAP,
+                (true, _) => timing::ASKING_GAP + self.links.lags.backoff(),
                 (false, false) => timing::JOINING_ROUND,
                 (false, true) => timing::ASKING_GAP_MAX,
             };

@@ -32,6 +32,11 @@ const LASTING: Span = Span::from_secs(2);
 /// The most of a lag, or of a backlog, that is put down to distance. A distance that was first measured
 /// in an overload has the queue in it.
 const EXCUSED_MAX: Span = Span::from_millis(1_500);
+/// Distance alone seldom makes a lag as long as this.
+const BACKOFF_FROM: Span = Span::from_secs(1);
+// An answer to a poll must still count when the next comes.
+const _: () =
+    assert!(timing::RESEND.as_nanos() + timing::HEARTBEAT.as_nanos() < timing::QUORUM.as_nanos());
 
 /// What one peer's frames have told.
 #[derive(Default)]
@@ -151,6 +156,12 @@ impl Lags {
     /// The lag to peers in general.
     pub fn usual(&self) -> Span {
         self.excess(self.usual_round_trip)
+    }
+
+    /// How much longer to wait before a question is repeated to many peers. If all are this slow, the
+    /// questions and their answers may be the queue.
+    pub fn backoff(&self) -> Span {
+        (self.usual() - BACKOFF_FROM).clamp(Span::ZERO, timing::RESEND)
     }
 
     #[inline]

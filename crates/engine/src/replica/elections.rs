@@ -49,7 +49,8 @@ impl Replica {
         }
         let orphaned = self.is_orphaned(lane);
         let polls = self.is_recovering() || beat && (!self.has_rejoined() || orphaned);
-        if polls {
+        if polls && lane.now - self.polled_at >= lane.links.lags.backoff() {
+            self.polled_at = lane.now;
             self.poll(lane);
         }
         // A node that is unfit would only hand the group on, so it lets others try first.

@@ -100,6 +100,7 @@ pub struct Replica {
     tail: Tail,
     started_at: Monotonic,
     beat_at: Monotonic,
+    polled_at: Monotonic,
     election_at: Monotonic,
     /// It has supported another, and does not hurry to stand before then.
     defers_until: Monotonic,
@@ -197,6 +198,7 @@ impl Replica {
             tail,
             started_at: lane.now,
             beat_at: lane.now,
+            polled_at: lane.now,
             election_at: lane.now,
             defers_until: lane.now,
             insists_until: lane.now,

@@ -1,6 +1,8 @@
 //! Between regions that are over 100 ms apart every frame is held. No wrong clock may keep it so.
 
+use meridian_model::Request;
 use meridian_sim::{Fault, Shape, Violation};
+use meridian_time::Span;
 
 use crate::bank::{Bank, ms};
 
@@ -39,4 +41,30 @@ fn a_node_whose_counter_has_jumped_back_hears_its_peers_again() -> Result<(), Vi
     assert_eq!(bank.world.unsettled(), None);
     assert!(pays_within(&mut bank, 5_000)?);
     bank.world.judge_timing()
+}
+
+/// 50 kB/s is over three times what they need when idle, and too little for a poll in every tick.
+#[test]
+fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation> {
+    for is_power_cut in [true, false] {
+        let shape =
+            Shape { regions: 3, nodes: 6, groups: 6, wan_delay: ms(250), ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
+        bank.world.run_for(ms(70_000))?;
+        assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some());
+        for node in 0..6 {
+            let per_byte = Span::from_micros(20);
+            bank.world.inject(Fault::Starve { node, per_byte, length: ms(600_000) });
+        }
+        if is_power_cut {
+            bank.restart(0..6)?
+        } else {
+            bank.restart_processes(0..6)?
+        }
+        // On such links a start takes a minute in any case.
+        bank.world.run_for(ms(60_000))?;
+        assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{is_power_cut}");
+        assert_eq!(bank.world.unsettled(), None);
+    }
+    Ok(())
 }
