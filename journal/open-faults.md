@@ -6,8 +6,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 
 ## Suspected, or seen once, with no test
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
-- In seed 13002108, under stock servers, a node still refused 1.4 s after all sources began to step forward by 216 ms, against 1 s. Another had come back on an empty disk 6 s before. Seed 13004380 is alike.
-- In seed 13005676, under stock servers with one of four machines dead, another's process was down while all sources stepped back by 557 ms. A group then waited for the dead voter.
 - Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
@@ -20,7 +18,7 @@ Every area's mends were attacked by someone who had not written them, and most o
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 - With syncs of 1 s everywhere, an idle group of five whose leader has died loses its next leaders too. In the simulator it had none for a third of the first minute.
-- With 250 ms each way between regions and every node starved to 50 kB/s, six simulated nodes that were all restarted did not join until the starvation ended. Their own questions may be what keeps the answers late.
+- Far-apart nodes that are starved to little more than their idle traffic [do not join](polls-that-kept-a-queue.md) after a restart of all.
 
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.

@@ -6,4 +6,7 @@
 
 **Why it is open.** A slower answer places the peer's counter too loosely to show a short restore, so to count it would trade confirmed transfers for a wait. Meridian's own masters are near, and do not have this limit.
 
+A peer's answer also has its time, so the two could compare how far each has stepped, which no delay changes. That is sound only between moments at which both have heard their masters for longer than sources may be apart.
+It would take a flag in the answer, two older readings of each referee in the mark, and a wait of 6 s. It has not been built.
+
 **The test** is `known_bug_a_step_beside_a_dead_node_on_slow_links_holds_its_groups` in `crates/sim/tests/membership/steps_or_restores.rs`.

@@ -61,3 +61,11 @@ fn known_bug_an_old_disk_whose_replicas_need_no_missing_node_begins_a_line() {
     let told = bank.try_for(ms(65_000), 1, &Request::Now).unwrap();
     assert!(told.is_none() || told > said, "time goes back");
 }
+
+/// No node is a sponsor, so they wait for the retired one.
+#[test]
+#[should_panic(expected = "the clocks wait for a retired node")]
+fn known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired() {
+    let tells = crate::old_disks::tells_the_time_after_a_step_beside_a_lost_disk(true).unwrap();
+    assert!(tells, "the clocks wait for a retired node");
+}

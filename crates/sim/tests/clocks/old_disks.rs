@@ -169,3 +169,52 @@ fn a_backup_of_an_idle_node_that_is_put_back_without_a_reboot_forgets_no_time()
     assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
     Ok(())
 }
+
+/// As in `draining_two_missing_machines_begins_no_line…`, but each of the three has replicas and a saved time.
+/// Most of those disks are good, and still none has what was said.
+#[test]
+fn doubted_nodes_are_no_sponsor_although_they_are_a_quorum() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 5, groups: 5, ..Shape::default() }, None)?;
+    bank.kill(2..5);
+    bank.world.run_for(ms(80_000))?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill(0..2);
+    bank.step(ms(-70_000));
+    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+    (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
+    waits_for(bank, 2, &[0, 1], Some(said))
+}
+
+/// Node 1 comes back empty across a step, so the other two have one referee each, and their replicas wait.
+/// Returns whether the time is told before an operator has released those, and checks that all goes on after.
+pub fn tells_the_time_after_a_step_beside_a_lost_disk(
+    has_retired: bool,
+) -> Result<bool, Violation> {
+    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None)?;
+    if has_retired {
+        bank.world.inject(Fault::AddNode { region: 0 });
+        bank.world.inject(Fault::Retire { node: 2 });
+        bank.world.run_for(ms(30_000))?;
+        bank.kill([2]);
+    }
+    bank.kill([1]);
+    // A reboot sets the counter back.
+    bank.world.inject(Fault::Jump { node: 1, by: ms(-5_000) });
+    bank.step(ms(216));
+    bank.world.run_for(ms(2_000))?;
+    bank.start_empty([1]);
+    bank.world.run_for(ms(10))?;
+    let told = bank.try_for(ms(70_000), 0, &Request::Now)?;
+    assert_eq!(bank.try_for(ms(10_000), 0, &bank.payment(1, 2))?, None);
+    for node in if has_retired { [0, 3] } else { [0, 2] } {
+        (0..Shape::default().groups)
+            .for_each(|group| bank.world.inject(Fault::Release { node, group }));
+    }
+    assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > told);
+    Ok(told.is_some())
+}
+
+#[test]
+fn nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired() {
+    assert_eq!(tells_the_time_after_a_step_beside_a_lost_disk(false), Ok(true));
+}

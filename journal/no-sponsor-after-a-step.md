@@ -1,0 +1,15 @@
+# After a step beside a lost disk, the clocks wait for retired nodes
+
+This is open.
+
+**How it shows.** Under stock servers three nodes are active, and others were retired and stopped long before. One of the three reboots on an empty disk while all sources step.
+`Now` is then refused until an operator releases the other two, or the retired nodes are started. Seeds 13002108 and 13004380 showed that at the next step, as a pause of over a second.
+
+**The cause.** The other two have [too few referees](proof-thrown-away.md#what-is-left) to tell the step from a restore, so their replicas wait for that release in any case.
+All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.
+
+**What was tried.** Doubted nodes that have a saved time were taken for a sponsor, if they were a quorum and no active node was missing. One of their disks must be good.
+But a good disk is not enough when two missing machines have just been [drained](gaps-in-joining.md#draining-two-missing-machines-forgets-a-time), and `Now` then went back by 70 s.
+A disk does not say by which cluster file its time was saved, so the two runs look alike.
+
+**The tests** are `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired`, and `doubted_nodes_are_no_sponsor_although_they_are_a_quorum` against that attempt. Both are in `sim/tests/clocks`.
