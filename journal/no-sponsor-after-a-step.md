@@ -4,6 +4,7 @@ This is open.
 
 **How it shows.** Under stock servers three nodes are active, and others were retired and stopped long before. One of the three reboots on an empty disk while all sources step.
 `Now` is then refused until an operator releases the other two, or the retired nodes are started. Seeds 13002108 and 13004380 showed that at the next step, as a pause of over a second.
+The first now passes, since a peer whose counter has run on [bears a step out](peer-down-during-a-step.md) although it has lost its tallies. In the second another node had rebooted too, and the third was paused.
 
 **The cause.** The other two have [too few referees](proof-thrown-away.md#what-is-left) to tell the step from a restore, so their replicas wait for that release in any case.
 All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.

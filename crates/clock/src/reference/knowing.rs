@@ -104,8 +104,10 @@ impl Reference {
             [self.opinion_of(third, now), self.masters_opinion(now)].into_iter().flatten();
         let checked = all_heard && self.is_checked(theirs, own) && !others.any(objects);
         // A slow path moves the middle of a sample, so two standbys could each wait for the other for ever.
+        // And one that is far from us may be the host at fault.
         let waits_in_vain = own.error_bound() > IN_TOUCH
-            && self.peers[third].fresh(now).is_some_and(|it| it.status.steady[leader]);
+            && (self.peers[third].fresh(now).is_some_and(|it| it.status.steady[leader])
+                || !self.peers[third].is_near());
         if let Some(both) = overlap(own, theirs)
             && (own.error_bound() <= IN_TOUCH || checked)
             && (waits_in_vain || !self.would_leave_behind(third, theirs, own, now))

@@ -122,7 +122,10 @@ impl Reference {
         let both =
             Interval { earliest: a.earliest.min(b.earliest), latest: a.latest.max(b.latest) };
         let is_aside = |own: Interval| {
-            own.error_bound() > IN_TOUCH && !both.contains(own.earliest + own.error_bound())
+            // Slow paths can make theirs so wide that to take it would stop the nodes.
+            own.error_bound() > IN_TOUCH
+                && both.width() < own.width() * 2
+                && !both.contains(own.earliest + own.error_bound())
         };
         if !is_narrow(both) {
             None

@@ -205,6 +205,47 @@ fn a_standby_that_is_torn_leads_although_one_of_its_links_is_slow() {
     }
 }
 
+/// The wrong one's slow paths make the span of the other two far wider than the sound standby's own interval.
+#[test]
+fn a_standby_does_not_drop_its_time_for_a_far_vaguer_one() {
+    for jump in [6_700, 7_000, 7_500] {
+        tell(3, |run| {
+            let ([active, victim, sound], raw) = (run.cast(), run.hosts.raw());
+            run.only_victim = Some(victim);
+            run.break_clock(victim, None);
+            run.hosts.machines[victim].cut_from = !0b111;
+            for (from, to, lag) in
+                [(victim, active, 10_700), (victim, sound, 6_600), (sound, victim, 6_200)]
+            {
+                run.hosts.machines[from].lag_to[to] = micros(lag);
+            }
+            for (machine, ppm) in [(victim, 590), (active, 75), (sound, -90)] {
+                run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+            }
+            run.hosts.machines[victim].oscillator.jump(micros(jump));
+            run.hosts.restart_reference(victim);
+            run.run_for(LONG)
+        });
+    }
+}
+
+/// The old leader does not reach the new one. It stays aside of that one's middle, and never contradicts it.
+#[test]
+fn a_standby_does_not_wait_for_ever_for_a_third_that_is_far_away() {
+    tell(3, |run| {
+        let ([victim, heir, standby], raw) = (run.cast(), run.hosts.raw());
+        (run.only_victim, run.hosts.machines[victim].disk_is_dead) = (Some(victim), true);
+        run.break_clock(victim, None);
+        run.hosts.machines[victim].cut_from = !(1 << victim | 1 << standby);
+        run.hosts.machines[standby].lag_to[victim] = micros(9_600);
+        for (machine, ppm) in [(victim, 610), (heir, 80), (standby, 150)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        run.hosts.machines[victim].oscillator.jump(micros(-1_300));
+        run.run_for(LONG)
+    });
+}
+
 /// Its links fail, slow down and mend at about the pace of the ranking's own waits, which could keep
 /// the lead moving. Its disk and its counter may be bad too.
 fn shuffle_links(run: &mut Run, seed: u64) -> Story {
