@@ -105,8 +105,11 @@ impl Reference {
         let checked = all_heard && self.is_checked(theirs, own) && !others.any(objects);
         // A slow path moves the middle of a sample, so two standbys could each wait for the other for ever.
         // And one that is far from us may be the host at fault.
+        let hears_leader = |Heard { status, .. }| {
+            status.steady[leader] || status.pledge.is_some_and(|it| usize::from(it.0) == leader)
+        };
         let waits_in_vain = own.error_bound() > IN_TOUCH
-            && (self.peers[third].fresh(now).is_some_and(|it| it.status.steady[leader])
+            && (self.peers[third].fresh(now).is_some_and(hears_leader)
                 || !self.peers[third].is_near());
         if let Some(both) = overlap(own, theirs)
             && (own.error_bound() <= IN_TOUCH || checked)

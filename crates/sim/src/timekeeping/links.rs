@@ -246,6 +246,25 @@ fn a_standby_does_not_wait_for_ever_for_a_third_that_is_far_away() {
     });
 }
 
+/// The standby that is torn leads. The wrong one backs it over a slow path, and the old leader must follow it too.
+#[test]
+fn a_drift_behind_two_slow_paths_stops_no_node() {
+    for seed in 0..10 {
+        let mut run = Run::new(seed, crate::Options::default());
+        run.recover().expect("time begins");
+        let ([active, far, victim], raw) = (run.cast(), run.hosts.raw());
+        run.only_victim = Some(victim);
+        run.break_clock(victim, None);
+        run.hosts.machines[victim].cut_from = !0b111;
+        run.hosts.machines[far].lag_to[victim] = micros(8_685);
+        run.hosts.machines[active].lag_to[victim] = micros(7_341);
+        for (machine, ppm) in [(victim, 573), (far, 116), (active, -131)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        assert_eq!(run.run_for(LONG * 5), Ok(()), "seed {seed}");
+    }
+}
+
 /// Its links fail, slow down and mend at about the pace of the ranking's own waits, which could keep
 /// the lead moving. Its disk and its counter may be bad too.
 fn shuffle_links(run: &mut Run, seed: u64) -> Story {
