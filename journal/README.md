@@ -139,7 +139,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
 - [drained-tellers](drained-tellers.md): draining two missing machines forgot a time.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
-- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
+- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
@@ -183,6 +183,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [no-sponsor-after-a-step](no-sponsor-after-a-step.md): after a step beside a lost disk, the clocks wait for retired nodes.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
@@ -197,9 +198,11 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
+- [polls-that-kept-a-queue](polls-that-kept-a-queue.md): starved nodes kept their own queue full, and never joined.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
@@ -257,6 +260,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
+- [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
