@@ -14,7 +14,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md), which fails about once in 65,000.
 - A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, has next to nothing to spare. On a busy host it missed its limit in 7 runs of 17 at `c1d790f`, and in 2 of 17 at `e8f7905`, played in turn. The simulator's story keeps it.
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
-- One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
 - With syncs of 1 s everywhere, an idle group of five whose leader has died loses its next leaders too. In the simulator it had none for a third of the first minute.
 - Far-apart nodes that are starved to little more than their idle traffic [do not join](polls-that-kept-a-queue.md) after a restart of all.

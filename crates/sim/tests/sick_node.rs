@@ -196,6 +196,15 @@ fn a_hot_group_stays_among_equals_however_late_its_load_makes_it() {
     assert!(!has_moved_a_lead(&report));
 }
 
+/// In these runs the hot group has had a window with fewer records than its fellow.
+#[test]
+fn one_quiet_window_does_not_hide_a_hot_group() {
+    for seed in [15, 24, 32, 35] {
+        let mix = Mix::new(Workload::HotDebit, 20_000, 40_000.0, 3.0);
+        assert!(!has_moved_a_lead(&from_seed(seed, 10, shape(6, 1), mix, [])), "seed {seed}");
+    }
+}
+
 /// Two of the machines are half as fast, and cannot carry their share. The rest have room.
 #[test]
 fn a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more() {

@@ -243,6 +243,8 @@ pub struct Health {
     stood_still: [Span; LATE_WINDOWS + 1],
     /// By the counter: the last tick that did not find its turns late by a stall.
     fed_at: Option<Monotonic>,
+    /// Those of each group that it leads. Each window counts for a quarter less than the next.
+    records: BTreeMap<GroupId, u64>,
     /// The busiest group, if it leads several, and whether that has twice the records of all the others.
     busiest: Option<GroupId>,
     has_hot_group: bool,
@@ -387,6 +389,10 @@ impl Lane {
         health.stood_still.rotate_right(1);
         health.stood_still[0] = Span::ZERO;
 
+        // A hot group that is shedding its backlog may apply next to nothing for a whole window.
+        let earlier = |group| health.records.get(&group).map_or(0, |it| it * 3 / 4);
+        let led = Vec::from_iter(led.iter().map(|&(new, group)| (new + earlier(group), group)));
+        health.records = led.iter().map(|it| (it.1, it.0)).collect();
         let (all, busiest) = (led.iter().map(|it| it.0).sum::<u64>(), led.iter().max());
         health.busiest = busiest.filter(|_| led.len() > 1).map(|it| it.1);
         health.has_hot_group = busiest.is_some_and(|it| it.0 > 2 * (all - it.0));
