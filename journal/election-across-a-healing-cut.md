@@ -20,8 +20,4 @@ In 120 simulated runs the longest wait of a transfer is now 0.92 s. To let the u
 
 **The test** is `nor_one_whose_detours_come_in_the_middle_of_an_election` in `crates/sim/tests/cut_links.rs`.
 
-## What is left
-
-Strong reads wait longer than transfers, since they wait for every Prepare on their wallets that was open when they came. In those 120 runs one took 1.21 s, and the next longest 1.12 s. At 5,000/s they took up to 1.16 s in 24 runs.
-That one began 160 ms before the cut. By its trace it waited for a Prepare whose owner was at the far side of the ring, and then had to be moved up in its other group.
-`known_bug_a_strong_read_outwaits_a_ring_across_regions` shows it. A participant could ask sooner once it knows that frames were lost. That has not been tried.
+Strong reads wait longer than transfers, since they wait for every Prepare on their wallets that was open when they came. One took 1.21 s, which [had a cause of its own](result-for-a-silent-leader.md).

@@ -118,14 +118,19 @@ fn nor_one_whose_detours_come_in_the_middle_of_an_election() {
     }
 }
 
-/// About one run in a hundred shows it, so there are enough for a change of timing not to hide it.
+/// It waits for the results of Prepares. To withhold those from a leader that was not heard cost too much
+/// in one run of two hundred, so there are enough for a change of timing not to hide that.
 #[test]
-#[should_panic(expected = "a strong read in a ring waits over 1.18 s")]
-fn known_bug_a_strong_read_outwaits_a_ring_across_regions() {
-    for seed in 16..400 {
+fn nor_does_a_strong_read_outwait_such_a_ring() {
+    let play = |seed| {
         let wait = ring_of_many_groups(seed, 4, 400.0).read_ms.max.unwrap();
         assert!(wait < 1_180.0, "a strong read in a ring waits over 1.18 s: {wait} ms");
-    }
+    };
+    std::thread::scope(|scope| {
+        for first in 16..20 {
+            scope.spawn(move || (first..400).step_by(4).for_each(play));
+        }
+    });
 }
 
 /// As behind a firewall that lets nothing in. It polls its peers for as long as it has no leader, so it is never silent.

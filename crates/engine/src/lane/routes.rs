@@ -96,6 +96,11 @@ impl Routes {
         self.routes[group as usize].leader
     }
 
+    /// The last leader, if it was given up only for its silence.
+    pub fn silent(&self, group: GroupId) -> Option<Endpoint> {
+        self.routes[group as usize].silent
+    }
+
     pub fn learn(&mut self, group: GroupId, leader: Endpoint) {
         let route = &mut self.routes[group as usize];
         if route.leader != Some(leader) {

@@ -346,7 +346,9 @@ impl<B: Book> Leader<'_, B> {
         underway.postings.iter().for_each(|posting| self.tenure.reads.stir_wallet(posting.slot));
         self.tenure.reads_stirred = true;
         for &Participant { group, .. } in attempt.participants.iter() {
-            if let Some(leader) = self.lane.route(group) {
+            // A leader that we cannot hear may have the Prepare, and its readers wait for this.
+            if let Some(leader) = self.lane.route(group).or_else(|| self.lane.routes.silent(group))
+            {
                 self.lane.tell(leader, group, LedgerMessage::Resolve { attempt: id, committed });
             }
         }
