@@ -129,6 +129,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
+- [deaf-voter-with-a-quick-disk](deaf-voter-with-a-quick-disk.md): a deaf voter's quick disk kept a group from having a leader.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -139,6 +140,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
+- [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -214,6 +217,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
+- [result-for-a-silent-leader](result-for-a-silent-leader.md): a strong read outwaited a ring, for a result that was never sent.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
 - [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
 - [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
@@ -249,6 +253,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
+- [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.

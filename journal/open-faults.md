@@ -8,18 +8,16 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A stand-in that is away while it still learns may never be compared with a restored leader's tail, nor a voter whose shorter log is empty after its checkpoint.
 - In seed 13002108, under stock servers, a node still refused 1.4 s after all sources began to step forward by 216 ms, against 1 s. Another had come back on an empty disk 6 s before. Seed 13004380 is alike.
 - In seed 13005676, under stock servers with one of four machines dead, another's process was down while all sources stepped back by 557 ms. A group then waited for the dead voter.
-- Beside a dead node, a disk that had hung for 30 s left one group without a leader for 6 s after it recovered.
 - In the simulator without `hardware`, an emptied node that was cut off from its leader fetched no copy in 42 s. That may be only for want of relays there.
 - A learner that is damaged, and also holds commits that a write-off gave up, loses its damaged book after the repair.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md).
-- A [restart beside a dead node](restart-backlog.md), at 30,000 transfers a second across regions, has next to nothing to spare. On a busy host it missed its limit in 7 runs of 17 at `c1d790f`, and in 2 of 17 at `e8f7905`, played in turn. The simulator's story keeps it.
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - One quiet window can make a lane with a hot group lend it.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
-- With syncs of 1 s everywhere, an idle group of five whose leader has died loses its next leaders too. In the simulator it had none for a third of the first minute.
+- With one of three regions dead, and the frames of another 800 ms late or more, simulated groups kept losing their leaders and confirmed nothing. The cause was not found. With 600 ms each way they confirmed all.
 - With 250 ms each way between regions and every node starved to 50 kB/s, six simulated nodes that were all restarted did not join until the starvation ended. Their own questions may be what keeps the answers late.
 
 ## Checks that are missing or weak

@@ -83,6 +83,8 @@ pub const ELECTION: Span = ms(400);
 pub const ELECTION_STAGGER: Span = ms(120);
 /// A leader that hears no majority for this long steps down.
 pub const QUORUM: Span = ms(800);
+/// A voter whose first poll has come after its start is expected to vote within this.
+pub const RETURNING: Span = ms(1_500);
 /// A handover that has not worked by then is called off.
 pub const HANDOVER: Span = ms(500);
 /// A peer must have been well this long before it is handed a group.
@@ -134,6 +136,8 @@ pub const SAVING_SLOW: Span = ms(1_000);
 pub const DISK_SLOW: Span = ms(250);
 /// ...and with one this old it hands over its own, since reads of history wait for the disk too.
 pub const DISK_STALLED: Span = ms(500);
+/// An idle lane whose last write was slow makes another within this.
+pub const SLOW_DISK_RETRY: Span = ms(5_000);
 /// A leader that has waited this long for a commit reports its group as stalled.
 pub const COMMIT_OVERDUE: Span = ms(1_000);
 /// How often replicas compare their digests.

@@ -148,6 +148,19 @@ fn a_restart_beside_a_dead_node_costs_two_seconds() {
     });
 }
 
+/// A heavy load needs it for its backlog. The restarted node has led some of the groups, and may have
+/// the longer log. In others the survivor has stood in vain, or has stepped down.
+#[test]
+fn under_a_light_load_that_restart_leaves_a_second_to_spare() {
+    for seed in 1..=8 {
+        let down = ms(200 + 100 * seed as i64);
+        let faults = vec![(ms(500), killed(Span::MAX, 0)), (ms(2_500), killed(down, 1))];
+        let wait = six(3, (2_000.0, 5.0), seed, faults).longest_gap_ms;
+        let wait = wait - down.as_micros() as f64 / 1e3;
+        assert!(wait <= 1_200.0, "a transfer waited for {wait} ms after the start, in seed {seed}");
+    }
+}
+
 /// It cannot get through even its heartbeats. Its word to its heir expires on the way, and its old
 /// heartbeats still trickle in. The prices at which that shows move with the size of the frames.
 #[test]

@@ -169,6 +169,103 @@ fn a_candidate_comes_to_wait_for_votes_that_take_slow_syncs() -> Result<(), Viol
     Ok(())
 }
 
+/// The candidate's vote, its voters' and its first entry take a sync each, and no election is wasted.
+#[test]
+fn an_idle_group_on_slow_disks_keeps_the_first_leader_that_it_elects() -> Result<(), Violation> {
+    for (seed, nodes, millis) in [(1, 5, 1_000), (12, 5, 1_000), (8, 5, 500), (1, 3, 1_000)] {
+        let shape = Shape { nodes, replicas: nodes.into(), groups: 1, ..Shape::default() };
+        let mut world = World::new(Shape { real_store: false, ..shape }, seed, Options::default());
+        world.run_for(SECOND * 10)?;
+        let dead = world.leader_of(0).expect("it has a leader");
+        let term = world.replicas_on(dead)[0].term;
+        (0..nodes).for_each(|node| world.inject(slow(node, millis)));
+        world.inject(Fault::Crash { node: dead, loss: Loss::Unsynced, length: FOR_GOOD });
+        world.run_for(Span::from_millis(3 * millis + 300))?;
+        let leader = world.leader_of(0).expect("one election is enough");
+        world.run_for(SECOND * 60)?;
+        assert_eq!(world.leader_of(0), Some(leader));
+        assert_eq!(world.replicas_on(leader)[0].term, term + 1);
+    }
+    Ok(())
+}
+
+/// An idle group, with a node for each of these syncs. Within 20 s of the faults it has a leader,
+/// which stays, or hands over once to a quicker disk.
+fn settles(syncs: &[i64], faults: &[Fault]) -> Result<(), Violation> {
+    for seed in 1..=8 {
+        let nodes = syncs.len() as NodeId;
+        let shape = Shape { nodes, replicas: nodes.into(), groups: 1, ..Shape::default() };
+        let mut world = World::new(Shape { real_store: false, ..shape }, seed, Options::default());
+        world.run_for(SECOND * 10)?;
+        (0..).zip(syncs).for_each(|(node, &millis)| world.inject(slow(node, millis)));
+        faults.iter().for_each(|fault| world.inject(fault.clone()));
+        world.run_for(SECOND * 20)?;
+        let leader = world.leader_of(0).expect("somebody leads");
+        let term = world.replicas_on(leader)[0].term;
+        let handovers = world.coverage()["handovers"];
+        world.run_for(SECOND * 40)?;
+        let handovers = world.coverage()["handovers"] - handovers;
+        let terms = world.replicas_on(leader)[0].term - term;
+        assert!(terms == handovers && terms <= 1, "seed {seed}: {terms} more terms");
+    }
+    Ok(())
+}
+
+fn killed(node: NodeId, length: Span) -> Fault {
+    Fault::Kill { node, loss: Loss::Unsynced, length }
+}
+
+#[test]
+fn the_quick_disk_of_a_deaf_voter_does_not_hurry_the_others() -> Result<(), Violation> {
+    let cut = Cut { from: vec![1, 2], to: vec![0], delays: false };
+    settles(&[0, 0, 2_000], &[Fault::Cut { cut, length: FOR_GOOD }])
+}
+
+/// Each leader's first write stalls, while its idle peers look well.
+#[test]
+fn the_lead_does_not_go_round_among_idle_slow_disks() -> Result<(), Violation> {
+    let faults = [killed(3, FOR_GOOD), killed(0, Span::from_millis(500))];
+    settles(&[864, 543, 1_964, 1_206, 942], &faults)?;
+    settles(&[1_971, 1_947, 535, 496, 27], &faults)
+}
+
+#[test]
+fn quick_voters_wait_for_the_slow_vote_that_they_need() -> Result<(), Violation> {
+    settles(&[0, 0, 599, 150, 1_409], &[killed(0, FOR_GOOD), killed(1, FOR_GOOD)])?;
+    settles(&[0, 2_000, 0, 0, 2_000], &[killed(0, FOR_GOOD), killed(2, FOR_GOOD)])
+}
+
+#[test]
+fn an_idle_node_gets_its_group_back_once_its_disk_is_quick_again() -> Result<(), Violation> {
+    let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
+    let mut world = World::new(shape, 1, Options::default());
+    world.run_for(SECOND * 10)?;
+    world.inject(Fault::SlowSyncs { node: 0, by: SECOND, length: SECOND * 20 });
+    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+    world.ask(Endpoint { node: 0, lane: 0 }, Request::Open { terms, wallets: vec![0] });
+    world.run_for(SECOND * 20)?;
+    assert_eq!((world.leader_of(0) == Some(0), world.coverage()["handovers"]), (false, 1));
+    world.run_for(SECOND * 10)?;
+    assert_eq!(world.leader_of(0), Some(0));
+    Ok(())
+}
+
+/// What lay behind the hung disk comes all at once, and in some groups both survivors then stand in one term.
+#[test]
+fn a_split_vote_does_not_wait_for_a_disk_that_no_longer_hangs() -> Result<(), Violation> {
+    for (seed, later) in (1..=24).map(|seed| (seed, Span::from_millis(250 * (seed as i64 % 5)))) {
+        let shape = Shape { groups: 6, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(SECOND * 10)?;
+        world.inject(Fault::SlowDisk { node: 1, length: later + SECOND * 30 });
+        world.run_for(later)?;
+        world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: FOR_GOOD });
+        world.run_for(SECOND * 31)?;
+        assert!((0..6).all(|group| world.leader_of(group).is_some()), "seed {seed}");
+    }
+    Ok(())
+}
+
 /// Copies of one payment, sent more often than it can be tried.
 struct Copies {
     world: World,

@@ -320,6 +320,7 @@ impl<D: Disk> Groups<D> {
         self.each(|group| group.tick(lane, &mut handovers));
         self.checkpoint(lane);
         self.compact(lane);
+        lane.retry_slow_disk(self.iter().next().map(Group::id));
         if !lane.may_disk_hang() {
             self.follow_repairs(lane);
         }

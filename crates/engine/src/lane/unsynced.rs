@@ -62,6 +62,19 @@ impl super::Lane {
         }
     }
 
+    /// A disk counts as slow until a write shows otherwise, so an idle lane makes one now and then.
+    /// `group` is any that it has. With none it has nothing to write, or to be handed.
+    pub fn retry_slow_disk(&mut self, group: Option<GroupId>) {
+        let Unsynced { took, confirmed_at, ref batches, .. } = self.unsynced;
+        let is_due = self.now - confirmed_at > (took * 4).min(timing::SLOW_DISK_RETRY);
+        if took > timing::DISK_SLOW && batches.is_empty() && is_due {
+            match group {
+                Some(group) => _ = self.sync_for(group),
+                None => self.unsynced.took = Span::ZERO,
+            }
+        }
+    }
+
     fn sync_for(&mut self, group: GroupId) -> u64 {
         self.batch.sync = true;
         self.write(group, LogWrite::Compact(0))
@@ -100,12 +113,12 @@ impl super::Lane {
     }
 
     /// A lane gives leads only to a peer that has been fit for a while, and is itself unfit well before
-    /// it wants to. So among disks that are slow alike nothing moves.
+    /// it wants to. So among disks that are slow alike nothing moves. To be idle does not make one fit.
     pub fn log_backlog(&self) -> Books {
         match () {
             () if self.is_log_full() => Books::Stuck,
             () if self.is_disk_stalled() => Books::Overflowing,
-            () if self.disk_wait() > timing::DISK_SLOW => Books::Behind,
+            () if self.disk_wait().max(self.unsynced.took) > timing::DISK_SLOW => Books::Behind,
             () => Books::Current,
         }
     }

@@ -17,7 +17,7 @@ use super::{IN_FLIGHT, IN_FLIGHT_CATCHING_UP, Replica};
 use crate::lane::Lane;
 use crate::ports::Safeguard;
 use crate::timing;
-use crate::wire::{Fitness, LogEnd, ReplicaId};
+use crate::wire::{self, Fitness, LogEnd, ReplicaId};
 
 /// Of the time that a candidate waits for its votes. They take two syncs, its own and a voter's, and
 /// disks that are idle between elections do not show how slow they are.
@@ -46,6 +46,7 @@ impl Replica {
         }
         if beat {
             self.meet_voters(lane);
+            self.excuse_vote(lane);
         }
         let orphaned = self.is_orphaned(lane);
         let polls = self.is_recovering() || beat && (!self.has_rejoined() || orphaned);
@@ -56,28 +57,70 @@ impl Replica {
         let fit = lane.fitness() > Fitness::Unfit && !lane.is_disk_stalled() || orphaned;
         let log = &self.raft.raft.raft_log;
         // A sole voter is elected at once, and Raft takes a new leader's log to be on its disk.
-        let is_saved = log.persisted == log.last_index();
+        // Nor could a request leave before an earlier vote is there.
+        let is_saved = log.persisted == log.last_index() && self.unsaved_vote.is_none();
         let current = self.has_rejoined() && self.applied.index == log.committed && is_saved;
         let misses_leader = self.misses_leader(lane);
-        let is_due = misses_leader || lane.now >= self.election_at && !self.awaits_votes(lane);
+        let expects_voter =
+            lane.now < self.voter_due_until && fit && current && self.may_stand(lane);
+        let is_due = misses_leader
+            || lane.now >= self.election_at && !self.awaits_votes(lane)
+            || expects_voter && self.has_stepped_down();
         let campaigns = is_due && fit && current && self.may_stand(lane);
         if campaigns {
             lane.counters.elections += 1;
             if self.raft.raft.state == StateRole::Candidate {
                 self.failed_candidacies = (self.failed_candidacies + 1).min(DOUBLINGS_MAX);
             }
+            self.stood_at = lane.now;
             self.election_at = lane.now + timing::LOYALTY + lane.jitter(timing::LOYALTY);
             if misses_leader {
                 self.insists_until = lane.now + timing::HEARTBEAT + timing::TICK;
             }
         }
         // A voter that was promised no sequel stays loyal for up to a heartbeat longer than we did.
-        let insists =
-            self.raft.raft.state == StateRole::PreCandidate && lane.now < self.insists_until;
+        let insists = self.raft.raft.state == StateRole::PreCandidate
+            && (lane.now < self.insists_until || expects_voter);
         if campaigns || insists {
             self.raft.campaign().expect("campaigning has no errors");
         }
         polls || campaigns || insists
+    }
+
+    /// A voter that has just started ignores us until it has recovered, and does not say when that is.
+    pub(super) fn expect_voter(&mut self, lane: &Lane) {
+        self.voter_due_until = lane.now + timing::RETURNING;
+    }
+
+    /// Whether we led this term, and have not stood since.
+    fn has_stepped_down(&self) -> bool {
+        self.raft.raft.state == StateRole::Follower
+            && self.tail.term == self.term()
+            && self.stood_at <= self.led_since
+    }
+
+    /// The candidate is patient with a slow disk only while frames tell it of one.
+    fn excuse_vote(&self, lane: &mut Lane) {
+        let candidate = ReplicaId(self.raft.raft.vote);
+        let is_late = self.unsaved_vote.is_some_and(|(_, at)| lane.now - at > timing::YOUNG);
+        if is_late
+            && self.leader().is_none()
+            && ![INVALID_ID, self.id.0].contains(&candidate.0)
+            && let Some(to) = lane.endpoint(candidate.node(), self.group)
+        {
+            lane.send(to, wire::Message::Ping);
+        }
+    }
+
+    /// Our vote, for ourselves or another, is on the disk and leaves now. A slow disk must not have used up
+    /// the time for the answer. A candidate's voters have yet to write, and may take as long as it did.
+    pub(super) fn vote_saved(&mut self, lane: &Lane, took: Span) {
+        let wait = match self.raft.raft.state {
+            _ if took <= timing::YOUNG => return,
+            StateRole::Candidate => timing::LOYALTY + took.min(timing::LAG_MAX),
+            _ => self.election_timeout(lane, Span::ZERO),
+        };
+        self.election_at = self.election_at.max(lane.now + wait);
     }
 
     /// The leader, or else the heir that has our vote. An heir may die before we hear that it has won.
@@ -145,8 +188,22 @@ impl Replica {
         // An heir has had no pre-votes.
         let backer = self.last_backer.filter(|it| it.1 == self.term());
         let lag = || backer.map_or(lane.links.lags.usual(), |it| self.lag_of(lane, it.0));
-        let extra = || doubled + (lag() + self.disk_lag(lane)) * (1 + 2 * self.place_in_line(lane));
+        // A disk that has hung seems slow for seconds more, and no vote may be left to wait for.
+        let disks = || if self.is_vote_split(lane) { Span::ZERO } else { self.disk_lag(lane) };
+        let extra = || doubled + (lag() + disks()) * (1 + 2 * self.place_in_line(lane));
         self.raft.raft.state == StateRole::Candidate && lane.now < self.election_at + extra()
+    }
+
+    /// Whether we were refused, and could now win only by voters that have been silent since we stood.
+    fn is_vote_split(&self, lane: &Lane) -> bool {
+        let votes = self.raft.raft.prs().votes();
+        let is_there = |voter: ReplicaId| {
+            let peer = lane.endpoint(voter.node(), self.group);
+            peer.is_some_and(|it| lane.links.heard_at(it) >= self.stood_at)
+        };
+        let may_back = |it: &ReplicaId| votes.get(&it.0).copied().unwrap_or_else(|| is_there(*it));
+        votes.values().any(|&is_granted| !is_granted)
+            && 2 * self.electorate().filter(may_back).count() <= self.electorate().count()
     }
 
     /// The first message to a stranger is lost to the greeting. Followers have nothing to say to
@@ -256,12 +313,16 @@ impl Replica {
     }
 
     /// How long the quickest majority waits for its disks, as votes and answers to heartbeats do too.
-    /// One disk that hangs counts only if the group cannot do without it.
+    /// One disk that hangs counts only if the group cannot do without it. A voter that speaks and
+    /// hears nothing is no part of a majority, however quick its disk.
     fn disk_lag(&self, lane: &Lane) -> Span {
         let vitals_of = |voter: ReplicaId| match voter == self.id {
             true => Some(lane.health.vitals),
             false => {
-                Some(lane.links.trips(lane.endpoint(voter.node(), self.group)?, lane.now)?.told)
+                let peer = lane.endpoint(voter.node(), self.group)?;
+                let hears_us =
+                    lane.links.heard_at(peer) - lane.links.named_at(peer) < timing::QUORUM;
+                Some(lane.links.trips(peer, lane.now).filter(|_| hears_us)?.told)
             }
         };
         let mut waits: Few<_> =
@@ -345,6 +406,12 @@ impl Replica {
         if loyal && !is_promised && request.context != raft::CAMPAIGN_TRANSFER {
             return false;
         }
+        // The answer would leave with our vote, and unseat the leader that this elects.
+        if is_pre_vote && self.unsaved_vote.is_some() {
+            return false;
+        }
+        // After a start, the first pre-vote shows that there may be no leader to wait for.
+        let is_first_word = self.leader_heard_at.is_none() && self.encouraged.is_none();
         if is_pre_vote {
             self.encouraged = candidacy;
         }
@@ -356,7 +423,7 @@ impl Replica {
         if supported
             && is_pre_vote
             && request.term > self.term()
-            && (is_gone || self.raft.raft.state == StateRole::PreCandidate)
+            && (is_gone || is_first_word || self.raft.raft.state == StateRole::PreCandidate)
         {
             self.meet_rival(lane, request);
         }

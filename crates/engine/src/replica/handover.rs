@@ -211,6 +211,7 @@ impl Replica {
             && self.has_rejoined()
             && self.log_end() >= LogEnd { term: word.log_term, index: word.index };
         if accepts {
+            self.stood_at = lane.now;
             self.taking_over_until = lane.now + self.handover_patience(lane, ReplicaId(word.from));
         }
         accepts

@@ -105,6 +105,12 @@ pub struct Replica {
     defers_until: Monotonic,
     /// Until then it asks for pre-votes again at every tick.
     insists_until: Monotonic,
+    /// The same, for a voter that has just started.
+    voter_due_until: Monotonic,
+    /// When it last began a candidacy.
+    stood_at: Monotonic,
+    /// The batch that holds its newest vote, and when that was written, until it is durable.
+    unsaved_vote: Option<(u64, Monotonic)>,
     /// How many of its candidacies ran out of time since the group last had a leader.
     failed_candidacies: u8,
     leader_heard_at: Option<Monotonic>,
@@ -200,6 +206,9 @@ impl Replica {
             election_at: lane.now,
             defers_until: lane.now,
             insists_until: lane.now,
+            voter_due_until: lane.now,
+            stood_at: lane.now,
+            unsaved_vote: None,
             failed_candidacies: 0,
             leader_heard_at: None,
             led_since: lane.now,
@@ -400,10 +409,15 @@ impl Replica {
         // A removed replica is erased on our word that we have the change, so no report goes before it is saved.
         let has_news = std::mem::take(&mut self.fence.is_changed) || changes_members;
         let writes = ready.must_sync() || has_news;
+        let votes = messages.iter().any(|it| match it.msg_type {
+            MessageType::MsgRequestVoteResponse => !it.reject,
+            kind => kind == MessageType::MsgRequestVote,
+        });
         self.raft.advance_append_async(ready);
         if writes {
             let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
             self.fence.saving = has_news.then_some(batch).or(self.fence.saving);
+            self.unsaved_vote = votes.then_some((batch, lane.now)).or(self.unsaved_vote);
             self.unpersisted.push_back(Unpersisted { batch, ready: number, messages });
         } else if let Some(newest) = self.unpersisted.back_mut() {
             newest.ready = number;
@@ -433,6 +447,9 @@ impl Replica {
             self.send(lane, done.messages);
         }
         self.fence.saving.take_if(|saving| *saving <= batch);
+        if let Some((_, at)) = self.unsaved_vote.take_if(|it| it.0 <= batch) {
+            self.vote_saved(lane, lane.now - at);
+        }
         self.answer_polls(lane);
         self.take_shortcut(lane);
     }

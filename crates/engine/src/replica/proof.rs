@@ -114,6 +114,7 @@ impl Replica {
         if !self.proof.starts.contains(&start) {
             self.proof.starts.retain(|earlier| earlier.0 != node);
             self.proof.starts.push(start);
+            self.expect_voter(lane);
             self.words.end_view();
             lane.end_life_of(self.group);
         }
