@@ -119,3 +119,16 @@ fn under_stock_servers_groups_elect_leaders_after_a_step_with_a_region_lost() {
         (0..survey.cluster.groups).all(|group| left.iter().any(|&node| leads(node, group)))
     });
 }
+
+#[test]
+fn a_cluster_that_is_stopped_leaves_nothing_in_shared_memory() {
+    let mut cluster = Cluster::start();
+    let prefix = format!("meridian-{}-", cluster.fleet.cluster().id);
+    let files = || {
+        let entries = std::fs::read_dir("/dev/shm").unwrap().flatten();
+        entries.filter(|it| it.file_name().to_string_lossy().starts_with(&prefix)).count()
+    };
+    assert_ne!(files(), 0);
+    cluster.fleet.stop_all().unwrap();
+    assert_eq!(files(), 0);
+}
