@@ -16,10 +16,8 @@ A greeting has four more bytes.
 
 ## What is left
 
-- **Under stock servers** the peer itself may be the only referee in reach, and a lead on its counter lasts 500 s. In one run B and C are on one line, C has been cut off for longer than that, and A dies.
-  In the other B was on a higher line, confirmed a transfer with A, and is put back as the sources step back. C has missed both steps. If B has started since the first, the two read the same bytes in both runs.
-  Only A knows, and to wait for it would stop a group whenever one node returns and another dies. `known_bug_under_stock_servers_a_peer_that_has_missed_two_steps_hides_a_restore` shows the loss.
-- A peer that was met while the node had no time, or while its era was in doubt, was not borne out. That matters only if the snapshot is from just then, and the replicas had already rejoined by a leader's word.
+- The referees may [have nothing to compare with](new-referees.md), which lost a transfer under stock servers. That has been mended.
+- A peer that was met while the node had no time, or while its era was in doubt, was not borne out. That matters if the snapshot is from just then, and the replicas had already rejoined by a leader's word. A [restart after the restore](restart-after-a-hidden-restore.md) has been mended.
 
-**The tests** are `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`, the five `nor_` tests that follow it, and `a_rebooted_node_is_met_although_masters_are_dead_or_slow` in `sim/tests/membership/steps_or_restores.rs`.
+**The tests** are `a_step_back_that_its_peer_has_missed_hides_no_restore_from_a_deaf_machine`, the `nor_` tests that follow it, and `a_rebooted_node_is_met_although_masters_are_dead_or_slow` in `sim/tests/membership/steps_or_restores.rs`.
 `models/era.pml` finds the loss with `TRUSTS_STRANGERS`.

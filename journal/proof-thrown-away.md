@@ -19,7 +19,7 @@ One that can rejoin without it, because a leader vouches for it or every voter a
 
 - The referees are its masters on other machines, ten times a second. It takes more of them than may lie, and at least two.
 - Stock NTP servers do not tell their counters. The referees are then up to eight peers on other machines, from all regions, four times a second. It takes half of them, and at least two.
-- A lead is noted only from a referee that tells the same time as the node. A machine that has just been restored so learns no new ones.
+- A lead that has moved is noted only from a referee that tells the same time as the node. A machine that has just been restored so learns no new ones.
 
 When the counter and the time part, there are three cases.
 
@@ -46,8 +46,7 @@ Under stock servers a step still costs each group an election.
 - A freeze or a jump of a node's own counter still makes it recover, so beside a dead voter its group waits for that voter or for `meridian release`. The [tally](counter-set-forward.md) cannot spare it that.
   In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both. So they do if A comes back with an empty disk: `known_bug_a_freeze_beside_a_lost_disk_stops_the_group`.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
-- A machine whose restore a step back has hidden, and that then hears no referee and no peer for 500 s, is no longer held back.
-- A peer that has missed the step [has no old line to tell](peer-with-no-old-line.md), which under stock servers can still hide a restore.
+- A peer that has missed the step [has no old line to tell](peer-with-no-old-line.md), so it is met first.
 
 ## Tests
 

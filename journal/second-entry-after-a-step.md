@@ -20,7 +20,7 @@ For a while frames under 200 ms late were spared the receiver's rule. A follower
 Neither needs more in the header. On a link that is over 100 ms slow each hop costs about a round trip more, and the link carries nothing while it is cut the other way, or while the sender's masters are silent.
 With 110 ms one way between three simulated regions, a transfer between groups took 1.8 to 2.1 s, against 1.1 s under Meridian's own masters. No model has these rules.
 
-Three more ways round were found later: [a delay](old-line-behind-a-delay.md), [a jump back](check-before-a-jump-back.md), and [a reboot](old-line-after-a-reboot.md), part of which is open.
+Three more ways round were found later: [a delay](old-line-behind-a-delay.md), [a jump back](check-before-a-jump-back.md), and [a reboot](old-line-after-a-reboot.md).
 
 **What is left,** by argument and with no test. In one run the link to the follower is slow by 3 s. In the other the link back is, and the leader is put back by 3 s as its servers step back by 3 s.
 Until the follower's servers take that step, both read the same bytes in both runs. Only to take nothing over a slow link would help.

@@ -11,7 +11,8 @@ A file of another cluster does no harm. The name has the cluster's id, and a tal
 
 **The cost.** A referee that was out of touch just before a node's pause, for 400 ms or as a peer for a second, does not help to end it. A master's place is taken by the others. A peer's has the [cost of one that has rebooted](forgetful-peers.md).
 So, beside a dead voter, two runs with no restore now wait. Two masters return during a node's pause, and a third dies: the group waits for that master (`known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node`).
-Or, under stock servers, a peer that was down returns during a node's restart, and under half of its referees remember it: the group waits for the voter, and a release does not end that if the two were down together (`known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`).
+Or, under stock servers, a peer that was down returns during a node's restart, and under half of its referees remember it: the group waits for the voter (`known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node`).
+In both, `status` names the dead voter, and [a release ends the wait](release-after-a-lost-proof.md). Neither can end by itself. The two masters that remember may be the two that lie, while only the dead one heard an undone time.
 A peer that has only missed counts could be made to count neither way, as if it were silent. Its answer would have to tell that from a lost file, and a stale file would again hide a restore.
 
 **What is left.** A file that was left within that time before the snapshot still passes. Its master reads what one does that [heard nothing of the undone time](counter-set-forward.md#what-cannot-be-told).

@@ -9,7 +9,7 @@
  * Peers that serve as referees keep tallies as masters do, so the model does not tell the two apart.
  *
  * A peer that has the right time, and has missed no step, asks for our vote. Its frame says when it left, on the highest line that it has
- * followed. Or a stranger does, which we have not met on our line since it last rebooted, and whose frame is on time whatever we
+ * followed. Or a stranger does, which we have not met on our line since it last rebooted or stepped back, and whose frame is on time whatever we
  * have lost. The model is of offsets: what the time is less the counter, and a referee's counter less ours.
  */
 
@@ -29,7 +29,7 @@
 
 short sources, highest;  /* The line of the sources, and the highest that they have been on. */
 short lost;              /* By our counter. */
-bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files;
+bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files, are_new;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
@@ -70,6 +70,12 @@ inline hear(r) {
     /* Our count is far above the highest that it has, so it begins anew. */
     finding[r] = (r >= WRONG && have_stale_files -> NEW_TO_US : finding[r]);
 #endif
+#ifdef NEW_REFEREES_COUNT
+    finding[r] = (r >= WRONG && are_new -> ALIKE : finding[r]);
+#else
+    /* It has rebooted, and we saw no gap. It speaks only for the time since, and no peer that we had met is heard. */
+    finding[r] = (r >= WRONG && are_new -> NONE : finding[r]);
+#endif
     told[r] = sources + lost;
     if
     :: count(is_against) >= NEEDED -> has_ended = true
@@ -98,6 +104,7 @@ end:
     :: d_step { !is_restored -> is_restored = true; has_gap = true; have_restarted = true }
     :: d_step { !is_restored -> is_restored = true; has_gap = true; have_stale_files = true }
     :: d_step { !is_restored && line == 0 && sources == 0 && steps == 0 -> is_restored = true; lost = 1; sources--; steps++ }
+    :: d_step { !is_restored && line == 0 && sources == 0 && steps == 0 -> is_restored = true; lost = 1; sources--; steps++; are_new = true }
     od
 }
 
@@ -139,6 +146,10 @@ end:
     /* The stranger's. Had we met it before the snapshot, it would be that peer. */
     :: d_step { is_restored && !has_gap && !awaits_referees && !in_doubt && !has_ended ->
             if
+#ifdef IGNORES_PEERS_STEPS
+            /* It has stepped back since we met it, and has lost its old line. */
+            :: highest > sources -> assert(false)
+#endif
 #ifndef TRUSTS_STRANGERS
             :: !has_met ->
                 if

@@ -200,10 +200,10 @@ impl<D: Disk> Engine<D> {
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         referees.are_awaited = standing.awaits_peers;
-        (referees.mark_id, referees.are_known) = (standing.mark_id, true);
+        referees.old_line = standing.old_line;
         reckoning.recall(standing.moment);
-        self.lane.take_old_line(standing.old_line);
-        self.lane.note_unopposed(standing.unopposed_at);
+        self.lane.take_mark_id(standing.mark_id);
+        self.lane.note_unopposed(standing.unopposed_at, standing.are_referees_new);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 
@@ -215,6 +215,12 @@ impl<D: Disk> Engine<D> {
     /// After a turn: the answers that came in it.
     pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
         std::mem::take(&mut self.lane.referees.answers)
+    }
+
+    /// After a turn, for the mark.
+    #[inline]
+    pub fn take_verdict_on_referees(&mut self) -> Option<crate::OnNewReferees> {
+        self.lane.referees.verdict.take()
     }
 
     /// Before the first turn: what earlier processes on this machine have heard of the peers' tallies.
@@ -357,6 +363,8 @@ impl<D: Disk> Engine<D> {
             Message::CounterQuestion(question) => lane.tell_counter(from, question),
             Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
             Message::OldLine(time) => lane.hear_old_line(from.node, time),
+            // They count only at the head of a frame.
+            Message::Stepped(_) | Message::Met(_) => {}
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });

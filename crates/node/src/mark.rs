@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 use meridian_cluster::ClusterFile;
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing};
 use meridian_model::NodeId;
 use meridian_store::{Mark, Moment, Referees, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
@@ -24,7 +24,7 @@ const CLOCK_WAIT: Duration = Duration::from_secs(1);
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record is padded to this, so that a shorter one leaves nothing of the last.
-const BODY_BYTES: usize = 1_276;
+const BODY_BYTES: usize = 1_788;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3_600);
 /// A reading whose offset is this near to the mark's cannot end the era, however wide the two are.
 const OFFSET_SLACK: u64 = (LOST_TIME_MAX.as_nanos() - 4 * ERROR_BOUND_MAX.as_nanos()) as u64;
@@ -201,6 +201,15 @@ impl MarkFile {
 
     pub fn hear_referee(&self, referee: u32, answer: CounterAnswer, at: Monotonic) {
         self.look(|it| it.mark.hear((referee, answer, at), &it.referees, &mut fresh));
+    }
+
+    pub fn take_verdict(&self, verdict: OnNewReferees) {
+        let take = |it: &mut State| it.mark.take_verdict(verdict, &it.referees, &mut fresh);
+        match verdict {
+            // It comes all the time, and can wait for the next look to be saved.
+            OnNewReferees::AcceptedAt(_) => take(&mut self.state.lock()),
+            OnNewReferees::InVain => _ = self.look(take),
+        }
     }
 
     /// Must come between a sync and any lane's hearing of it.

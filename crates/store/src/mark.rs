@@ -13,7 +13,7 @@
 //! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
@@ -28,7 +28,7 @@ const URGING: Span = Span::from_millis(50);
 pub struct Mark {
     /// For [`Config::era`](meridian_engine::Config::era). Each start that the mark proves keeps it.
     pub era: u32,
-    /// For [`Standing::mark_id`]: its first era.
+    /// For [`Standing::mark_id`].
     id: u32,
     pub log: LogPosition,
     /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
@@ -108,6 +108,7 @@ impl Mark {
             former: self.former,
             borne_out_at: self.comparisons.borne_out_at(referees),
             unopposed_at: self.comparisons.unopposed_at(referees),
+            are_referees_new: self.comparisons.are_new(referees),
             mark_id: self.id,
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
@@ -147,6 +148,9 @@ impl Mark {
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
                 self.doubt_era(true, now.counter, fresh);
             }
+            if least < LOST_TIME_MAX * -1 {
+                self.id = fresh() as u32;
+            }
             // The highest of the lines that it has left, while that is above the present one.
             let lines = self.old_line.map(|it| it.0).into_iter().chain([then]);
             let highest = lines.max_by_key(|it| it.time.earliest - (it.counter - Monotonic::ZERO));
@@ -176,8 +180,8 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let (id, past, moment) = (self.id, self.past, self.moment);
-        *self = Self { id, past, moment, ..Self::new(self.log, now, fresh) };
+        let Self { id, past, moment, absence, .. } = *self;
+        *self = Self { id, past, moment, absence, ..Self::new(self.log, now, fresh) };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -198,6 +202,17 @@ impl Mark {
             let keeps_leads = self.awaits_referees || self.open_doubt().is_some();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
             self.weigh(at, by, fresh);
+        }
+    }
+
+    pub fn take_verdict(&mut self, verdict: OnNewReferees, by: &Referees, fresh: Fresh) {
+        match verdict {
+            OnNewReferees::AcceptedAt(at) => self.comparisons.accept_those_known_at(at),
+            OnNewReferees::InVain if self.comparisons.are_new(by) => {
+                self.end_era(self.looked_at, fresh)
+            }
+            // Another lane was first.
+            OnNewReferees::InVain => {}
         }
     }
 
@@ -224,7 +239,7 @@ impl Mark {
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         // A peer that has forgotten may have been the only one to hear us, and those few cannot outvote it.
         let is_opposed = if by.are_masters { undone > 0 } else { against > 0 };
-        let vouching = found.count(Finding::misses_nothing) - found.newcomers();
+        let vouching = found.vouchers();
         let is_nothing_undone =
             vouching >= by.needed || has_waited(for_more) && vouching >= by.fewest && !is_opposed;
         let differ = found

@@ -9,7 +9,7 @@ use meridian_engine::{LOST_TIME_MAX, VERDICT_WAIT};
 use meridian_model::{NodeId, Topology};
 use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally, Timestamp};
 
-use crate::Moment;
+use crate::{Mark, Moment};
 
 /// So that a mark fits its file.
 const REFEREES_MAX: usize = 16;
@@ -131,6 +131,30 @@ struct Record {
     shows_lost_time: bool,
     /// How far its counter has jumped since `lead`, by the word of too few others to renew that.
     jumped_by: i64,
+    /// Unlike `lead`, it follows the answers whatever they show.
+    last_lead: Option<Lead>,
+    /// Its counter can be traced back only to then. None once a peer has shown that nothing was lost before.
+    known_since: Option<Monotonic>,
+}
+
+impl Record {
+    fn trace(&mut self, lead: Lead, now: Monotonic, is_master: bool) {
+        let follows = |then: &Lead| {
+            let apart = lead.by.saturating_sub(then.by).saturating_abs();
+            let unexplained = apart - then.error - lead.error - LOST_TIME_MAX.as_nanos();
+            match is_master {
+                // No silence of the masters may stop a group, and most of them must agree.
+                true => unexplained <= drift(*then, lead),
+                false => unexplained <= 0 && lead.at - then.at <= Mark::LIFE,
+            }
+        };
+        match self.last_lead.filter(follows) {
+            // A slow answer would fit both sides of a restore, and so would join them.
+            Some(then) if then.error + drift(then, lead) < lead.error => {}
+            Some(_) => self.last_lead = Some(lead),
+            None => (self.last_lead, self.known_since) = (Some(lead), Some(now)),
+        }
+    }
 }
 
 /// Where an answer came from, and in what circumstances.
@@ -204,6 +228,11 @@ impl Comparisons {
         self.records.iter().filter(|it| it.is_new_to_us).count()
     }
 
+    /// Those that show by both tally and counter that nothing was undone.
+    pub fn vouchers(&self) -> usize {
+        self.unopposing().count()
+    }
+
     fn findings(&self) -> impl Iterator<Item = (Finding, Monotonic)> {
         self.records.iter().filter_map(|it| it.finding)
     }
@@ -224,12 +253,28 @@ impl Comparisons {
         if referees.ids.is_empty() {
             return Some(Monotonic::MAX);
         }
-        let records = self.records.iter().filter(|it| !it.shows_lost_time && !it.is_new_to_us);
-        let findings = records.filter_map(|it| it.finding).filter(|it| it.0.misses_nothing());
-        let moments = findings.map(|it| it.1);
+        let moments = self.unopposing().map(|it| it.0);
         let wait = if referees.are_masters { Span::ZERO } else { referees.round_trip_max() };
         let by_fewest = reached_by(referees.fewest, moments.clone()).map(|it| it - wait);
         by_fewest.max(reached_by(referees.needed, moments))
+    }
+
+    /// Each with when it was asked.
+    fn unopposing(&self) -> impl Iterator<Item = (Monotonic, &Record)> + Clone {
+        let records = self.records.iter().filter(|it| !it.shows_lost_time && !it.is_new_to_us);
+        records.filter_map(|it| Some((it.finding.filter(|it| it.0.misses_nothing())?.1, it)))
+    }
+
+    /// Whether too few of those behind [`Self::unopposed_at`] could have shown any restore.
+    pub fn are_new(&self, referees: &Referees) -> bool {
+        self.unopposed_at(referees).filter(|_| !referees.ids.is_empty()).is_some_and(|at| {
+            let known = self.unopposing().filter(|it| it.0 >= at && it.1.known_since.is_none());
+            known.count() < referees.fewest
+        })
+    }
+
+    pub fn accept_those_known_at(&mut self, then: Monotonic) {
+        self.records.iter_mut().for_each(|it| _ = it.known_since.take_if(|it| *it <= then));
     }
 
     /// Whether enough referees have moved their time to this line, while their counters ran on like ours.
@@ -254,11 +299,17 @@ impl Comparisons {
         let is_undone = tally.count > self.tally.count;
         let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
         let alike_for_fewest_at = self.found_alike_at(referees.fewest);
+        // Before their first answers the replicas can have met nobody.
+        let is_among_first = self.tally.count == 0 && self.records.len() < referees.fewest;
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
             return;
         }
+        if is_among_first {
+            record.last_lead.get_or_insert(lead);
+        }
+        record.trace(lead, arrival.at, referees.are_masters);
         let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
             Some(Finding::Ahead) if is_new_to_us => Finding::Rebooted,
@@ -279,7 +330,9 @@ impl Comparisons {
         // If it is only its delay that sets it apart, no later answer would be like it.
         let is_vaguer = finding == Finding::Unsure
             && record.lead.is_some_and(|then| then.error + drift(then, lead) < error);
-        if is_prompt && !is_vaguer && arrival.is_on_our_line && !arrival.keeps_leads {
+        // A lead on a referee that has long told another time would expire, although it has not moved.
+        let is_safe = arrival.is_on_our_line || finding == Finding::Alike;
+        if is_prompt && !is_vaguer && is_safe && !arrival.keeps_leads {
             if !is_against_us || is_outvoted {
                 (record.lead, record.jumped_by) = (Some(lead), 0);
             } else if showed_it && last.is_some_and(|it| alike_for_fewest_at >= Some(it.1)) {
@@ -307,6 +360,8 @@ impl Comparisons {
                 is_new_to_us: false,
                 shows_lost_time: false,
                 jumped_by: 0,
+                last_lead: None,
+                known_since: None,
             }),
         }
     }
@@ -315,7 +370,9 @@ impl Comparisons {
         let asked = self.records.iter_mut().flat_map(|it| &mut it.finding).map(|it| &mut it.1);
         let own = [&mut self.since, &mut self.raised_at].into_iter().chain(&mut self.asked_at);
         own.chain(asked).for_each(|it| *it += by);
-        for lead in self.records.iter_mut().flat_map(|it| &mut it.lead) {
+        self.records.iter_mut().flat_map(|it| &mut it.known_since).for_each(|it| *it += by);
+        let leads = self.records.iter_mut().flat_map(|it| [&mut it.lead, &mut it.last_lead]);
+        for lead in leads.flatten() {
             (lead.by, lead.at) = (lead.by - by.as_nanos(), lead.at + by);
         }
     }

@@ -25,19 +25,25 @@ impl<D: Disk> Engine<D> {
         (lane.reckoning.is_old_line_ahead, lane.reckoning.frame_left_on_old_line) = (false, None);
         let fresh = lane.links.receive(from, &header, lane.now);
         let mut rest = Unpacker(messages);
+        let (mut stepped, mut met) = (None, None);
         // The first messages may say more of the frame itself.
         let first = loop {
             match self.unpack(from, &mut rest).then(|| self.last_unpacked()) {
                 Some(it @ (Message::Reckoning(_) | Message::OldLine(_) | Message::Break(_))) => {
                     self.take_at_once(from, &header, fresh, it)
                 }
+                Some(Message::Stepped(id)) => stepped = Some(id),
+                Some(Message::Met(id)) => met = Some(id),
                 Some(message) => break message,
                 None => return,
             }
         };
         let lane = &mut self.lane;
         let is_peer = from.node != lane.config.me.node;
-        let is_behind_old_line = is_peer && lane.is_frame_behind_old_line(from, &header);
+        stepped.inspect(|&id| lane.hear_of_step(from.node, id));
+        let is_behind_old_line = is_peer
+            && (lane.is_frame_behind_old_line(from, &header)
+                || lane.may_have_missed_step(from, &header, met));
         let is_late = is_behind_old_line || is_peer && lane.is_frame_late();
         let age = lane.age_of_frame();
         if is_behind_old_line || is_late && age.is_some_and(|it| lane.is_stranger(from.node, it)) {
@@ -51,6 +57,9 @@ impl<D: Disk> Engine<D> {
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);
         lane.links.note_lead(from, lane.is_frame_ahead(), age, lane.now);
+        let stepped = stepped.filter(|_| lane.has_met_sender(from.node) && may_name);
+        lane.links.note_meeting(from, stepped);
+        lane.hear_from_the_met(from, &header);
         if !is_late && may_name {
             let held = self.lane.links.take_on_time(from, &header);
             self.take_held(from, held);
@@ -191,7 +200,7 @@ impl<D: Disk> Engine<D> {
     fn take_at_once(&mut self, from: Endpoint, header: &Header, fresh: bool, mut message: Message) {
         let lane = &mut self.lane;
         if let Message::Welcome { mark_id, .. } = message {
-            lane.hear_mark_id(from.node, mark_id);
+            lane.hear_mark_id(from, mark_id);
         }
         match message {
             Message::Replica { .. } if !fresh => {

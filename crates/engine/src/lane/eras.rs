@@ -8,10 +8,11 @@
 //! goes on holding what it says. A slow link can make that line seem no higher than ours, so a frame is also
 //! doubted if its two lines are further apart than ours.
 //!
-//! A peer that has missed the step back, or has rebooted since, has no old line to tell. But one that the lane has
-//! *met* on its present line, and that has kept its memory, would have. So any other's frames are doubted too.
+//! A peer may have no old line to tell, or too low a one. So a lane also doubts the frames of any that it has not *met*
+//! since its own last step forward, and since that peer's last step back or reboot.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 
 use meridian_model::{Endpoint, NodeId};
 use meridian_time::{
@@ -23,7 +24,7 @@ use rustc_hash::FxHashMap;
 
 use super::Lane;
 use super::reckoning::{DRIFT_ONE_IN, reckon};
-use crate::ports::{FormerEra, Reading, Safeguard};
+use crate::ports::{FormerEra, OnNewReferees, Reading, Safeguard};
 use crate::timing::{self, VERDICT_WAIT};
 use crate::wire::{Header, Message};
 
@@ -35,8 +36,6 @@ const UNDONE_AT_A_GUESS: Span = Span::from_secs(24 * 3_600);
 /// operator. So silent masters are waited for without end. But those that have kept the clock right for this
 /// long will not bear the lane out: too few of them are on other machines, or they are stock servers.
 const MEETING_WAIT: Span = Span::from_secs(5);
-/// As long as a node tells an old line after its step.
-const OLD_LINE_LIFE: Span = Span::from_secs(500);
 /// How differently two clocks may measure one step.
 const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 
@@ -45,6 +44,11 @@ pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
     unopposed_at: Option<Monotonic>,
+    /// The same, while the referees are too new to us to end a meeting.
+    answered_in_vain_at: Option<Monotonic>,
+    heard_from_the_met_at: Option<Monotonic>,
+    /// Until the driver takes it.
+    pub verdict: Option<OnNewReferees>,
     pub mark_id: u32,
     pub old_line: Option<(Monotonic, Interval)>,
     pub are_awaited: bool,
@@ -52,8 +56,6 @@ pub struct Referees {
     lines_ahead: BTreeMap<NodeId, (Monotonic, Interval)>,
     /// The same for peers whose two lines were further apart than ours, and by how much they were.
     larger_steps: BTreeMap<NodeId, (Monotonic, Span)>,
-    /// The highest of the peers' old lines against which we have been cleared.
-    inherited: Option<(Monotonic, Interval)>,
     /// Whether the driver has told of any.
     pub are_known: bool,
     /// The peers that have sent a frame since our start or the last step forward, with about how late the
@@ -115,14 +117,19 @@ impl Lane {
         EraChange { is_new, carried }
     }
 
-    /// A machine that has booted since an earlier step goes by its peers' line. Its own would be lower, and a
-    /// peer that has been put back could still reach that.
     #[inline]
-    pub fn take_old_line(&mut self, own: Option<(Monotonic, Interval)>) {
-        let (now, it) = (self.counter(), &mut self.referees);
-        it.inherited.take_if(|line| own.is_none() && now - line.0 > OLD_LINE_LIFE);
-        let lines = own.map(|own| [own].into_iter().chain(it.inherited));
-        it.old_line = lines.and_then(|it| it.max_by_key(|&line| reckon(line, now).earliest));
+    pub fn take_mark_id(&mut self, id: u32) {
+        if self.referees.are_known && self.referees.mark_id != id {
+            self.links.step_back(id);
+        }
+        (self.referees.mark_id, self.referees.are_known) = (id, true);
+    }
+
+    #[inline]
+    pub fn may_have_missed_step(&self, from: Endpoint, header: &Header, met: Option<u32>) -> bool {
+        self.links.may_have_missed_step(from, header, met)
+            && self.keeps(Safeguard::FutureFrames)
+            && self.keeps(Safeguard::Meeting)
     }
 
     #[inline]
@@ -132,7 +139,8 @@ impl Lane {
             return;
         };
         self.reckoning.old_line_told_from.get_or_insert(self.links.next_sequence());
-        self.links.begin_frames_with(&Message::OldLine(reckon(line, self.counter()).earliest));
+        let time = reckon(line, self.counter()).earliest;
+        self.links.begin_frames_with(|| Message::OldLine(time));
     }
 
     /// Whether the frame is late on our old line, and its sender has yet to show that it knows of that line.
@@ -197,16 +205,10 @@ impl Lane {
         let cleared_at = it.borne_out_at.max(it.recovered_at);
         let cleared = it.lines_ahead.values().filter(|line| Some(line.0) <= cleared_at);
         let own = self.reckoning.at(now).map(|time| (now, time));
-        if own.into_iter().chain(it.old_line).any(reaches) {
+        if own.into_iter().chain(it.old_line).chain(cleared.copied()).any(reaches) {
             return;
         }
         let heard = (now, Interval { earliest: time, latest: time });
-        if cleared.copied().any(reaches) {
-            // The newer of two that are alike, so that it lasts for as long as it is told.
-            let is_higher = |line: &_| reckon(*line, now).earliest > time + STEP_NOISE;
-            it.inherited = it.inherited.filter(is_higher).or(Some(heard));
-            return;
-        }
         let known = it.lines_ahead.entry(from).or_insert(heard);
         if known.0 > now || !reaches(*known) {
             *known = heard;
@@ -229,19 +231,59 @@ impl Lane {
 
     /// A meeting that the referees have borne out stays so while they are asked anew.
     #[inline]
-    pub fn note_unopposed(&mut self, at: Option<Monotonic>) {
+    pub fn note_unopposed(&mut self, at: Option<Monotonic>, are_new: bool) {
         let it = &mut self.referees;
+        it.answered_in_vain_at = at.filter(|_| are_new);
+        let at = if are_new { at.min(it.unopposed_at) } else { at };
         let earlier = std::mem::replace(&mut it.unopposed_at, at);
         if at < earlier {
             it.met.values_mut().filter(|met| met.1 <= earlier).for_each(|met| met.1 = None);
         }
     }
 
-    /// A peer with a new mark has forgotten the lines that it was on.
-    pub fn hear_mark_id(&mut self, from: NodeId, id: u32) {
-        let is_new = self.referees.mark_ids.insert(from, id).is_some_and(|last| last != id);
-        if is_new && self.referees.met.remove(&from).is_some() && !self.is_frame_late() {
-            self.meet(from);
+    /// Referees that are new to us cannot say whether we were put back before they came. A peer that we had
+    /// met can: its frames would then be from our future, or would tell of a step.
+    #[inline]
+    pub fn hear_from_the_met(&mut self, from: Endpoint, header: &Header) {
+        let (now, it) = (self.counter(), &self.referees);
+        let is_lately = |at| (Span::ZERO..timing::TICK).contains(&(now - at));
+        if !it.heard_from_the_met_at.is_some_and(is_lately)
+            // A lane that has recovered meets any peer, and the node's other lanes may not have.
+            && it.recovered_at.is_none()
+            && Some(self.links.boot_heard_at(from)) <= it.unopposed_at
+            && self.links.has_sent(from, header.heard)
+            && self.is_other_machine(from.node)
+            && !self.is_frame_ahead()
+            && self.has_met_sender(from.node)
+        {
+            self.referees.heard_from_the_met_at = Some(now);
+            self.referees.verdict = Some(OnNewReferees::AcceptedAt(now));
+        }
+    }
+
+    pub fn has_met_sender(&mut self, from: NodeId) -> bool {
+        let late = if self.is_frame_late() { self.age_of_frame() } else { Some(Span::ZERO) };
+        self.reckoning.frame_left.is_some() && late.is_some_and(|it| !self.is_stranger(from, it))
+    }
+
+    /// A peer with a new mark id may be on a lower line than when we met it.
+    pub fn hear_of_step(&mut self, from: NodeId, id: u32) {
+        if self.referees.mark_ids.insert(from, id) != Some(id) {
+            self.referees.met.remove(&from);
+        }
+    }
+
+    /// From a greeting. With no earlier id to compare, any meeting since that boot was first heard will do.
+    pub fn hear_mark_id(&mut self, from: Endpoint, id: u32) {
+        let since = self.links.boot_heard_at(from).max(self.counter() - VERDICT_WAIT);
+        let it = &mut self.referees;
+        if let Entry::Vacant(unknown) = it.mark_ids.entry(from.node) {
+            unknown.insert(id);
+            it.met.entry(from.node).and_modify(|met| met.1 = met.1.max(Some(since)));
+        }
+        self.hear_of_step(from.node, id);
+        if !self.is_frame_late() {
+            self.meet(from.node);
         }
     }
 
@@ -272,6 +314,9 @@ impl Lane {
         // The counter may have jumped back.
         *met_at = Some(at.min(now));
         it.must_recover |= it.have_had_their_chance(at);
+        if it.answered_in_vain_at > Some(at + VERDICT_WAIT) {
+            it.verdict.get_or_insert(OnNewReferees::InVain);
+        }
         true
     }
 

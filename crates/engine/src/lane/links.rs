@@ -11,6 +11,7 @@
 //! their questions need not wait for a timeout.
 
 mod presence;
+mod steps;
 
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
@@ -24,6 +25,7 @@ use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
 pub use presence::LateFrame;
 use presence::{Held, Own, Trail, UNDONE_MAX};
+use steps::Step;
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -52,6 +54,7 @@ struct Link {
     taken: (BootId, Sequence),
     trail: Trail,
     held: Held,
+    step: Step,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
@@ -86,9 +89,9 @@ impl Link {
     }
 
     #[inline]
-    fn take(&mut self, &Header { from_boot: boot, sequence, .. }: &Header) {
+    fn take(&mut self, &Header { from_boot: boot, sequence, heard, .. }: &Header) {
         if boot == self.heard.0 && (boot != self.taken.0 || sequence > self.taken.1) {
-            self.taken = (boot, sequence);
+            (self.taken, self.step.named) = ((boot, sequence), heard);
         }
     }
 }
@@ -102,6 +105,10 @@ pub struct Links {
     pub lags: Lags,
     sequence: Sequence,
     own: Own,
+    /// Our mark id, if the clock has stepped back while this process ran.
+    stepped: Option<u32>,
+    /// Spares other lanes a look at each link.
+    has_met_a_step: bool,
     /// The peers that have said since the last tick that they missed frames of ours.
     pub bereft: Vec<Endpoint>,
     /// The peers whose frames we hold.
@@ -128,6 +135,8 @@ impl Links {
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
             own: Own::NEW,
+            stepped: None,
+            has_met_a_step: false,
             bereft: vec![],
             holding: vec![],
             held_bytes: 0,
@@ -151,20 +160,28 @@ impl Links {
     }
 
     /// Puts the message first in each frame that is yet to leave.
-    pub fn begin_frames_with(&mut self, message: &Message) {
+    pub fn begin_frames_with(&mut self, message: impl Fn() -> Message) {
+        self.begin_some_frames_with(|_| Some(message()));
+    }
+
+    fn begin_some_frames_with(&mut self, message: impl Fn(&Link) -> Option<Message>) {
         let mut bytes = Vec::new();
-        wire::put(&mut bytes, message);
-        let put_first = |frame: &mut Vec<u8>| {
-            frame.splice(Header::BYTES..Header::BYTES, bytes.iter().copied());
+        let mut put_first = |frame: &mut Vec<u8>, message: Message| {
+            wire::put(&mut bytes, &message);
+            frame.splice(Header::BYTES..Header::BYTES, bytes.drain(..));
         };
-        self.closed.iter_mut().for_each(|(_, frame, _)| put_first(frame));
+        for (to, frame, _) in &mut self.closed {
+            message(&self.links[to]).into_iter().for_each(|it| put_first(frame, it));
+        }
         // A link is listed again for each frame that it has filled.
         self.filling.sort_unstable();
         self.filling.dedup();
         for to in &self.filling {
             let link = self.links.get_mut(to).expect("it has a frame");
-            put_first(&mut link.frame);
-            link.must_leave = true;
+            if let Some(message) = message(link) {
+                put_first(&mut link.frame, message);
+                link.must_leave = true;
+            }
         }
     }
 
@@ -216,6 +233,9 @@ impl Links {
                 self.send(from, &Message::Heard { boot, sequence });
             }
             return false;
+        }
+        if link.heard.0 != header.from_boot {
+            (link.step.boot_heard_at, link.step.told_from) = (self.own.counter, self.sequence + 1);
         }
         link.trail.is_doubted = header.presence.doubts;
         let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));

@@ -246,6 +246,7 @@ impl Lane {
         };
         self.links.end_dry_streams(self.now);
         self.tell_old_line();
+        self.links.tell_of_steps();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
         }

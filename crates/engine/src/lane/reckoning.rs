@@ -115,7 +115,7 @@ impl Lane {
     /// For the frames of a turn whose header will have no time.
     pub(super) fn date_frames(&mut self) {
         if let Some(now) = self.reckoning.at(self.counter()) {
-            self.links.begin_frames_with(&Message::Reckoning(now));
+            self.links.begin_frames_with(|| Message::Reckoning(now));
         }
     }
 }

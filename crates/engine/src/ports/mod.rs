@@ -121,7 +121,9 @@ pub struct Standing {
     pub borne_out_at: Option<Monotonic>,
     /// As many as must after a pause have shown no sign of a restore since then, however slow their answers.
     pub unopposed_at: Option<Monotonic>,
-    /// It lasts as long as the mark, and with that the memory of old lines.
+    /// Too many of those cannot speak for the time before they came, as when they have rebooted.
+    pub are_referees_new: bool,
+    /// It lasts until the mark is lost or the clock steps back. Peers then meet the node anew.
     pub mark_id: u32,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
@@ -134,6 +136,15 @@ pub struct Standing {
     /// Holds each time that the node had no process, since
     /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
     pub absence: Option<Interval>,
+}
+
+/// What a lane has found out about referees that are [new](Standing::are_referees_new).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnNewReferees {
+    /// A peer has shown that no time was lost up to this reading of the counter.
+    AcceptedAt(Monotonic),
+    /// None has, and a meeting is overdue. The era must end.
+    InVain,
 }
 
 /// An era that ended in a mere doubt. If that is lifted, nothing has been lost in it or since.

@@ -62,9 +62,9 @@ impl Replica {
     pub fn begin_era(&mut self, lane: &mut Lane) {
         self.abdicate(lane);
         lane.end_life_of(self.group);
-        let has_run_on = self.has_run_on();
+        let kept = (self.has_run_on(), self.absence_if_released(lane));
         self.start_anew(lane, self.fence.incarnations.of(self.id.0));
-        self.rejoin.iter_mut().for_each(|it| it.search.has_run_on = has_run_on);
+        self.rejoin.iter_mut().for_each(|it| (it.search.has_run_on, it.search.absence) = kept);
     }
 
     pub fn awaits_backers(&self) -> bool {
@@ -86,15 +86,23 @@ impl Replica {
         self.absence(lane).filter(|_| self.proof.is_held && self.is_judged(lane))
     }
 
-    fn backers(&self, lane: &Lane) -> impl Iterator<Item = &Report> {
-        let (voters, absence) = (&self.known_members().voters, self.proved_absence(lane));
+    /// The mark can be wrong about it only after a restore, which a release denies.
+    pub(super) fn absence_if_released(&self, lane: &Lane) -> Option<Interval> {
+        match self.proof.is_held {
+            true => self.absence(lane).filter(|_| lane.has_told_time()),
+            false => self.rejoin.as_ref()?.search.absence,
+        }
+    }
+
+    fn backers(&self, lane: &Lane, absence: Option<Interval>) -> impl Iterator<Item = &Report> {
+        let voters = &self.known_members().voters;
         let reports = self.answers.reports(lane.now);
         reports.filter(move |it| backs(it.backing, absence) && voters.contains(&it.from))
     }
 
-    pub(super) fn is_backed(&self, lane: &Lane) -> bool {
+    pub(super) fn is_backed(&self, lane: &Lane, absence: Option<Interval>) -> bool {
         let voters = &self.known_members().voters;
-        let count = self.backers(lane).count() + usize::from(voters.contains(&self.id));
+        let count = self.backers(lane, absence).count() + usize::from(voters.contains(&self.id));
         2 * count > voters.len() || !lane.keeps(Safeguard::Backers)
     }
 
@@ -123,12 +131,13 @@ impl Replica {
         if !self.awaits_backers() || !self.is_judged(lane) {
             return;
         }
-        if self.is_backed(lane)
+        let absence = self.proved_absence(lane);
+        if self.is_backed(lane, absence)
             && !self.known_members().has_removed(self.id)
             && self.knows_its_members()
         {
             // A backer may have the first entries of a takeover, and we must not outvote those.
-            let bar = self.backers(lane).map(|it| it.log).max().unwrap_or_default();
+            let bar = self.backers(lane, absence).map(|it| it.log).max().unwrap_or_default();
             self.lower_bar(lane, bar);
         }
     }

@@ -171,7 +171,8 @@ impl Replica {
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
         // A sole voter is a majority by itself, and that shows nothing.
-        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        let is_backed =
+            members.voters != [self.id] && self.is_backed(lane, self.absence_if_released(lane));
         silent.iter().any(may_have_a_copy) && !self.has_run_on() && !is_backed
     }
 

@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{GroupPlacement, NodeId};
-use meridian_time::{Monotonic, Span};
+use meridian_time::{Interval, Monotonic, Span};
 
 use super::Replica;
 use crate::lane::Lane;
@@ -28,6 +28,8 @@ pub struct Search {
     round_began: Monotonic,
     /// The process ran on, and only its clock casts doubt on it. So no write-off has named it.
     pub has_run_on: bool,
+    /// The lane's, as it was when our proof was given up.
+    pub absence: Option<Interval>,
 }
 
 impl Replica {

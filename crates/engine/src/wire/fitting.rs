@@ -40,6 +40,8 @@ impl Message {
             | Self::CounterQuestion(_)
             | Self::CounterAnswer(_)
             | Self::OldLine(_)
+            | Self::Stepped(_)
+            | Self::Met(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

@@ -244,6 +244,10 @@ pub enum Message {
         boot: BootId,
         sequence: Sequence,
     },
+    /// The sender's clock has stepped back, and this is its new [`Standing::mark_id`](crate::Standing::mark_id).
+    Stepped(u32),
+    /// The answer: the sender's referees have since shown no restore.
+    Met(u32),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -529,6 +533,8 @@ impl Message {
                 | Self::CounterQuestion(_)
                 | Self::CounterAnswer(_)
                 | Self::OldLine(_)
+                | Self::Stepped(_)
+                | Self::Met(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::Census

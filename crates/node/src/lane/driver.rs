@@ -85,6 +85,9 @@ impl Work for Driver {
         for (node, answer) in self.engine.take_referees_answers() {
             self.node.mark.hear_referee(node.into(), answer, clock.counter);
         }
+        if let Some(verdict) = self.engine.take_verdict_on_referees() {
+            self.node.mark.take_verdict(verdict);
+        }
         while let Some((node, heard)) = self.engine.take_heard_tally() {
             self.node.mark.tallies.save(node, heard);
         }

@@ -44,7 +44,7 @@ impl World {
     }
 
     /// Lets `change` work on the mark of the node's process.
-    fn with_mark<T>(
+    pub(super) fn with_mark<T>(
         &mut self,
         id: NodeId,
         change: impl FnOnce(&mut Mark, &Referees, Fresh) -> T,

@@ -263,6 +263,9 @@ impl World {
         for (referee, answer) in self.lane(me).engine.take_referees_answers() {
             self.hear_referee(me.node, referee.into(), answer);
         }
+        if let Some(verdict) = self.lane(me).engine.take_verdict_on_referees() {
+            self.with_mark(me.node, |mark, by, fresh| mark.take_verdict(verdict, by, fresh));
+        }
         while let Some((peer, heard)) = self.lane(me).engine.take_heard_tally() {
             self.process(me.node).tallies.insert(peer, heard);
         }

@@ -9,6 +9,7 @@ mod healing;
 mod in_turn;
 mod leaders;
 mod marks;
+mod meetings;
 mod old_copies;
 mod operator;
 mod searches;

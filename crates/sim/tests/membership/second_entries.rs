@@ -299,12 +299,13 @@ fn nor_if_the_follower_has_rebooted_since_an_earlier_step() -> Ending {
 
 /// What it had learnt of the leader's old line went with its process.
 #[test]
-#[should_panic(expected = "OneLog")]
-fn known_bug_a_follower_that_has_rebooted_and_then_restarted_takes_a_second_entry() {
-    let mut story = after_a_step_back(secs(5), true).unwrap();
-    let [_, _, third] = story.nodes();
-    story.then(Fault::Kill { node: third, loss: Loss::Unsynced, length: Span::ZERO });
-    with_a_hidden_restore(story, secs(5), Span::ZERO).unwrap();
+fn nor_if_it_has_rebooted_and_then_restarted() -> Ending {
+    [UNDONE, secs(5)].into_iter().try_for_each(|by| {
+        let mut story = after_a_step_back(by, true)?;
+        let [_, _, third] = story.nodes();
+        story.then(Fault::Kill { node: third, loss: Loss::Unsynced, length: Span::ZERO });
+        with_a_hidden_restore(story, by, Span::ZERO)
+    })
 }
 
 /// So little is undone that the follower's frames, which take 80 ms, do not seem to come from the leader's future.

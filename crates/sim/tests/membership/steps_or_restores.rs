@@ -8,21 +8,21 @@ use meridian_time::Span;
 use crate::snapshots::{is_recovering, put_at_stake, restart_process, with_the_only_copy_at_stake};
 use crate::story::{Ending, Story, secs};
 
-const fn millis(count: i64) -> Span {
+pub const fn millis(count: i64) -> Span {
     Span::from_millis(count)
 }
 
-fn step(story: &mut Story, offset: Span) {
+pub fn step(story: &mut Story, offset: Span) {
     story.then(Fault::StepSources { offset, within: Span::ZERO });
 }
 
-fn begin(nodes: u16, regions: u16, stock_masters: bool) -> Result<Story, Violation> {
+pub fn begin(nodes: u16, regions: u16, stock_masters: bool) -> Result<Story, Violation> {
     let shape = Shape { nodes, regions, groups: regions.into(), stock_masters, ..Shape::default() };
     Story::begin_in(shape, Options::default())
 }
 
 /// The transfer must be confirmed with `absent` still down.
-fn goes_on_without(mut story: Story, absent: &[NodeId]) -> Ending {
+pub fn goes_on_without(mut story: Story, absent: &[NodeId]) -> Ending {
     // Two machines that are missing could be serving the old line until their clocks refuse.
     story.wait(secs(if absent.len() > 1 { 75 } else { 10 }))?;
     let front = story.world.node_ids().find(|it| !absent.contains(it)).unwrap();
@@ -299,7 +299,7 @@ fn a_reboot_in_the_undone_time_does_not_hide_a_restore() {
     assert_eq!(outcomes, [const { Ok(true) }; 4]);
 }
 
-fn restart_masters(story: &mut Story, count: usize, reboots: bool) {
+pub fn restart_masters(story: &mut Story, count: usize, reboots: bool) {
     (0..count).for_each(|master| story.then(Fault::RestartMaster { region: 0, master, reboots }));
 }
 
@@ -491,37 +491,73 @@ fn under_stock_servers_two_nodes_may_restart_together_beside_a_dead_one() -> End
 }
 
 /// The fourth machine keeps the second one's tally rising. So the first has missed counts, as if its file were stale.
+fn with_a_peer_that_returns_during_a_restart(down_together: Span) -> Result<Story, Violation> {
+    let mut story = begin(4, 1, true)?;
+    let [first, second, absent] = story.nodes();
+    story.stop(absent);
+    for (node, length) in [(first, secs(2)), (second, down_together)] {
+        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+        story.wait(length)?;
+    }
+    [first, second].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10)).map(|()| story)
+}
+
 #[test]
 #[should_panic(expected = "two restarts have stopped the group")]
 fn known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node() {
-    let mut story = begin(4, 1, true).unwrap();
-    let [first, second, absent] = story.nodes();
-    story.stop(absent);
-    for node in [first, second] {
-        story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
-        story.wait(secs(2)).unwrap();
-    }
-    [first, second].into_iter().for_each(|node| story.start(node));
-    story.wait(secs(10)).unwrap();
+    let mut story = with_a_peer_that_returns_during_a_restart(secs(2)).unwrap();
+    let [first, _, _] = story.nodes();
     assert!(story.pay(first, 2, secs(5)).unwrap(), "two restarts have stopped the group");
 }
 
-/// The two that return have missed counts, as if their files were stale, and the two that remember are too few.
+/// After 5 s they may have been written off, whatever their disks are like.
 #[test]
-#[should_panic(expected = "the pause has stopped the group")]
-fn known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node() {
-    let mut story = Story::begin(3, 3, Options::default()).unwrap();
-    let [leader, paused, absent] = story.nodes();
+fn a_release_ends_that_stop_unless_the_two_were_long_down_together() -> Ending {
+    for (down_together, is_released) in [(secs(2), true), (secs(6), false)] {
+        let mut story = with_a_peer_that_returns_during_a_restart(down_together)?;
+        let [first, second, absent] = story.nodes();
+        assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
+        [first, second].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        assert_eq!(story.pay(first, 2, secs(5))?, is_released);
+        story.start(absent);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// The two that return have missed counts, as if their files were stale, and the two that remember are too few.
+fn with_masters_that_return_during_a_pause() -> Result<Story, Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [_, paused, absent] = story.nodes();
     story.stop(absent);
     for master in 0..2 {
         story.then(Fault::Master { region: 0, master, fault: None, length: secs(3) });
     }
-    story.wait(secs(2)).unwrap();
+    story.wait(secs(2))?;
     story.then(Fault::Pause { node: paused, length: secs(3) });
-    story.wait(secs(2)).unwrap();
+    story.wait(secs(2))?;
     story.then(Fault::Master { region: 0, master: 2, fault: None, length: secs(60) });
-    story.wait(secs(15)).unwrap();
+    story.wait(secs(15)).map(|()| story)
+}
+
+#[test]
+#[should_panic(expected = "the pause has stopped the group")]
+fn known_bug_masters_that_return_during_a_pause_stop_a_group_beside_a_dead_node() {
+    let mut story = with_masters_that_return_during_a_pause().unwrap();
+    let [leader, _, _] = story.nodes();
     assert!(story.pay(leader, 2, secs(5)).unwrap(), "the pause has stopped the group");
+}
+
+#[test]
+fn a_release_ends_that_stop_too() -> Ending {
+    let mut story = with_masters_that_return_during_a_pause()?;
+    let [leader, paused, absent] = story.nodes();
+    assert_eq!(story.replica(paused).unwrap().waiting_for, [absent]);
+    story.then(Fault::Release { node: paused, group: 0 });
+    assert!(story.pay(leader, 2, secs(5))?);
+    story.start(absent);
+    story.end(&[])
 }
 
 /// They served on other hosts during the undone time, and are back with the files that they had left.
@@ -668,8 +704,7 @@ fn nor_if_the_peer_is_behind_a_slow_link() -> Ending {
 
 /// The machine has long been unable to compare its counter with that peer's.
 #[test]
-#[should_panic(expected = "a step that its peer has missed hides the restore")]
-fn known_bug_under_stock_servers_a_peer_that_has_missed_two_steps_hides_a_restore() {
+fn nor_if_the_lead_on_that_peer_has_expired() {
     let has_waited = with_missed_steps_of_stock_servers(3, secs(510));
     assert_eq!(has_waited, Ok(true), "a step that its peer has missed hides the restore");
 }

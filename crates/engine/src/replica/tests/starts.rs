@@ -339,7 +339,7 @@ fn a_peer_that_spoke_once_long_ago_stays_met_while_the_referees_are_asked_anew()
     for (seconds, is_answered, speaks) in [(1, false, true), (9, true, false), (10, false, true)] {
         let counter = Monotonic::ZERO + Span::from_secs(seconds);
         let time = Timestamp::ZERO + Span::from_secs(seconds + 60);
-        scene.lane.note_unopposed(is_answered.then_some(counter));
+        scene.lane.note_unopposed(is_answered.then_some(counter), false);
         scene.lane.begin_turn(crate::ports::Reading {
             counter,
             interval: Ok(Interval { earliest: time, latest: time }),
