@@ -11,7 +11,7 @@ A machine is put back to a snapshot, and the sources step back by as much. Befor
 
 **The fix.** The mark notes since when it can trace each referee's counter, from answer to answer. A move of over 100 ms breaks the trace, and for a peer so does a silence of 500 s.
 Referees can end a meeting only if, since their traces began, a lane has heard a peer that it had already met. After a restore that peer's frames would be from the future, or would tell of a step.
-The mark keeps that, so a restart changes nothing. A meeting that has waited for it for a second ends the era.
+The mark keeps that, so a restart changes nothing. A meeting that has waited for it for a second ends the era. So does a doubt that only such referees would lift, since a lane in doubt meets its peers at once.
 
 We first meant to end the era whenever no referee could be traced. That would stop a group beside a dead voter at each reboot of all masters, and after each long cut, although nobody has to be met then.
 
@@ -23,7 +23,6 @@ The mark's record has grown to 1,792 bytes.
 By argument, with no test. Each needs a step back by just the undone time.
 - Counters that are not compared may drift apart. A peer's can so hide about 300 ms more, and a master's a thousandth of its silence.
 - An answer that takes as long as was undone fits the old trace.
-- A lane [whose era is in doubt](restart-after-a-hidden-restore.md) meets its peers at once. So a restart while those new referees are silent still gets round them.
 
 **The tests** are `nor_if_the_lead_on_that_peer_has_expired` in `sim/tests/membership/steps_or_restores.rs`, and in `meetings.rs` `masters_that_have_rebooted_do_not_pass_a_restore_off_as_a_step`, `nor_under_stock_servers_does_a_peer_that_has_rebooted` and `nor_does_a_peer_that_has_long_been_on_another_line`.
 The last two there play the safe runs. `models/era.pml` finds the loss with `NEW_REFEREES_COUNT`.

@@ -250,6 +250,9 @@ impl Mark {
             (self.former, self.old_line, self.absence) = (None, None, None);
             self.awaits_referees = false;
             self.comparisons = Comparisons::new(fresh(), now);
+        } else if is_nothing_undone && open.is_some() && found.are_new(by) {
+            // The lanes have met their peers on the strength of this verdict.
+            self.end_era(now, fresh);
         } else if is_nothing_undone {
             self.awaits_referees = false;
             if let Some(former) = &mut self.former {

@@ -45,7 +45,7 @@ fn a_peer_whose_old_line_has_expired_gets_no_vote_from_a_restored_machine() -> E
 /// Their counters have begun anew, so they find the restored one no different from any other.
 #[test]
 fn masters_that_have_rebooted_do_not_pass_a_restore_off_as_a_step() -> Ending {
-    for (count, restarts) in [(3, false), (5, false), (5, true)] {
+    for (count, restart_deaf_for) in [(3, None), (5, None), (5, Some(0)), (5, Some(4))] {
         let reboot = |story: &mut Story| {
             // Or they would hear its tally.
             let [_, reverted, _] = story.nodes();
@@ -56,14 +56,17 @@ fn masters_that_have_rebooted_do_not_pass_a_restore_off_as_a_step() -> Ending {
         };
         let revert = |story: &mut Story, node| {
             story.then(Fault::Revert { node });
-            if restarts {
+            if let Some(deaf_for) = restart_deaf_for {
                 story.wait(secs(4)).unwrap();
+                deafen(story, node, secs(deaf_for));
                 restart_process(story, node);
             }
         };
         let mut story = begin(3, 1, false)?;
-        story.wait(secs(20))?;
-        assert!(with_a_step_back(story, secs(8), reboot, revert)?, "{count}");
+        // Unless it has expired, the peer's old line holds back a machine that hears no master.
+        let undone = secs(if restart_deaf_for > Some(0) { 520 } else { 8 });
+        story.wait(undone * 2)?;
+        assert!(with_a_step_back(story, undone, reboot, revert)?, "{count}");
     }
     Ok(())
 }
