@@ -13,7 +13,7 @@
 //! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing, VERDICT_WAIT};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
@@ -30,6 +30,8 @@ pub struct Mark {
     pub era: u32,
     /// For [`Standing::mark_id`].
     id: u32,
+    /// When the clock stepped back and in which era, while that is yet to change the id.
+    stepped_back_at: Option<(Monotonic, u32)>,
     pub log: LogPosition,
     /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
     pub past: Proof,
@@ -76,6 +78,7 @@ impl Mark {
         Self {
             era,
             id: era,
+            stepped_back_at: None,
             log,
             past: Proof::default(),
             moment: None,
@@ -136,12 +139,24 @@ impl Mark {
             self.observe(Moment { counter: now, time }, by, fresh);
         }
         self.weigh(now, by, fresh);
+        self.renew_id(now, by, fresh);
+    }
+
+    /// A counter that jumps forward looks like a step back, and its replicas recover. Meetings would delay that,
+    /// so they come later. Peers that are referees are slow, and their verdict is not waited for.
+    fn renew_id(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
+        let Some((at, era)) = self.stepped_back_at else { return };
+        let may_be_a_jump =
+            by.are_masters && era != self.era && !self.former.is_some_and(|it| it.is_borne_out);
+        if !may_be_a_jump || !(Span::ZERO..VERDICT_WAIT).contains(&(now - at)) {
+            (self.id, self.stepped_back_at) = (fresh() as u32, None);
+        }
     }
 
     fn observe(&mut self, now: Moment, by: &Referees, fresh: Fresh) {
         // With no moment to compare it with, the first may come after a restore.
         let Some(then) = self.moment.replace(now) else { return self.end_era(now.counter, fresh) };
-        let counted = now.counter - then.counter;
+        let (counted, era) = (now.counter - then.counter, self.era);
         let most = now.time.latest - then.time.earliest - counted;
         let least = now.time.earliest - then.time.latest - counted;
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
@@ -149,7 +164,7 @@ impl Mark {
                 self.doubt_era(true, now.counter, fresh);
             }
             if least < LOST_TIME_MAX * -1 {
-                self.id = fresh() as u32;
+                self.stepped_back_at.get_or_insert((now.counter, era));
             }
             // The highest of the lines that it has left, while that is above the present one.
             let lines = self.old_line.map(|it| it.0).into_iter().chain([then]);
@@ -180,8 +195,9 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let Self { id, past, moment, absence, .. } = *self;
-        *self = Self { id, past, moment, absence, ..Self::new(self.log, now, fresh) };
+        let Self { id, stepped_back_at, past, moment, absence, .. } = *self;
+        *self =
+            Self { id, stepped_back_at, past, moment, absence, ..Self::new(self.log, now, fresh) };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -202,6 +218,7 @@ impl Mark {
             let keeps_leads = self.awaits_referees || self.open_doubt().is_some();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
             self.weigh(at, by, fresh);
+            self.renew_id(at, by, fresh);
         }
     }
 
