@@ -60,7 +60,8 @@ pub struct Referees {
     pub are_known: bool,
     /// The peers that have sent a frame since our start or the last step forward, with about how late the
     /// promptest was. Each is with our counter at that one, until the referees have answered a later question.
-    met: FxHashMap<NodeId, (Span, Option<Monotonic>)>,
+    /// The last is our counter at the first.
+    met: FxHashMap<NodeId, (Span, Option<Monotonic>, Monotonic)>,
     /// As each peer last told it.
     mark_ids: BTreeMap<NodeId, u32>,
     /// From when until when the masters have lately checked the clock without a break.
@@ -275,11 +276,14 @@ impl Lane {
 
     /// From a greeting. With no earlier id to compare, any meeting since that boot was first heard will do.
     pub fn hear_mark_id(&mut self, from: Endpoint, id: u32) {
-        let since = self.links.boot_heard_at(from).max(self.counter() - VERDICT_WAIT);
+        let heard_at = self.links.boot_heard_at(from);
+        let since = heard_at.max(self.counter() - VERDICT_WAIT);
         let it = &mut self.referees;
         if let Entry::Vacant(unknown) = it.mark_ids.entry(from.node) {
             unknown.insert(id);
-            it.met.entry(from.node).and_modify(|met| met.1 = met.1.max(Some(since)));
+            if let Some(met) = it.met.get_mut(&from.node).filter(|met| met.2 < heard_at) {
+                met.1 = met.1.max(Some(since));
+            }
         }
         self.hear_of_step(from.node, id);
         if !self.is_frame_late() {
@@ -302,7 +306,7 @@ impl Lane {
             return false;
         }
         let (now, it) = (self.counter(), &mut self.referees);
-        let (least, met_at) = it.met.entry(from).or_insert((late, Some(now)));
+        let (least, met_at, _) = it.met.entry(from).or_insert((late, Some(now), now));
         if *least - late > timing::LOST_TIME_MAX {
             (*least, *met_at) = (late, Some(now));
         }
