@@ -299,14 +299,13 @@ impl Comparisons {
         let is_undone = tally.count > self.tally.count;
         let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
         let alike_for_fewest_at = self.found_alike_at(referees.fewest);
-        // Before their first answers the replicas can have met nobody.
-        let is_among_first = self.tally.count == 0 && self.records.len() < referees.fewest;
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
             return;
         }
-        if is_among_first {
+        // It was asked before enough had answered for any meeting, so there is no earlier time to speak for.
+        if tally.count == 0 {
             record.last_lead.get_or_insert(lead);
         }
         record.trace(lead, arrival.at, referees.are_masters);
