@@ -229,8 +229,10 @@ impl Comparisons {
     }
 
     /// Those that show by both tally and counter that nothing was undone.
-    pub fn vouchers(&self) -> usize {
-        self.unopposing().count()
+    pub fn vouchers(&self, has_gap: bool) -> usize {
+        let records =
+            self.records.iter().filter(|it| !(it.shows_lost_time || has_gap && it.is_new_to_us));
+        records.filter_map(|it| it.finding).filter(|it| it.0.misses_nothing()).count()
     }
 
     fn findings(&self) -> impl Iterator<Item = (Finding, Monotonic)> {

@@ -12,6 +12,7 @@ mod marks;
 mod meetings;
 mod old_copies;
 mod operator;
+mod parted;
 mod searches;
 mod second_entries;
 mod second_futures;
