@@ -13,7 +13,9 @@
 //! out. They also end an era whose restore the time does not show.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing, WRITE_OFF_NOTICE};
+use meridian_engine::{
+    FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing, VERDICT_WAIT, WRITE_OFF_NOTICE,
+};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::LogPosition;
@@ -30,8 +32,10 @@ const BACK_FOR: Span = Span::from_secs(2);
 pub struct Mark {
     /// For [`Config::era`](meridian_engine::Config::era). Each start that the mark proves keeps it.
     pub era: u32,
-    /// For [`Standing::mark_id`]: its first era.
+    /// For [`Standing::mark_id`].
     id: u32,
+    /// When the clock stepped back and in which era, while that is yet to change the id.
+    stepped_back_at: Option<(Monotonic, u32)>,
     pub log: LogPosition,
     /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
     pub past: Proof,
@@ -80,6 +84,7 @@ impl Mark {
         Self {
             era,
             id: era,
+            stepped_back_at: None,
             log,
             past: Proof::default(),
             moment: None,
@@ -117,6 +122,7 @@ impl Mark {
             former: self.former,
             borne_out_at: self.comparisons.borne_out_at(referees),
             unopposed_at: self.comparisons.unopposed_at(referees),
+            are_referees_new: self.comparisons.are_new(referees),
             mark_id: self.id,
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
@@ -145,17 +151,32 @@ impl Mark {
             self.observe(Moment { counter: now, time }, by, fresh);
         }
         self.weigh(now, by, fresh);
+        self.renew_id(now, by, fresh);
+    }
+
+    /// A counter that jumps forward looks like a step back, and its replicas recover. Meetings would delay that,
+    /// so they come later. Peers that are referees are slow, and their verdict is not waited for.
+    fn renew_id(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
+        let Some((at, era)) = self.stepped_back_at else { return };
+        let may_be_a_jump =
+            by.are_masters && era != self.era && !self.former.is_some_and(|it| it.is_borne_out);
+        if !may_be_a_jump || !(Span::ZERO..VERDICT_WAIT).contains(&(now - at)) {
+            (self.id, self.stepped_back_at) = (fresh() as u32, None);
+        }
     }
 
     fn observe(&mut self, now: Moment, by: &Referees, fresh: Fresh) {
         // With no moment to compare it with, the first may come after a restore.
         let Some(then) = self.moment.replace(now) else { return self.end_era(now.counter, fresh) };
-        let counted = now.counter - then.counter;
+        let (counted, era) = (now.counter - then.counter, self.era);
         let most = now.time.latest - then.time.earliest - counted;
         let least = now.time.earliest - then.time.latest - counted;
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
                 self.doubt_era(true, now.counter, fresh);
+            }
+            if least < LOST_TIME_MAX * -1 {
+                self.stepped_back_at.get_or_insert((now.counter, era));
             }
             // The highest of the lines that it has left, while that is above the present one.
             let lines = self.old_line.map(|it| it.0).into_iter().chain([then]);
@@ -190,8 +211,9 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let (id, past, moment) = (self.id, self.past, self.moment);
-        *self = Self { id, past, moment, ..Self::new(self.log, now, fresh) };
+        let Self { id, stepped_back_at, past, moment, absence, .. } = *self;
+        *self =
+            Self { id, stepped_back_at, past, moment, absence, ..Self::new(self.log, now, fresh) };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -212,6 +234,18 @@ impl Mark {
             let keeps_leads = self.is_waiting();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
             self.weigh(at, by, fresh);
+            self.renew_id(at, by, fresh);
+        }
+    }
+
+    pub fn take_verdict(&mut self, verdict: OnNewReferees, by: &Referees, fresh: Fresh) {
+        match verdict {
+            OnNewReferees::AcceptedAt(at) => self.comparisons.accept_those_known_at(at),
+            OnNewReferees::InVain if self.comparisons.are_new(by) => {
+                self.end_era(self.looked_at, fresh)
+            }
+            // Another lane was first.
+            OnNewReferees::InVain => {}
         }
     }
 
@@ -239,7 +273,7 @@ impl Mark {
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         // A peer that has forgotten may have been the only one to hear us, and those few cannot outvote it.
         let is_opposed = if by.are_masters { undone > 0 } else { against > 0 };
-        let vouching = found.count(Finding::misses_nothing) - newcomers;
+        let vouching = found.vouchers(self.has_gap);
         let is_nothing_undone =
             vouching >= by.needed || has_waited(for_more) && vouching >= by.fewest && !is_opposed;
         let differ = found
@@ -250,6 +284,9 @@ impl Mark {
             (self.former, self.old_line, self.absence) = (None, None, None);
             self.awaits_referees = false;
             self.comparisons = Comparisons::new(fresh(), now);
+        } else if is_nothing_undone && open.is_some() && found.are_new(by) {
+            // The lanes have met their peers on the strength of this verdict.
+            self.end_era(now, fresh);
         } else if is_nothing_undone {
             self.awaits_referees = false;
             if let Some(former) = &mut self.former {
