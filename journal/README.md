@@ -168,6 +168,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md): restored hosts formed a second group, although their masters knew better.
 - [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.

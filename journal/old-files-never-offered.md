@@ -17,6 +17,6 @@ A group that starts with no proof of its disks listens for a while before it goe
 
 **What is left.** If most of a group's former voters are restored with their old files, and no node with a newer file reaches any of them while they listen, they still form a second group.
 All that they can read or hear is the same as after a power cut on the day of the backup. No wait of any fixed length tells the two apart. It would take an operator's word after every power cut, or a witness that is never restored with the nodes.
-`known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger` shows it. To avoid it, give a restored host the newest file before it starts.
+Their [masters now tell them](masters-remember-the-epoch.md), if those remember. To avoid it, give a restored host the newest file before it starts.
 
 **The tests** are in `crates/cli/tests/cluster/old_files.rs`, and the greeting's in `crates/node/src/peers/tests/editions.rs`.

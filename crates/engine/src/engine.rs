@@ -199,6 +199,7 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
+        referees.newest_epoch = standing.newest_epoch;
         referees.are_awaited = standing.awaits_peers;
         (referees.mark_id, referees.are_known) = (standing.mark_id, true);
         reckoning.recall(standing.moment);

@@ -13,7 +13,23 @@ const NAMES_SHOWN: usize = 10;
 impl Survey<'_> {
     /// In words: whom the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
-        self.holds().or_else(|| self.lost_majorities())
+        self.old_files().or_else(|| self.holds()).or_else(|| self.lost_majorities())
+    }
+
+    /// A replica names its own node for that.
+    fn old_files(&self) -> Option<String> {
+        let leaderless = (0..self.cluster.groups).filter(|&it| self.leader(it).is_none());
+        let replicas = leaderless.flat_map(|group| self.replicas(group));
+        let held = replicas.filter(|it| it.1.waiting_for.contains(&it.0.into()));
+        let holders = self.names(held.map(|it| it.0.into()).collect());
+        (!holders.is_empty()).then(|| {
+            format!(
+                "Groups are held on {holders}, whose time masters have heard of a newer cluster file, or \
+                 do not answer. Start the masters, and give those nodes the newest file: that is always \
+                 safe. If that file is lost, and no held disk was restored from an older copy, `meridian \
+                 release` ends the wait. If one was, see the runbook, under \"Shards have no leader\"."
+            )
+        })
     }
 
     /// No replica is held, so a plain release has nothing to end.

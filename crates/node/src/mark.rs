@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use meridian_cluster::ClusterFile;
 use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
 use meridian_model::NodeId;
-use meridian_store::{Mark, Moment, Referees, Store};
+use meridian_store::{Epochs, Mark, Moment, Referees, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
 use meridian_timekeeper::{Clock, Comparer, Reading, shared_memory::open};
 use parking_lot::Mutex;
@@ -53,6 +53,7 @@ pub struct MarkFile {
 struct State {
     mark: Mark,
     referees: Referees,
+    epochs: Epochs,
     /// The names of the referees, if they are masters.
     masters: Vec<String>,
     standing: Option<Standing>,
@@ -110,6 +111,7 @@ impl MarkFile {
         });
         let (era, is_found) = (mark.era, mark.moment.is_some());
         let (referees, masters) = referees(cluster, me);
+        let epochs = Epochs::new(&cluster.id, cluster.epoch);
         let (tallies, failure) = match TalliesFile::open(&cluster.peers_tallies_path(me)) {
             Ok(tallies) => (tallies, None),
             Err(error) => (TalliesFile::default(), Some(error)),
@@ -117,7 +119,7 @@ impl MarkFile {
         let taken = Arc::new(Self {
             file,
             tallies,
-            state: Mutex::new(State { mark, referees, masters, standing: None }),
+            state: Mutex::new(State { mark, referees, epochs, masters, standing: None }),
             version: 1.into(),
             offset: 0.into(),
             looked_at: 0.into(),
@@ -144,10 +146,11 @@ impl MarkFile {
         taken
     }
 
-    /// Takes the referees from a new cluster file.
+    /// Takes the referees and the epoch from a new cluster file.
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         let (new, state) = (referees(cluster, me), &mut *self.state.lock());
         (state.referees, state.masters) = new;
+        state.epochs.follow(cluster.epoch);
     }
 
     pub fn is_kept(&self) -> bool {
@@ -200,7 +203,10 @@ impl MarkFile {
     }
 
     pub fn hear_referee(&self, referee: u32, answer: CounterAnswer, at: Monotonic) {
-        self.look(|it| it.mark.hear((referee, answer, at), &it.referees, &mut fresh));
+        self.look(|it| {
+            it.mark.hear((referee, answer, at), &it.referees, &mut fresh);
+            it.epochs.hear(referee, answer, at);
+        });
     }
 
     /// Must come between a sync and any lane's hearing of it.
@@ -236,7 +242,8 @@ impl MarkFile {
         }
         self.store.keep_log_from(mark.log);
         // The version first: a lane that finds the rest in order must not go on in the old era.
-        let last = std::mem::replace(&mut state.standing, mark.standing(&state.referees));
+        let last =
+            std::mem::replace(&mut state.standing, mark.standing(&state.referees, &state.epochs));
         let gist = |it: Option<Standing>| it.map(|it| Standing { moment: None, ..it });
         let news = u64::from(gist(last) != gist(state.standing));
         let version = self.version.fetch_add(news, SeqCst) + news;
@@ -251,14 +258,15 @@ impl MarkFile {
 }
 
 impl Comparer for MarkFile {
-    fn question(&self) -> Option<(CounterQuestion, Vec<String>)> {
+    fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>) {
         // This also keeps an idle node's moment new, since drift wears out an old one.
         self.look(|_| ());
         let state = &mut *self.state.lock();
         let now = self.clock.read().counter;
         let question =
             state.referees.are_masters.then(|| state.mark.question(now, &state.referees));
-        Some((question??, state.masters.clone()))
+        let of_epochs = state.epochs.question(state.mark.era, now, &state.referees);
+        (question.flatten().into_iter().chain(of_epochs).collect(), state.masters.clone())
     }
 
     fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic) {

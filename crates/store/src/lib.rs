@@ -24,6 +24,7 @@ mod book;
 mod cache;
 mod codec;
 mod copy;
+mod epochs;
 mod failure;
 mod folder;
 mod host;
@@ -43,6 +44,7 @@ mod testing;
 
 pub use book::Book;
 pub use cache::Patience;
+pub use epochs::Epochs;
 pub use failure::{EXIT_DISK_FAILED, OpenError};
 pub use folder::Label;
 pub use host::{Access, File, Host, Kind};

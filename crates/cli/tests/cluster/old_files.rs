@@ -1,7 +1,11 @@
 //! Hosts that come back with a cluster file from before they, or their peers, were replaced.
 
+use std::time::Duration;
+
+use meridian_client::{Client, Options};
 use meridian_cluster::ClusterFile;
-use meridian_fleet::{Goal, disk};
+use meridian_fleet::{Goal, block_on, disk};
+use meridian_model::ReadAt;
 
 use crate::harness::eventually;
 use crate::hosts::{Hosts, OPERATOR, layout};
@@ -112,22 +116,31 @@ fn a_successor_on_a_retired_nodes_address_does_not_answer_for_it() {
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }
 
-/// To the restored hosts this is a power cut on the day of the backup.
+/// But for their masters, this is to the restored hosts a power cut on the day of the backup.
 #[test]
-#[should_panic(expected = "a strong read missed a confirmed transfer")]
-fn known_bug_restored_hosts_that_no_newer_node_reaches_serve_an_old_ledger() {
-    let balances = {
-        let (mut hosts, founding) = backed_up();
-        for (old, new) in [("node1", "node3"), ("node2", "node4")] {
-            hosts.replace(old, new);
-            hosts.wait_for(Goal::Whole);
-            hosts.destroy(old);
-        }
-        hosts.pay(1);
-        ["node3", "node4"].into_iter().for_each(|node| hosts.power_off(node));
-        hosts.destroy("node0");
-        FOUNDERS.into_iter().for_each(|node| restore(&mut hosts, node, &founding));
-        hosts.balances("node0")
-    };
-    assert!(balances == [90, 110], "a strong read missed a confirmed transfer");
+fn restored_hosts_that_no_newer_node_reaches_learn_from_their_masters_that_they_must_wait() {
+    let (mut hosts, founding) = backed_up();
+    for (old, new) in [("node1", "node3"), ("node2", "node4")] {
+        hosts.replace(old, new);
+        hosts.wait_for(Goal::Whole);
+        hosts.destroy(old);
+    }
+    hosts.pay(1);
+    ["node3", "node4"].into_iter().for_each(|node| hosts.power_off(node));
+    hosts.destroy("node0");
+    FOUNDERS.into_iter().for_each(|node| restore(&mut hosts, node, &founding));
+
+    // Several times as long as they listen for a newer file.
+    let options = Options { deadline: Duration::from_secs(8), ..Options::default() };
+    let client = Client::new(&founding, options).unwrap();
+    let read = block_on(client.balances(&[1, 2], ReadAt::Strong));
+    assert!(read.is_err(), "a strong read missed a confirmed transfer");
+    eventually("status names the wait", || {
+        let output = hosts.run("node0", "status").0;
+        String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
+            .contains("newer cluster file")
+    });
+
+    ["node3", "node4"].into_iter().for_each(|node| hosts.boot(node));
+    assert_eq!(hosts.balances(OPERATOR), [90, 110]);
 }

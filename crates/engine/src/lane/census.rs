@@ -3,6 +3,8 @@
 //! Hosts that are restored together have old files too, and the one node that was not restored may be
 //! any. So a start that may be one of them hears from every active node. Once in a boot and era is enough,
 //! for all of a lane's groups: what it has forgotten happened before those began.
+//!
+//! They may all have been restored, so it also hears from its masters, which remember the newest epoch.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +30,12 @@ impl Lane {
         let ours = self.config.topology.epoch;
         let active = self.epochs(group).filter(|it| !self.is_retired(it.0.node));
         active.filter(move |it| it.1.is_none_or(|epoch| epoch > ours)).map(|it| it.0)
+    }
+
+    /// Whether the masters have heard of a newer file than ours, or are yet to say.
+    pub fn may_lack_the_newest_file(&self) -> bool {
+        let ours = self.config.topology.epoch;
+        self.referees.are_known && self.referees.newest_epoch.is_none_or(|it| it > ours)
     }
 
     /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.

@@ -123,6 +123,8 @@ pub struct Standing {
     pub unopposed_at: Option<Monotonic>,
     /// It lasts as long as the mark, and with that the memory of old lines.
     pub mark_id: u32,
+    /// Of the cluster file, as far as its masters have heard. None until enough have answered in this era.
+    pub newest_epoch: Option<u32>,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
     /// Its masters tell the time and not their counters, so their step back looks like no lost time.

@@ -126,6 +126,7 @@ pub struct GroupStatus {
     pub logged_epoch: u32,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some
     /// seconds with no leader, also every other node that a write-off would have to name.
+    /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
     /// For an operator's [`Word`](crate::Word) to name. A leader takes none.
     pub view: Option<u64>,

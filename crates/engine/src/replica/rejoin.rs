@@ -74,6 +74,10 @@ impl Replica {
         }
         if nodes.is_empty() && self.needs_census(lane) {
             nodes.extend(lane.uncounted(self.group).map(|it| it.node));
+            // We cannot name the nodes that have that file, so it is our own that must come by it.
+            if nodes.is_empty() && lane.may_lack_the_newest_file() {
+                nodes.push(self.id.node());
+            }
         }
         nodes.sort_unstable();
         nodes.dedup();

@@ -383,6 +383,23 @@ impl World {
     }
 
     /// The answer is worked out as the request leaves. So a master hears a slow question's tally early.
+    /// These questions take no time, and get no answer while the node's paths to its masters are slow.
+    pub(super) fn compare_epochs(&mut self, id: NodeId) {
+        let (counter, now) = (self.counter(id), self.now);
+        let region = usize::from(self.topology.nodes[usize::from(id)].region);
+        let node = &mut self.nodes[usize::from(id)];
+        let it = node.process.as_mut().expect("the node is up");
+        let question = it.epochs.question(it.mark.era, counter, &it.referees);
+        let Some(question) = question.filter(|_| now >= node.time_lag.1) else { return };
+        let request = counters::encode_question(question, None);
+        for (number, master) in (0..).zip(&mut self.masters[region]) {
+            if let Some(answer) = master.answer(&request, id, now) {
+                let answer = counters::decode_answer(&answer, None).expect("it is not damaged");
+                it.epochs.hear(number, answer, counter);
+            }
+        }
+    }
+
     pub(super) fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
         let (lag, until) = self.nodes[usize::from(node)].time_lag;

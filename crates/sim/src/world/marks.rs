@@ -93,16 +93,18 @@ impl World {
             Some(_) => clock.client.read(counter).ok(),
             None => clock.client.read_unsettled(counter),
         };
-        let (question, standing) = self.with_mark(node, |mark, referees, fresh| {
+        let question = self.with_mark(node, |mark, referees, fresh| {
             mark.look(counter, time, referees, fresh);
-            let question = referees.are_masters.then(|| mark.question(counter, referees));
-            (question.flatten(), mark.standing(referees))
+            referees.are_masters.then(|| mark.question(counter, referees)).flatten()
         });
         if let Some(question) = question {
             let request = counters::encode_question(question, None);
             (0..2 * self.shape.liars + 1)
                 .for_each(|master| self.ask_master(node, master, &request));
         }
+        self.compare_epochs(node);
+        let Process { mark, referees, epochs, .. } = self.process(node);
+        let standing = mark.standing(referees, epochs);
         let heeds_time = self.options.without != Some(Safeguard::MarkTime);
         standing.map(|it| Standing { former: it.former.filter(|_| heeds_time), ..it })
     }

@@ -7,7 +7,7 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::{Job, Mark, Referees};
+use meridian_store::{Epochs, Job, Mark, Referees};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
@@ -84,6 +84,7 @@ pub struct Process {
     pub mark: Mark,
     pub tallies: Tallies,
     pub referees: Referees,
+    pub epochs: Epochs,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
     /// A start that has a mark waits for its clock, until then at most.
@@ -176,6 +177,7 @@ impl World {
             mark,
             tallies,
             referees,
+            epochs: Epochs::new("", topology.epoch),
             lanes,
             paused_until: now,
             awaits_clock_until,

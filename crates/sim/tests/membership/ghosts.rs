@@ -568,3 +568,64 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.end(&[])
 }
+
+/// The new nodes are down when the founders are restored, and so many of the five masters have rebooted.
+fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    (0..3).for_each(|node| story.then(Fault::BackUp { node }));
+    let founders @ [stays, second, third] = story.nodes();
+    for node in [second, third] {
+        story.replace(node);
+        assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    }
+    assert!(story.pay(stays, 2, secs(1))?);
+    (0..5).for_each(|node| story.stop(node));
+    for master in 0..rebooted {
+        story.then(Fault::RestartMaster { region: 0, master, reboots: true });
+    }
+    for node in founders {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
+        story.then(Fault::Start { node, loss: Loss::SinceBackup });
+    }
+    Ok((story, founders))
+}
+
+#[test]
+fn restored_hosts_wait_while_one_master_remembers_a_newer_file() -> Ending {
+    for rebooted in [0, 4] {
+        let (mut story, founders) = restored_out_of_reach(rebooted)?;
+        founders.into_iter().try_for_each(|node| hold(&mut story, &[node], node))?;
+        assert!(!story.pay(founders[0], 3, secs(2))?, "the money was spent twice");
+        [3, 4].into_iter().for_each(|node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// Only a node that is gone has had the newer file, and all disks are good.
+#[test]
+fn a_release_ends_the_wait_for_a_file_that_is_lost() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    assert!(story.pay(0, 2, secs(1))?);
+    (0..3).for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
+    story.mute(&[3], &[0, 1, 2]);
+    story.then(Fault::AddNode { region: 0 });
+    story.wait(secs(2))?;
+    story.stop(3);
+    (0..3).for_each(|node| story.restart(node, Loss::Unsynced));
+    (0..3).try_for_each(|node| hold(&mut story, &[node], node))?;
+    (0..3).for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(3))?;
+    assert!(story.pay_from(0, (3, 1), secs(5))?);
+    story.start(3);
+    story.end(&[])
+}
+
+/// Every machine that they know of is as it would be after a power cut on the day of the backup.
+#[test]
+#[should_panic(expected = "they have formed a second group")]
+fn known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger() {
+    let (mut story, founders) = restored_out_of_reach(5).unwrap();
+    let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
+    assert!(is_held, "they have formed a second group");
+}

@@ -62,8 +62,8 @@ pub struct Reading {
 
 /// Compares the machine's counter with its masters'. It is called on the clock's thread, with no lock held.
 pub trait Comparer: Send + Sync {
-    /// The question that is due, if any, and the names of the masters that it is for.
-    fn question(&self) -> Option<(CounterQuestion, Vec<String>)>;
+    /// The questions that are due, and the names of the masters that they are for.
+    fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>);
     /// `at` is when the answer came.
     fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic);
 }

@@ -62,10 +62,11 @@ fn shift_for(master: &str) -> Span {
 }
 
 fn ask_counters(shared: &Shared, socket: &StampedSocket, comparer: &dyn Comparer) {
-    let Some((question, masters)) = comparer.question() else { return };
+    let (questions, masters) = comparer.questions();
     let state = shared.lock();
     for (source, address) in state.sources.iter().zip(&state.addresses) {
-        if let Some(address) = address.filter(|_| masters.contains(&source.name)) {
+        let Some(address) = address.filter(|_| masters.contains(&source.name)) else { continue };
+        for &question in &questions {
             let asked_at = question.asked_at + shift_for(&source.name);
             let question = CounterQuestion { asked_at, ..question };
             socket.send(&counters::encode_question(question, source.key.as_ref()), address);
@@ -159,8 +160,8 @@ mod tests {
     struct Asker(mpsc::Sender<(String, CounterQuestion)>);
 
     impl Comparer for Asker {
-        fn question(&self) -> Option<(CounterQuestion, Vec<String>)> {
-            Some((CounterQuestion::default(), vec!["a".into(), "b".into()]))
+        fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>) {
+            (vec![CounterQuestion::default()], vec!["a".into(), "b".into()])
         }
 
         fn hear(&self, master: &str, answer: CounterAnswer, _: Monotonic) {
