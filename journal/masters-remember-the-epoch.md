@@ -12,6 +12,7 @@ The replica cannot name the newer nodes, so it says that it waits for its own no
 
 **What it costs.** A node sends each master one more datagram a second, or ten while some master has not answered in this era. A recovery of most of a group's voters waits for the masters, even while their clocks still serve without.
 If a newer file was followed by some node and is then lost, each such recovery takes a `release`, until the file reaches that epoch again or the masters forget.
+Voters that were retired while all of them were down, and start where no newer node reaches them, used to serve meanwhile. They now wait for the file, except under stock servers (`a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach`).
 
 ## What is left
 

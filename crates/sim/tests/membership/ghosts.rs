@@ -218,10 +218,14 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
 
 /// The voters are all the active nodes that their file knows of, and were retired without it. So nothing
 /// would make them wait, and the retired node waits instead: until they return, with their data or without.
+/// Only masters that have heard of the newer file hold them back, which stock servers cannot.
 #[test]
 fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach() -> Ending {
-    for loss in [Loss::Unsynced, Loss::Everything] {
-        let mut story = Story::begin(4, 3, Options::default())?;
+    for (loss, stock_masters) in
+        [(Loss::Unsynced, true), (Loss::Unsynced, false), (Loss::Everything, false)]
+    {
+        let shape = Shape { nodes: 4, groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
         for node in voters {
             story.then(Fault::StaleFile { node, length: secs(20) });
@@ -234,12 +238,16 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
         story.wait(secs(6))?;
         let has_data = loss == Loss::Unsynced;
-        assert!(!has_data || story.pay(voters[0], 2, secs(2))?);
+        let has_paid = has_data && stock_masters;
+        assert!(!has_paid || story.pay(voters[0], 2, secs(2))?);
+        let waits_for_the_file =
+            |&node: &NodeId| story.replica(node).unwrap().waiting_for.contains(&node);
+        assert!(!has_data || stock_masters || voters.iter().all(waits_for_the_file));
         story.then(Fault::Mend);
         story.wait(secs(15))?;
         assert!(has_data || story.write_off(&[retired], &voters)?);
         await_voters(&mut story, &successors)?;
-        assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_data);
+        assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_paid);
         story.end(&[])?;
     }
     Ok(())
