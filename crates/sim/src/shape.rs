@@ -32,9 +32,10 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 25] = [
+    pub const ALL: [(&str, Self); 26] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
+        ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
         ("fresh-reading", Self::Engine(meridian_engine::Safeguard::FreshReading)),
         ("lease", Self::Engine(meridian_engine::Safeguard::Lease)),
         ("read-round", Self::Engine(meridian_engine::Safeguard::ReadRound)),

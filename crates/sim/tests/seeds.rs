@@ -89,6 +89,8 @@ fn each_safeguard_is_missed_within_500_seeds() {
     let rare =
         [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
     let rare = [&rare[..], &["joining", "own-tail", "read-round", "far-skips", "meeting"]].concat();
+    // It guards against two wrong clocks, and the oracle then excuses the order.
+    let rare = [&rare[..], &["third-clock"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {
         assert_is_missed(name, safeguard, 500);
     }

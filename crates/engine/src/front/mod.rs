@@ -186,9 +186,17 @@ impl Front {
         theirs: Interval,
     ) {
         if let Some(stamp) = self.witnesses.hear(lane, from, round, asked, theirs) {
-            while let Some(id) = self.witnesses.next_stamped(round) {
-                self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
+            for (id, stamp) in self.witnesses.take_third(lane, from, round, stamp) {
                 self.stamp(lane, id, stamp);
+            }
+            while let Some((first, id)) = self.witnesses.next_stamped(round) {
+                self.witnesses.soon_stamped().inspect(|&later| self.calls.prefetch(later));
+                let is_transfer = |it: &mut Call| matches!(it.request, Request::Transfer(_));
+                if lane.needs_third_clock() && self.calls.get(id).is_some_and(is_transfer) {
+                    self.witnesses.await_third(lane, from, (first, id), stamp);
+                } else {
+                    self.stamp(lane, id, stamp);
+                }
             }
         }
     }
@@ -427,7 +435,7 @@ impl Front {
         let Ok(own) = lane.clock else { return Span::MAX };
         let passed = own.earliest - lane.clock_doubt();
         let own_wait = lane.gate.next().map_or(Span::MAX, |next| next - passed + Span::NANOSECOND);
-        self.witnesses.release_lonely(lane);
+        let own_wait = own_wait.min(self.witnesses.seek_third(lane));
         let own_wait = own_wait.min(self.witnesses.release_held(lane));
         if !lane.needs_second_clock() {
             return own_wait;

@@ -3,6 +3,8 @@
 //! A paused VM can wake with its clock behind and no way to tell, so one clock is not enough. One
 //! round of asking serves every request that arrived before it. Rounds overlap, and a slow witness
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
+//!
+//! A transfer may [need a third clock](Lane::needs_third_clock). The same round then goes to a *deputy* too.
 
 use std::collections::VecDeque;
 
@@ -26,6 +28,21 @@ const CONTRADICTION_MEMORY: Span = Span::from_millis(500);
 const QUESTIONS_BEHIND: usize = 256;
 const QUESTIONS_MAX: usize = 1 << 16;
 
+/// A transfer that has two clocks of three.
+struct Halfway {
+    /// The first that began after it arrived.
+    round: u64,
+    call: CallId,
+    /// Of its first witness.
+    machine: Option<u32>,
+    stamp: Timestamp,
+    /// When that answered, by the lane's time and by the counter.
+    since: Monotonic,
+    counter: Monotonic,
+    /// The first round since the masters checked our clock after that.
+    checked_in: Option<u64>,
+}
+
 pub struct Witnesses {
     candidates: Candidates,
     favourite: Endpoint,
@@ -43,9 +60,17 @@ pub struct Witnesses {
     waiting: VecDeque<(u64, CallId)>,
     /// Those that first wait out the [doubt](Lane::clock_doubt), each with when it came.
     held: VecDeque<(Monotonic, CallId)>,
-    /// Transfers that came while the lane was [alone](Lane::is_alone), each with the counter then.
-    lonely: VecDeque<(Monotonic, CallId)>,
-    seek_company_at: Monotonic,
+    halfway: VecDeque<Halfway>,
+    /// The last that was a third clock. Without a near one, all the usual witnesses are asked.
+    deputy: Option<Endpoint>,
+    /// The last round that a transfer needs it in.
+    third_wanted_in: u64,
+    /// The last round that one waits for since the masters' check.
+    again_in: u64,
+    seek_third_at: Monotonic,
+    last_question: Option<Interval>,
+    /// The last round that any witness has answered.
+    answered: u64,
     asked_at: Monotonic,
     ping_after: Monotonic,
     /// Since the last answer or hedge, if a round is unanswered.
@@ -69,8 +94,13 @@ impl Witnesses {
             questions: VecDeque::new(),
             waiting: VecDeque::new(),
             held: VecDeque::new(),
-            lonely: VecDeque::new(),
-            seek_company_at: Monotonic::ZERO,
+            halfway: VecDeque::new(),
+            deputy: None,
+            third_wanted_in: 0,
+            again_in: 0,
+            seek_third_at: Monotonic::ZERO,
+            last_question: None,
+            answered: 0,
             asked_at: Monotonic::ZERO,
             ping_after: Monotonic::ZERO,
             waiting_since: None,
@@ -144,27 +174,83 @@ impl Witnesses {
     }
 
     pub fn enqueue_transfer(&mut self, lane: &Lane, call: CallId) {
-        if lane.is_alone() {
-            self.lonely.push_back((lane.counter(), call));
-        } else {
-            self.enqueue(lane, call);
+        if lane.needs_third_clock() {
+            self.third_wanted_in = self.round + 1;
+        }
+        self.enqueue(lane, call);
+    }
+
+    /// For a transfer that `from` has witnessed in that round.
+    pub fn await_third(
+        &mut self,
+        lane: &Lane,
+        from: Endpoint,
+        (round, call): (u64, CallId),
+        stamp: Timestamp,
+    ) {
+        let machine = lane.other_machine(from.node);
+        self.halfway.push_back(Halfway {
+            round,
+            call,
+            machine,
+            stamp,
+            since: lane.now,
+            counter: lane.counter(),
+            checked_in: None,
+        });
+    }
+
+    /// The transfers for which this answer is the last that they need, each with its stamp.
+    pub fn take_third(
+        &mut self,
+        lane: &mut Lane,
+        from: Endpoint,
+        round: u64,
+        stamp: Timestamp,
+    ) -> Vec<(CallId, Timestamp)> {
+        let (machine, mut done) = (lane.other_machine(from.node), vec![]);
+        self.halfway.retain(|it| {
+            let is_third = it.round <= round && it.machine != machine;
+            let is_done = is_third || it.checked_in.is_some_and(|first| first <= round);
+            if is_third && from != self.favourite {
+                self.deputy = Some(from);
+            }
+            lane.counters.stamped_alone += u64::from(is_done && !is_third);
+            done.extend(is_done.then_some((it.call, it.stamp.max(stamp))));
+            !is_done
+        });
+        done
+    }
+
+    /// Puts the last question to more witnesses if the deputy is slow. Returns when to be called again.
+    #[inline]
+    pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
+        // The masters may take the place of a third clock. Ours may have been corrected, so it is read again.
+        let checked =
+            self.halfway.iter_mut().take_while(|it| lane.links.is_checked_after(it.counter));
+        for it in checked.filter(|it| it.checked_in.is_none()) {
+            (it.checked_in, self.again_in) = (Some(self.round + 1), self.round + 1);
+        }
+        let Some(oldest) = self.halfway.front() else { return Span::MAX };
+        let due = oldest.since + self.patience(lane);
+        if lane.now >= self.seek_third_at.max(due) {
+            self.seek_third_at = lane.now + timing::TICK;
+            self.ask_all_but(lane, oldest.machine.filter(|_| oldest.checked_in.is_none()));
+        }
+        self.seek_third_at.max(due) - lane.now
+    }
+
+    fn ask_all_but(&self, lane: &mut Lane, machine: Option<u32>) {
+        let Some(asker) = self.last_question else { return };
+        for &other in self.candidates.usual() {
+            if lane.other_machine(other.node) != machine {
+                lane.send(other, Message::Witness { round: self.round, asker });
+            }
         }
     }
 
-    /// They go on when a third machine speaks, or the masters have checked our clock since they came.
-    #[inline]
-    pub fn release_lonely(&mut self, lane: &mut Lane) {
-        while let Some((_, call)) = (self.lonely)
-            .pop_front_if(|(came, _)| !lane.is_alone() || lane.links.is_checked_after(*came))
-        {
-            lane.counters.stamped_alone += u64::from(lane.is_alone());
-            self.enqueue(lane, call);
-        }
-        // An idle lane may just have had nothing to say to them.
-        if !self.lonely.is_empty() && lane.now >= self.seek_company_at {
-            self.seek_company_at = lane.now + timing::TICK;
-            self.candidates.usual().iter().for_each(|&it| lane.send(it, Message::Ping));
-        }
+    fn patience(&self, lane: &Lane) -> Span {
+        (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.links.lags.usual()
     }
 
     /// By then our clock has passed what any other line had told when they came. Returns when the next is due.
@@ -180,16 +266,17 @@ impl Witnesses {
     pub fn retain(&mut self, mut keep: impl FnMut(CallId) -> bool) {
         self.waiting.retain(|&(_, call)| keep(call));
         self.held.retain(|&(_, call)| keep(call));
-        self.lonely.retain(|&(_, call)| keep(call));
+        self.halfway.retain(|it| keep(it.call));
     }
 
     /// Starts a round if one is due. Returns when to be called again at the latest.
     pub fn ask(&mut self, lane: &mut Lane, own: Interval, gate_needs_reading: bool) -> Span {
-        if self.waiting.is_empty() && !gate_needs_reading {
+        let is_asked_again = self.again_in > self.round;
+        if self.waiting.is_empty() && !gate_needs_reading && !is_asked_again {
             self.waiting_since = None;
             return Span::MAX;
         }
-        let patience = (self.round_trip * 3).clamp(HEDGE_MIN, HEDGE_MAX) + lane.links.lags.usual();
+        let patience = self.patience(lane);
         let new_calls = self.waiting.back().is_some_and(|&(round, _)| round > self.round);
         match self.waiting_since {
             Some(since) if lane.now - since >= patience => {
@@ -200,7 +287,7 @@ impl Witnesses {
                 let next = self.candidates.next(self.favourite, widely, lane.last_told_time);
                 self.start_round(lane, own, next);
             }
-            _ if new_calls => self.start_round(lane, own, self.favourite),
+            _ if new_calls || is_asked_again => self.start_round(lane, own, self.favourite),
             None if lane.now - self.asked_at < PING_GAP => {
                 return self.asked_at + PING_GAP - lane.now;
             }
@@ -232,6 +319,21 @@ impl Witnesses {
         self.unanswered_since.get_or_insert(lane.now);
         lane.counters.witness_rounds += 1;
         lane.send(witness, Message::Witness { round: self.round, asker: own });
+        self.last_question = Some(own);
+        if self.third_wanted_in > self.answered {
+            let machine = lane.other_machine(witness.node);
+            let suits = |it: &Endpoint| {
+                lane.other_machine(it.node) != machine
+                    && lane.is_in_our_region(it.node)
+                    && !lane.is_sick(it.node)
+            };
+            match self.deputy.filter(suits) {
+                Some(deputy) => {
+                    lane.send(deputy, Message::Witness { round: self.round, asker: own })
+                }
+                None => self.ask_all_but(lane, machine),
+            }
+        }
     }
 
     /// The stamp for the calls of `round` and before, if the reading is good. `asked` is our own
@@ -267,8 +369,14 @@ impl Witnesses {
         if lane.is_used_time(stamp, own) || !lane.is_remembered(own) {
             return None;
         }
-        self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND));
-        if self.waiting.front().is_some_and(|&(first, _)| first <= round) || round == self.round {
+        let needed = self.halfway.front().map_or(0, |it| round.saturating_sub(it.round) as usize);
+        self.questions.drain(..place.saturating_sub(QUESTIONS_BEHIND.max(needed)));
+        // The deputy's answer to the same round says nothing of which witness is best.
+        let is_second = round <= self.answered && lane.needs_third_clock();
+        self.answered = self.answered.max(round);
+        if self.waiting.front().is_some_and(|&(first, _)| first <= round)
+            || round == self.round && !is_second
+        {
             if let Some(since) = self.waiting_since.filter(|_| !self.has_hedged) {
                 let (old, new) = (self.round_trip.as_nanos(), (lane.now - since).as_nanos());
                 self.round_trip = Span::from_nanos(old + (new - old) / 8);
@@ -279,6 +387,9 @@ impl Witnesses {
                 && lane.is_in_our_region(self.favourite.node)
                 && fitness(self.favourite) == Fitness::Fit;
             if fitness(from) >= fitness(self.favourite) && !is_worse {
+                if self.deputy == Some(from) && self.favourite != from && !self.has_hedged {
+                    self.deputy = Some(self.favourite);
+                }
                 self.favourite = from;
             }
             if lane.is_in_our_region(from.node) {
@@ -295,8 +406,8 @@ impl Witnesses {
         self.waiting.get(3).map(|&(_, call)| call)
     }
 
-    pub fn next_stamped(&mut self, round: u64) -> Option<CallId> {
-        self.waiting.pop_front_if(|(first, _)| *first <= round).map(|(_, call)| call)
+    pub fn next_stamped(&mut self, round: u64) -> Option<(u64, CallId)> {
+        self.waiting.pop_front_if(|(first, _)| *first <= round)
     }
 
     /// One machine that disagrees with us may be the wrong one. Two cannot both be.

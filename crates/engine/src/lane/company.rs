@@ -1,25 +1,20 @@
-//! Whether a lane is alone with its witness.
+//! Whether a transfer's stamp needs a third clock.
 //!
 //! Two machines that are frozen together bear each other out when they wake, while the rest may have
-//! confirmed transfers. A third machine's frames would soon tell them. So a lane that hears none
-//! stamps a transfer only once its masters have checked its clock.
-//!
-//! Known gap: a lane that lost its company just before the freeze, or with it, does not know that yet.
+//! confirmed transfers. Nothing shows them that they were. So in a cluster that can go on without them,
+//! each transfer is stamped by a third machine too, or after the masters have checked the front's clock.
 
 use std::collections::BTreeSet;
 
 use meridian_model::{NodeId, Topology};
-use meridian_time::Monotonic;
 
 use super::Lane;
-use crate::timing;
+use crate::ports::Safeguard;
 
 #[derive(Default)]
 pub struct Company {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
     has_three_others: bool,
-    /// The last two other machines whose frames had a reading, the later first, and when.
-    heard: [Option<(u32, Monotonic)>; 2],
 }
 
 impl Company {
@@ -29,21 +24,13 @@ impl Company {
         others.remove(&topology.nodes[usize::from(me)].machine);
         self.has_three_others = others.len() >= 3;
     }
-
-    #[inline]
-    pub(super) fn hear(&mut self, machine: u32, now: Monotonic) {
-        if let Some(last) = self.heard[0].replace((machine, now)).filter(|it| it.0 != machine) {
-            self.heard[1] = Some(last);
-        }
-    }
 }
 
 impl Lane {
     #[inline]
-    pub fn is_alone(&self) -> bool {
-        let Company { has_three_others, heard } = &self.company;
-        *has_three_others
-            && heard[1].is_none_or(|(_, at)| self.now - at > timing::ALONE)
+    pub fn needs_third_clock(&self) -> bool {
+        self.company.has_three_others
             && self.needs_second_clock()
+            && self.keeps(Safeguard::ThirdClock)
     }
 }

@@ -25,7 +25,7 @@ impl Lane {
     #[inline]
     pub fn may_hasten(&self) -> bool {
         self.now >= self.haste_after
-            && !self.is_alone()
+            && !self.needs_third_clock()
             && self.clock_doubt() == Span::ZERO
             && self.clock.is_ok_and(|own| self.is_remembered(own))
             && self.clock.is_ok_and(|own| self.first_stamp(own) <= self.proved_past() + AHEAD_MAX)

@@ -328,7 +328,6 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.company.hear(machine, self.now);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }
@@ -400,7 +399,7 @@ impl Lane {
     }
 
     #[inline]
-    fn other_machine(&self, node: NodeId) -> Option<u32> {
+    pub fn other_machine(&self, node: NodeId) -> Option<u32> {
         let nodes = &self.config.topology.nodes;
         let mine = nodes[usize::from(self.config.me.node)].machine;
         nodes.get(usize::from(node)).map(|info| info.machine).filter(|&machine| machine != mine)

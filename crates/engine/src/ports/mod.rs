@@ -284,6 +284,8 @@ pub enum Effect {
 pub enum Safeguard {
     CommitWait,
     SecondClock,
+    /// Without it two clocks stamp a transfer in a cluster of any size.
+    ThirdClock,
     /// Without it another machine's reading counts however old it is.
     FreshReading,
     /// Without it a lane answers from below a time that was proved past.

@@ -204,6 +204,8 @@ fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_
 #[test]
 fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
+    // With it no transfer is hasty among so many machines.
+    bank.world.remove_safeguard(meridian_engine::Safeguard::ThirdClock);
     let payment = bank.payment(bank.wallet_at(3), bank.wallet_at(4));
     let cut = Cut { from: vec![0, 1, 2], to: vec![3, 4, 5], delays: true };
     bank.world.inject(Fault::Cut { cut, length: ms(30) });

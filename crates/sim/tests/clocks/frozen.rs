@@ -2,7 +2,7 @@
 //! Nor must the order of transfers.
 //! Most stories are also told without their safeguard, to show that they would end badly.
 
-use meridian_engine::Safeguard::{self, FutureFrames, Meeting, ReadRound};
+use meridian_engine::Safeguard::{self, FutureFrames, Meeting, ReadRound, ThirdClock};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Shape, Violation, play_the_operator};
 use meridian_time::{Span, Timestamp};
@@ -174,11 +174,12 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
 }
 
 /// A wallet is opened while the pair are frozen. They stamp a payment to it below that, and send it
-/// to the right leader. After a freeze of over 100 ms that would not take it at all.
+/// to the right leader. After a freeze of over 100 ms that would not take it at all, and a third clock would refuse the stamp.
 #[test]
 fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
     let tell = |without, frozen_for, failure| {
         let (mut bank, pair, [group, _]) = a_pair_that_is_a_majority(without)?;
+        bank.world.remove_safeguard(ThirdClock);
         let sharding = bank.world.topology().sharding;
         let payee = (31..).find(|&it| sharding.group_of(it) == group).unwrap();
         let leader = bank.world.leader_of(group).unwrap();
@@ -198,11 +199,12 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
 /// The last of eight nodes holds no replica. It is frozen with its witness, and they may wake `deaf` to the
 /// rest. Meanwhile a transfer is confirmed. How far above that is one that the node is then sent?
 fn rise_at_a_frozen_front(
-    without: Option<Safeguard>,
+    without: &[Safeguard],
     front: NodeId,
     (length, deaf): (Span, Span),
 ) -> Result<Span, Violation> {
-    let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
+    let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, None)?;
+    without.iter().for_each(|&it| bank.world.remove_safeguard(it));
     let pair = [front, (front + 1) % 8];
     let placement = &bank.world.topology().placement;
     assert!(placement.iter().all(|it| !it.wanted.contains(&front)));
@@ -224,12 +226,17 @@ fn rise_at_a_frozen_front(
     Ok(rise)
 }
 
+fn either_safeguard_keeps_the_order(rise: impl Fn(&'static [Safeguard]) -> Span) {
+    assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) > Span::ZERO);
+    assert!(rise(&[ThirdClock, FutureFrames]) < Span::ZERO);
+}
+
 /// No link is cut, and the group's leader has the right time.
 #[test]
 fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
     for length in [150, 3_000] {
         let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
-        assert!(rise(None) > Span::ZERO && rise(Some(FutureFrames)) < Span::ZERO);
+        either_safeguard_keeps_the_order(rise);
     }
 }
 
@@ -237,29 +244,34 @@ fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
 #[test]
 fn a_stamp_of_two_frozen_machines_is_not_sent_again_once_they_know_the_time() {
     let rise = |without| rise_at_a_frozen_front(without, 6, (ms(1_000), ms(450))).unwrap();
-    assert!(rise(None) > Span::ZERO && rise(Some(FutureFrames)) < Span::ZERO);
+    either_safeguard_keeps_the_order(rise);
 }
 
 /// Node 7's witness is node 0, which leads the group and logs the transfer at once.
 #[test]
 fn a_frozen_leader_commits_no_transfer_that_it_has_witnessed_for_a_frozen_front() {
     for (length, deaf) in [(150, 0), (150, 450), (3_000, 0), (3_000, 450)] {
-        assert!(rise_at_a_frozen_front(None, 7, (ms(length), ms(deaf))).unwrap() > Span::ZERO);
+        let rise = |without| rise_at_a_frozen_front(without, 7, (ms(length), ms(deaf))).unwrap();
+        assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) > Span::ZERO);
     }
 }
 
 /// Their frames seem no later than those of a slow link.
 #[test]
-#[should_panic(expected = "a later transfer has a lower timestamp")]
-fn known_bug_two_machines_that_are_frozen_for_under_100_ms_misorder_a_transfer() {
-    let rise = rise_at_a_frozen_front(None, 6, (ms(90), Span::ZERO)).unwrap();
-    assert!(rise > Span::ZERO, "a later transfer has a lower timestamp");
+fn two_machines_that_are_frozen_for_under_100_ms_keep_the_order() {
+    for length in [30, 60, 90] {
+        let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
+        assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) < Span::ZERO, "{length} ms");
+    }
 }
 
 /// The pair are a majority of their group, and hear nobody else, not even a master. Another group
 /// confirms a transfer, and then they are sent one. Gives the timestamps of the two.
-fn two_transfers_across_a_cut(frozen_for: Span) -> (Timestamp, Option<Timestamp>) {
-    let (mut bank, pair, [other, _]) = a_pair_that_is_a_majority(None).unwrap();
+fn two_transfers_across_a_cut(
+    without: Option<Safeguard>,
+    frozen_for: Span,
+) -> (Timestamp, Option<Timestamp>) {
+    let (mut bank, pair, [other, _]) = a_pair_that_is_a_majority(without).unwrap();
     freeze(&mut bank, pair, frozen_for, ms(1_000));
     bank.world.run_for(frozen_for.min(ms(1_000))).unwrap();
     let node = bank.world.leader_of(other).unwrap();
@@ -267,10 +279,23 @@ fn two_transfers_across_a_cut(frozen_for: Span) -> (Timestamp, Option<Timestamp>
     (first, bank.try_for(ms(1), pair[0], &bank.payment_in(0)).unwrap())
 }
 
+/// They could have been frozen, so they must not commit on their two clocks alone.
 #[test]
-fn two_machines_that_are_a_majority_commit_while_they_are_cut_off() {
-    let (first, second) = two_transfers_across_a_cut(Span::ZERO);
+fn two_machines_that_are_a_majority_wait_while_they_hear_no_third_and_no_master() {
+    assert_eq!(two_transfers_across_a_cut(None, Span::ZERO).1, None);
+    let (first, second) = two_transfers_across_a_cut(Some(ThirdClock), Span::ZERO);
     assert!(second > Some(first));
+}
+
+/// Every other node dies or is cut off at once.
+#[test]
+fn two_machines_that_are_a_majority_commit_while_they_hear_only_their_masters() {
+    let (mut bank, pair, _) = a_pair_that_is_a_majority(None).unwrap();
+    let rest: Vec<_> = bank.world.node_ids().filter(|it| !pair.contains(it)).collect();
+    bank.part(&pair, &rest, ms(6_000));
+    for _ in 0..20 {
+        assert!(bank.try_for(ms(1), pair[0], &bank.payment_in(0)).unwrap().is_some());
+    }
 }
 
 /// The same pair have been cut off for a second, but hear their masters. Each transfer waits for those.
@@ -297,10 +322,29 @@ fn two_machines_that_know_that_they_are_alone_keep_the_order_across_a_freeze() {
     end(bank, pair[0], &payment, first).unwrap();
 }
 
-/// Nothing that they can see tells this run from the last, in which they must commit.
+#[test]
+fn two_frozen_machines_that_are_a_majority_keep_the_order() {
+    let keeps_it = |without| {
+        let (first, second) = two_transfers_across_a_cut(without, ms(3_000));
+        second.is_none_or(|it| it > first)
+    };
+    assert!(keeps_it(None) && !keeps_it(Some(ThirdClock)));
+}
+
+/// Three machines of six are frozen, and bear each other out as two once did.
 #[test]
 #[should_panic(expected = "a later transfer has a lower timestamp")]
-fn known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer() {
-    let (first, second) = two_transfers_across_a_cut(ms(3_000));
+fn known_bug_three_frozen_machines_misorder_a_transfer() {
+    let mut bank = Bank::open(Shape { nodes: 6, groups: 2, ..Shape::default() }, None).unwrap();
+    let frozen = bank.world.topology().placement[0].wanted.clone();
+    let rest: Vec<_> = bank.world.node_ids().filter(|it| !frozen.contains(it)).collect();
+    bank.part(&frozen, &rest, ms(4_000));
+    for &node in &frozen {
+        bank.world.inject(Fault::Freeze { node, length: ms(3_000) });
+        bank.world.inject(Fault::SlowTime { node, lag: ms(-5_000), length: ms(4_000) });
+    }
+    bank.world.run_for(ms(1_000)).unwrap();
+    let first = bank.insist(bank.world.leader_of(1).unwrap(), &bank.payment_in(1)).unwrap();
+    let second = bank.try_for(ms(1), frozen[0], &bank.payment_in(0)).unwrap();
     assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");
 }

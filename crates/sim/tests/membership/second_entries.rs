@@ -481,6 +481,8 @@ fn a_restored_leader_waits_to_compare_its_tail_with_a_learner() -> Ending {
     let undone = ms(400);
     let tell = || {
         let mut story = Story::begin_in(Shape { nodes: 6, ..one_group() }, Options::default())?;
+        // It would keep the second entry from being logged at all.
+        story.world.remove_safeguard(Safeguard::ThirdClock);
         let nodes @ [leader, second, third] = story.nodes();
         story.then(Fault::Retire { node: third });
         let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));

@@ -1,6 +1,6 @@
 //! What was said to a machine in a time that has been undone may reach it afterwards, and seem to be on time.
 
-use meridian_engine::Role;
+use meridian_engine::{Role, Safeguard};
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
@@ -20,6 +20,8 @@ fn with_a_snapshot(
 ) -> Result<(Story, NodeId), Violation> {
     let tell = || {
         let mut story = Story::begin_in(shape, Options::default())?;
+        // It would keep a restored leader from logging a transfer at all.
+        story.world.remove_safeguard(Safeguard::ThirdClock);
         for wallet in 4..20 {
             let currency = Currency(*b"EUR");
             let terms = Terms { currency, opening_balance: wallet as i64, overdraft_limit: 0 };
