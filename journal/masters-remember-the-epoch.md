@@ -6,7 +6,7 @@ A strong read at the founders missed the transfer.
 **The cause.** A start [asks every node that it knows of](old-files-wider.md) for a newer file, and those had all been restored. This was taken for a case that no waiting could help.
 But they also know their time masters, cannot serve without those, and the new nodes had been using the same ones.
 
-**The fix.** Each node tells its masters the epoch of its file, and they tell back the highest that they have heard (`store/src/epochs.rs`). It is a [tally](counter-set-forward.md) whose id the whole cluster shares, so neither the masters nor the datagrams have changed.
+**The fix.** Each node tells its masters the epoch of its file, and they tell back the highest that they have heard (`store/src/remembered.rs`). It is a [tally](counter-set-forward.md) whose id the whole cluster shares, so neither the masters nor the datagrams have changed.
 A census is complete only when as many masters have answered as must after a pause, to questions from the present era, and none knows a higher epoch. One that does is enough, since its lie could only cost a wait.
 The replica cannot name the newer nodes, so it says that it waits for its own node, and `status` explains that.
 

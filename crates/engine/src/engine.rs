@@ -152,7 +152,10 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        self.lane.proof_to_save()
+        // By our own clock too, or a restored machine would take it from its peers before it has noticed.
+        let is_whole = self.groups.iter().all(|it| it.replica.has_rejoined());
+        let whole_at = if is_whole { self.lane.proved_past() } else { Timestamp::ZERO };
+        Proof { whole_at, ..self.lane.proof_to_save() }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
@@ -200,6 +203,7 @@ impl<D: Disk> Engine<D> {
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
         referees.newest_epoch = standing.newest_epoch;
+        referees.may_be_rewound = standing.may_be_rewound;
         referees.are_awaited = standing.awaits_peers;
         (referees.mark_id, referees.are_known) = (standing.mark_id, true);
         reckoning.recall(standing.moment);

@@ -13,7 +13,7 @@ use std::time::{Duration, SystemTime};
 use meridian_cluster::ClusterFile;
 use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
 use meridian_model::NodeId;
-use meridian_store::{Epochs, Mark, Moment, Referees, Store};
+use meridian_store::{Mark, Moment, Referees, Remembered, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
 use meridian_timekeeper::{Clock, Comparer, Reading, shared_memory::open};
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ pub struct MarkFile {
 struct State {
     mark: Mark,
     referees: Referees,
-    epochs: Epochs,
+    remembered: Remembered,
     /// The names of the referees, if they are masters.
     masters: Vec<String>,
     standing: Option<Standing>,
@@ -111,7 +111,7 @@ impl MarkFile {
         });
         let (era, is_found) = (mark.era, mark.moment.is_some());
         let (referees, masters) = referees(cluster, me);
-        let epochs = Epochs::new(&cluster.id, cluster.epoch);
+        let remembered = Remembered::new(&cluster.id, me, cluster.epoch);
         let (tallies, failure) = match TalliesFile::open(&cluster.peers_tallies_path(me)) {
             Ok(tallies) => (tallies, None),
             Err(error) => (TalliesFile::default(), Some(error)),
@@ -119,7 +119,7 @@ impl MarkFile {
         let taken = Arc::new(Self {
             file,
             tallies,
-            state: Mutex::new(State { mark, referees, epochs, masters, standing: None }),
+            state: Mutex::new(State { mark, referees, remembered, masters, standing: None }),
             version: 1.into(),
             offset: 0.into(),
             looked_at: 0.into(),
@@ -150,7 +150,7 @@ impl MarkFile {
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         let (new, state) = (referees(cluster, me), &mut *self.state.lock());
         (state.referees, state.masters) = new;
-        state.epochs.follow(cluster.epoch);
+        state.remembered.follow(cluster.epoch);
     }
 
     pub fn is_kept(&self) -> bool {
@@ -205,7 +205,7 @@ impl MarkFile {
     pub fn hear_referee(&self, referee: u32, answer: CounterAnswer, at: Monotonic) {
         self.look(|it| {
             it.mark.hear((referee, answer, at), &it.referees, &mut fresh);
-            it.epochs.hear(referee, answer, at);
+            it.remembered.hear(referee, answer, at);
         });
     }
 
@@ -218,11 +218,17 @@ impl MarkFile {
 
     /// Must come between the saving of a proof and any lane's hearing of it.
     pub fn keep_past(&self, saved: Proof) {
-        self.look(|it| it.mark.past = it.mark.past.followed_by(saved));
+        self.look(|it| {
+            it.mark.past = it.mark.past.followed_by(saved);
+            it.remembered.note_saved(saved);
+        });
     }
 
     pub fn past_or(&self, on_disk: Proof) -> Proof {
-        self.state.lock().mark.past_or(on_disk)
+        let state = &mut *self.state.lock();
+        let past = state.mark.past_or(on_disk);
+        state.remembered.note_saved(past);
+        past
     }
 
     /// Shows the mark a new reading, lets `then` change it, and saves it. Returns the reading and the version.
@@ -242,8 +248,10 @@ impl MarkFile {
         }
         self.store.keep_log_from(mark.log);
         // The version first: a lane that finds the rest in order must not go on in the old era.
-        let last =
-            std::mem::replace(&mut state.standing, mark.standing(&state.referees, &state.epochs));
+        let last = std::mem::replace(
+            &mut state.standing,
+            mark.standing(&state.referees, &state.remembered),
+        );
         let gist = |it: Option<Standing>| it.map(|it| Standing { moment: None, ..it });
         let news = u64::from(gist(last) != gist(state.standing));
         let version = self.version.fetch_add(news, SeqCst) + news;
@@ -265,8 +273,11 @@ impl Comparer for MarkFile {
         let now = self.clock.read().counter;
         let question =
             state.referees.are_masters.then(|| state.mark.question(now, &state.referees));
-        let of_epochs = state.epochs.question(state.mark.era, now, &state.referees);
-        (question.flatten().into_iter().chain(of_epochs).collect(), state.masters.clone())
+        let others = state.remembered.questions(state.mark.era, now, &state.referees);
+        (
+            question.flatten().into_iter().chain(others.into_iter().flatten()).collect(),
+            state.masters.clone(),
+        )
     }
 
     fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic) {

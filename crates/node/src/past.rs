@@ -58,7 +58,8 @@ impl PastFile {
     }
 
     fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
-        let words = [proof.time.as_nanos(), proof.counter.as_nanos(), boot, proof.era.into()];
+        let Proof { time, counter, era, whole_at } = proof;
+        let words = [time.as_nanos(), counter.as_nanos(), boot, era.into(), whole_at.as_nanos()];
         let body = words.map(i64::to_le_bytes).concat();
         let checksum = crc32fast::hash(&[self.cluster.as_bytes(), &body].concat());
         [&body[..], &checksum.to_le_bytes()].concat()
@@ -72,6 +73,7 @@ impl PastFile {
             time: Timestamp::from_nanos(word(0)),
             counter: Monotonic::from_nanos(word(1)),
             era: word(3) as u32,
+            whole_at: Timestamp::from_nanos(word(4)),
         };
         if self.record(proof, word(2)) == bytes {
             let counter = if word(2) == self.boot { proof.counter } else { Monotonic::MAX };
@@ -112,7 +114,8 @@ impl PastFile {
                 wait(PROVED_SAVING.to_duration());
                 let newest = lanes.proved_past();
                 let is_higher = newest.time > saved.time;
-                let proved = Proof { era: newest.era, ..if is_higher { newest } else { saved } };
+                let (era, whole_at) = (newest.era, newest.whole_at.max(saved.whole_at));
+                let proved = Proof { era, whole_at, ..if is_higher { newest } else { saved } };
                 if proved == saved {
                     continue;
                 }
@@ -138,8 +141,12 @@ impl PastFile {
 fn only_an_intact_record_of_this_cluster_is_believed() {
     let folder = tempfile::tempdir().unwrap();
     let past = PastFile::new(folder.path(), "ours");
-    let proof =
-        Proof { time: Timestamp::from_nanos(1 << 60), counter: Monotonic::from_nanos(7), era: 9 };
+    let proof = Proof {
+        time: Timestamp::from_nanos(1 << 60),
+        counter: Monotonic::from_nanos(7),
+        era: 9,
+        whole_at: Timestamp::from_nanos(8),
+    };
     assert_eq!(past.read(), Proof::default());
     past.write(&mut None, proof).unwrap();
     assert_eq!(past.read(), proof);

@@ -17,7 +17,7 @@ use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
 use crate::referees::{Arrival, Comparisons, DRIFT_ONE_IN, Finding, Referees, SLACK};
-use crate::{Epochs, LogPosition};
+use crate::{LogPosition, Remembered};
 
 /// A counter that moves on further between two looks at it may have been set forward after a restore.
 const GAP_MAX: Span = Span::from_millis(300);
@@ -99,7 +99,7 @@ impl Mark {
     }
 
     /// None while no lane may take a turn.
-    pub fn standing(&self, referees: &Referees, epochs: &Epochs) -> Option<Standing> {
+    pub fn standing(&self, referees: &Referees, remembered: &Remembered) -> Option<Standing> {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,
@@ -109,7 +109,8 @@ impl Mark {
             borne_out_at: self.comparisons.borne_out_at(referees),
             unopposed_at: self.comparisons.unopposed_at(referees),
             mark_id: self.id,
-            newest_epoch: epochs.newest(self.era, referees),
+            newest_epoch: remembered.newest_epoch(self.era, referees),
+            may_be_rewound: remembered.may_be_rewound(self.era, referees),
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
             absence: self.absence,

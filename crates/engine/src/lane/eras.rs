@@ -47,6 +47,7 @@ pub struct Referees {
     unopposed_at: Option<Monotonic>,
     pub mark_id: u32,
     pub newest_epoch: Option<u32>,
+    pub may_be_rewound: bool,
     pub old_line: Option<(Monotonic, Interval)>,
     pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.

@@ -153,7 +153,11 @@ impl Past {
 
     pub fn proof(&self) -> Proof {
         let age = self.line.max(self.reach) - self.proved;
-        Proof { time: self.proved, counter: self.counter.unwrap_or_default() - age, era: 0 }
+        Proof {
+            time: self.proved,
+            counter: self.counter.unwrap_or_default() - age,
+            ..Proof::default()
+        }
     }
 
     pub fn recall(&mut self, saved: Proof, counter: Monotonic) {

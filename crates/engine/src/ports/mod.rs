@@ -53,18 +53,21 @@ pub struct Proof {
     pub counter: Monotonic,
     /// The last [era](Config::era) in which the clock had joined, or 0. While that lasts, the disk is no old one.
     pub era: u32,
+    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
+    pub whole_at: Timestamp,
 }
 
 impl Proof {
     /// The higher of the two times, with the era of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
-        Self { era: newer.era, ..self.max(newer) }
+        Self { era: newer.era, whole_at: self.whole_at.max(newer.whole_at), ..self.max(newer) }
     }
 
     /// For two lanes of one node. An era counts only if both name it.
     pub fn beside(self, other: Self) -> Self {
-        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.max(other) }
+        let era = if self.era == other.era { self.era } else { 0 };
+        Self { era, whole_at: self.whole_at.min(other.whole_at), ..self.max(other) }
     }
 }
 
@@ -125,6 +128,8 @@ pub struct Standing {
     pub mark_id: u32,
     /// Of the cluster file, as far as its masters have heard. None until enough have answered in this era.
     pub newest_epoch: Option<u32>,
+    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    pub may_be_rewound: bool,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
     /// Its masters tell the time and not their counters, so their step back looks like no lost time.

@@ -87,6 +87,11 @@ impl Replica {
         if !self.may_be_released(lane) {
             return false;
         }
+        if lane.referees.may_be_rewound {
+            let why = "not released: the time masters have heard from a later state of this disk, or do not answer";
+            lane.note(self.group, self.term(), why);
+            return false;
+        }
         self.lift_doubt(lane);
         let bar = self.best_voters_log(self.answers.recent(lane.now));
         let has_acted = self.lower_bar(lane, bar);

@@ -323,13 +323,15 @@ impl World {
             );
         }
         let lanes = self.process(id).lanes.iter().map(|it| it.engine.proved_past());
-        let proof = Proof { era: lanes.fold(proof, Proof::beside).era, ..proof };
+        let Proof { era, whole_at, .. } = lanes.fold(proof, Proof::beside);
+        let proof = Proof { era, whole_at, ..proof };
         let node = &mut self.nodes[usize::from(id)];
         let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
         if is_due && self.now >= node.disk_stalled_until {
             node.saved_past = (node.saved_past.0.followed_by(proof), self.now + PROVED_SAVING);
             let (saved, mark) = (node.saved_past.0, &mut self.process(id).mark);
             mark.past = mark.past.followed_by(saved);
+            self.process(id).remembered.note_saved(saved);
         }
     }
 
@@ -384,18 +386,19 @@ impl World {
 
     /// The answer is worked out as the request leaves. So a master hears a slow question's tally early.
     /// These questions take no time, and get no answer while the node's paths to its masters are slow.
-    pub(super) fn compare_epochs(&mut self, id: NodeId) {
+    pub(super) fn remind_masters(&mut self, id: NodeId) {
         let (counter, now) = (self.counter(id), self.now);
         let region = usize::from(self.topology.nodes[usize::from(id)].region);
         let node = &mut self.nodes[usize::from(id)];
         let it = node.process.as_mut().expect("the node is up");
-        let question = it.epochs.question(it.mark.era, counter, &it.referees);
-        let Some(question) = question.filter(|_| now >= node.time_lag.1) else { return };
-        let request = counters::encode_question(question, None);
-        for (number, master) in (0..).zip(&mut self.masters[region]) {
-            if let Some(answer) = master.answer(&request, id, now) {
-                let answer = counters::decode_answer(&answer, None).expect("it is not damaged");
-                it.epochs.hear(number, answer, counter);
+        let questions = it.remembered.questions(it.mark.era, counter, &it.referees);
+        for question in questions.into_iter().flatten().filter(|_| now >= node.time_lag.1) {
+            let request = counters::encode_question(question, None);
+            for (number, master) in (0..).zip(&mut self.masters[region]) {
+                if let Some(answer) = master.answer(&request, id, now) {
+                    let answer = counters::decode_answer(&answer, None).expect("it is not damaged");
+                    it.remembered.hear(number, answer, counter);
+                }
             }
         }
     }

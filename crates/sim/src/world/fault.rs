@@ -600,7 +600,7 @@ impl World {
     pub(super) fn tell_of_file(&mut self, node: NodeId, topology: Arc<Topology>, at: Timestamp) {
         if self.is_up(node) {
             self.process(node).referees = self.referees(node, &topology);
-            self.process(node).epochs.follow(topology.epoch);
+            self.process(node).remembered.follow(topology.epoch);
         }
         for lane in 0..self.shape.lanes {
             let input = Input::Topology(topology.clone());

@@ -102,9 +102,9 @@ impl World {
             (0..2 * self.shape.liars + 1)
                 .for_each(|master| self.ask_master(node, master, &request));
         }
-        self.compare_epochs(node);
-        let Process { mark, referees, epochs, .. } = self.process(node);
-        let standing = mark.standing(referees, epochs);
+        self.remind_masters(node);
+        let Process { mark, referees, remembered, .. } = self.process(node);
+        let standing = mark.standing(referees, remembered);
         let heeds_time = self.options.without != Some(Safeguard::MarkTime);
         standing.map(|it| Standing { former: it.former.filter(|_| heeds_time), ..it })
     }

@@ -7,7 +7,7 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::{Epochs, Job, Mark, Referees};
+use meridian_store::{Job, Mark, Referees, Remembered};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
@@ -84,7 +84,7 @@ pub struct Process {
     pub mark: Mark,
     pub tallies: Tallies,
     pub referees: Referees,
-    pub epochs: Epochs,
+    pub remembered: Remembered,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
     /// A start that has a mark waits for its clock, until then at most.
@@ -168,6 +168,8 @@ impl World {
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
         let (clock, now, referees) = (self.new_clock(id), self.now, self.referees(id, &topology));
+        let mut remembered = Remembered::new("", id, topology.epoch);
+        remembered.note_saved(mark.past_or(self.nodes[usize::from(id)].saved_past.0));
         let awaits_clock_until = if mark.moment.is_some() { now + CLOCK_WAIT } else { now };
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);
@@ -177,7 +179,7 @@ impl World {
             mark,
             tallies,
             referees,
-            epochs: Epochs::new("", topology.epoch),
+            remembered,
             lanes,
             paused_until: now,
             awaits_clock_until,

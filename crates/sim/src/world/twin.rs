@@ -19,6 +19,8 @@ pub struct Twin {
     /// What has come due for it.
     pub(super) events: Vec<Event>,
     since: Timestamp,
+    /// Of its disk's saved proof. The rest of that is shared.
+    whole_at: Timestamp,
     /// The sources had stepped before a story took it, so its clock is excused already.
     keeps_clock: bool,
 }
@@ -50,7 +52,12 @@ impl World {
         let node = &mut self.nodes[usize::from(id)];
         let disk = std::mem::replace(&mut node.disk, copy);
         let (life, since) = (node.life, self.now);
-        node.twin = Some(Twin { process, disk, life, events: vec![], since, keeps_clock: false });
+        let whole_at = node.saved_past.0.whole_at;
+        if loss != Loss::Unsynced {
+            node.saved_past.0.whole_at = Timestamp::ZERO;
+        }
+        node.twin =
+            Some(Twin { process, disk, life, events: vec![], since, whole_at, keeps_clock: false });
         self.start(id);
     }
 
@@ -99,6 +106,7 @@ impl World {
         std::mem::swap(process, &mut twin.process);
         std::mem::swap(&mut node.disk, &mut twin.disk);
         std::mem::swap(&mut node.life, &mut twin.life);
+        std::mem::swap(&mut node.saved_past.0.whole_at, &mut twin.whole_at);
         let since = std::mem::replace(&mut twin.since, self.now);
         let keeps_clock = std::mem::take(&mut twin.keeps_clock);
         let file = node.own_file.clone().unwrap_or_else(|| self.topology.clone());

@@ -435,27 +435,67 @@ fn a_leader_that_keeps_its_tail_says_whom_it_waits_for() -> Ending {
 }
 
 /// To the two that are up, the leader has merely rebooted, and may have the last copy of a confirmed transfer.
-#[test]
-#[should_panic(expected = "OneLog")]
-fn known_bug_a_release_of_a_restored_leader_keeps_its_second_entry() {
-    let ending = || {
-        let mut story = on_the_brink(one_group(), Options::default())?;
-        let [leader, second, _] = story.nodes();
-        story.stop(second);
-        story.wait(ms(1))?;
-        deafen(&mut story, leader);
-        revert(&mut story, leader)?;
-        story.wait(ms(20))?;
+fn release_a_restored_leader(stock_masters: bool, reboots: usize) -> Ending {
+    let mut story = on_the_brink(Shape { stock_masters, ..one_group() }, Options::default())?;
+    let [leader, second, _] = story.nodes();
+    story.stop(second);
+    story.wait(ms(1))?;
+    deafen(&mut story, leader);
+    revert(&mut story, leader)?;
+    story.wait(ms(20))?;
+    for _ in 0..reboots {
         story.restart(leader, Loss::Unsynced);
         story.then(Fault::Mend);
         story.wait(secs(10))?;
-        assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
-        story.then(Fault::Release { node: leader, group: 0 });
-        story.wait(secs(5))?;
-        story.start(second);
-        story.end(&[])
-    };
-    ending().unwrap();
+    }
+    if reboots == 0 {
+        story.then(Fault::Mend);
+        story.wait(secs(10))?;
+    }
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
+    story.then(Fault::Release { node: leader, group: 0 });
+    story.wait(secs(5))?;
+    story.start(second);
+    story.end(&[])
+}
+
+#[test]
+fn a_restored_leader_is_not_released_while_its_masters_remember_more_than_its_disk() -> Ending {
+    (0..3).try_for_each(|reboots| release_a_restored_leader(false, reboots))
+}
+
+#[test]
+#[should_panic(expected = "OneLog")]
+fn known_bug_a_release_of_a_restored_leader_that_no_master_remembers_keeps_its_second_entry() {
+    release_a_restored_leader(true, 1).unwrap();
+}
+
+/// The way out, if the voter that has the transfer is gone for good, is to say so.
+#[test]
+fn a_disk_from_a_backup_is_not_released_and_a_write_off_ends_its_wait() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, restored, third] = story.nodes();
+    story.then(Fault::BackUp { node: restored });
+    story.wait(secs(3))?;
+    story.stop(leader);
+    story.restart(restored, Loss::SinceBackup);
+    story.wait(secs(10))?;
+    story.then(Fault::Release { node: restored, group: 0 });
+    story.wait(secs(5))?;
+    assert_eq!(story.replica(restored).unwrap().role, Role::Recovering);
+    assert!(story.write_off(&[restored], &[leader])?);
+    story.wait(secs(5))?;
+    assert!(story.pay(third, 2, secs(5))?);
+
+    // It has caught up since, so its disk is a good one again.
+    story.restart(restored, Loss::Unsynced);
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(restored).unwrap().role, Role::Recovering);
+    story.then(Fault::Release { node: restored, group: 0 });
+    story.wait(secs(5))?;
+    assert!(story.pay_from(third, (3, 1), secs(5))?);
+    story.start(leader);
+    story.end(&[])
 }
 
 /// Every frame is late there, and waits for the masters of both ends.
