@@ -78,16 +78,18 @@ impl Candidates {
                 Some(2) => return slow,
                 Some(_) if !widely => None,
                 Some(0) => last_heard.filter(|heard| !self.usual.contains(heard)),
-                Some(_) => {
-                    self.rest_asked += 1;
-                    self.rest.get((self.rest_asked - 1) % self.rest.len().max(1)).copied()
-                }
+                Some(_) => self.next_of_the_rest(),
             };
             if let Some(next) = next.filter(|&next| next != slow) {
                 return next;
             }
         }
         slow
+    }
+
+    pub fn next_of_the_rest(&mut self) -> Option<Endpoint> {
+        self.rest_asked += 1;
+        self.rest.get((self.rest_asked - 1) % self.rest.len().max(1)).copied()
     }
 
     /// A near one has answered, so the next search begins with the nearest again.

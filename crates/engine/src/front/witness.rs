@@ -235,17 +235,21 @@ impl Witnesses {
         let due = oldest.since + self.patience(lane);
         if lane.now >= self.seek_third_at.max(due) {
             self.seek_third_at = lane.now + timing::TICK;
-            self.ask_all_but(lane, oldest.machine.filter(|_| oldest.checked_in.is_none()));
+            let first = oldest.machine.filter(|_| oldest.checked_in.is_none());
+            let widely = lane.now - oldest.since > timing::SILENCE + lane.links.lags.usual() * 2;
+            let rare = widely.then(|| self.candidates.next_of_the_rest()).flatten();
+            for &other in self.candidates.usual().iter().chain(&rare) {
+                if lane.other_machine(other.node) != first {
+                    self.ask_again(lane, other);
+                }
+            }
         }
         self.seek_third_at.max(due) - lane.now
     }
 
-    fn ask_all_but(&self, lane: &mut Lane, machine: Option<u32>) {
-        let Some(asker) = self.last_question else { return };
-        for &other in self.candidates.usual() {
-            if lane.other_machine(other.node) != machine {
-                lane.send(other, Message::Witness { round: self.round, asker });
-            }
+    fn ask_again(&self, lane: &mut Lane, witness: Endpoint) {
+        if let Some(asker) = self.last_question {
+            lane.send(witness, Message::Witness { round: self.round, asker });
         }
     }
 
@@ -322,16 +326,17 @@ impl Witnesses {
         self.last_question = Some(own);
         if self.third_wanted_in > self.answered {
             let machine = lane.other_machine(witness.node);
-            let suits = |it: &Endpoint| {
-                lane.other_machine(it.node) != machine
-                    && lane.is_in_our_region(it.node)
-                    && !lane.is_sick(it.node)
+            // One that is sick has too much to do already, and is left to `seek_third`.
+            let suits = |lane: &Lane, it: Endpoint| {
+                lane.other_machine(it.node) != machine && !lane.is_sick(it.node)
             };
-            match self.deputy.filter(suits) {
-                Some(deputy) => {
-                    lane.send(deputy, Message::Witness { round: self.round, asker: own })
+            let deputy =
+                self.deputy.filter(|&it| suits(lane, it) && lane.is_in_our_region(it.node));
+            for &other in if deputy.is_some() { deputy.as_slice() } else { self.candidates.usual() }
+            {
+                if suits(lane, other) {
+                    self.ask_again(lane, other);
                 }
-                None => self.ask_all_but(lane, machine),
             }
         }
     }

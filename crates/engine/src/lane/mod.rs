@@ -328,6 +328,7 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
+        self.company.hear(machine, self.now);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }

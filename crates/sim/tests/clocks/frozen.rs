@@ -4,7 +4,7 @@
 
 use meridian_engine::Safeguard::{self, FutureFrames, Meeting, ReadRound, ThirdClock};
 use meridian_model::*;
-use meridian_sim::{Check, Cut, Fault, Shape, Violation, play_the_operator};
+use meridian_sim::{Check, Cut, Fault, Loss, Shape, Violation, play_the_operator};
 use meridian_time::{Span, Timestamp};
 
 use crate::bank::{Bank, ms, read, timestamp_of};
@@ -329,6 +329,40 @@ fn two_frozen_machines_that_are_a_majority_keep_the_order() {
         second.is_none_or(|it| it > first)
     };
     assert!(keeps_it(None) && !keeps_it(Some(ThirdClock)));
+}
+
+/// Their region has no third machine, and they had heard the other regions until the freeze.
+#[test]
+#[should_panic(expected = "a later transfer has a lower timestamp")]
+fn known_bug_two_frozen_machines_that_are_a_whole_region_misorder_a_transfer() {
+    let shape = Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(2), ..Shape::default() };
+    let mut bank = Bank::open(shape, None).unwrap();
+    let pair = [0, 3];
+    let led_elsewhere = |&group: &GroupId| {
+        let wanted = &bank.world.topology().placement[group as usize].wanted;
+        !pair.contains(&wanted[0]) && wanted.iter().filter(|it| pair.contains(it)).count() < 2
+    };
+    let groups = Vec::from_iter((0..6).filter(led_elsewhere));
+    bank.insist(pair[0], &bank.payment_in(groups[0])).unwrap();
+    freeze(&mut bank, pair, ms(90), ms(5));
+    bank.world.run_for(ms(60)).unwrap();
+    let leader = bank.world.leader_of(groups[1]).unwrap();
+    let first = bank.insist(leader, &bank.payment_in(groups[1])).unwrap();
+    let second = bank.insist(pair[0], &bank.payment_in(groups[0])).unwrap();
+    assert!(second > first, "a later transfer has a lower timestamp");
+}
+
+/// Its usual witnesses but one are dead, and its masters are silent.
+#[test]
+fn a_front_finds_a_third_clock_beyond_its_usual_witnesses() {
+    let mut bank = Bank::open(Shape { nodes: 9, groups: 1, ..Shape::default() }, None).unwrap();
+    assert_eq!(bank.world.topology().placement[0].wanted, [0, 1, 2]);
+    for node in 5..8 {
+        bank.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: ms(60_000) });
+    }
+    bank.world.inject(Fault::SlowTime { node: 3, lag: ms(-5_000), length: ms(5_000) });
+    bank.world.run_for(ms(300)).unwrap();
+    assert!(bank.try_for(ms(1_000), 3, &bank.payment_in(0)).unwrap().is_some());
 }
 
 /// Three machines of six are frozen, and bear each other out as two once did.
