@@ -152,9 +152,11 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        // By our own clock too, or a restored machine would take it from its peers before it has noticed.
-        let is_whole = self.groups.iter().all(|it| it.replica.has_rejoined());
-        let whole_at = if is_whole { self.lane.proved_past() } else { Timestamp::ZERO };
+        // As of the referees' last word, or a restored machine would catch up with them before it has noticed.
+        let (lane, is_whole) = (&self.lane, self.groups.iter().all(|it| it.replica.has_rejoined()));
+        let age = lane.referees.unopposed_at.map(|at| lane.counter() - at.min(lane.counter()));
+        let whole_at =
+            age.filter(|_| is_whole).map_or(Timestamp::ZERO, |age| lane.proved_past() - age);
         Proof { whole_at, ..self.lane.proof_to_save() }
     }
 

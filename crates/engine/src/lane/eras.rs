@@ -44,7 +44,7 @@ const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
-    unopposed_at: Option<Monotonic>,
+    pub unopposed_at: Option<Monotonic>,
     pub mark_id: u32,
     pub newest_epoch: Option<u32>,
     pub may_be_rewound: bool,
