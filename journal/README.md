@@ -205,7 +205,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
-- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
@@ -269,6 +269,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
+- [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -284,6 +285,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

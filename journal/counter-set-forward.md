@@ -39,7 +39,7 @@ That wait would help, but a stall of 300 ms on either survivor would then stop a
 
 A referee that [lost touch earlier](stale-tallies.md) does not count, unless the node had then lost touch with all.
 One more wait is possible: for a referee that was answering until the gap, and is silent after it. A would then have to be away at the snapshot, return, and die again.
-But a group under stock servers would stop whenever one node dies while another is paused or restarts, which `under_stock_servers_a_pause_or_a_restart_beside_a_dead_node_is_brief` forbids. It was not built.
+But a group under stock servers would stop whenever one node dies while another is paused or restarts, which `under_stock_servers_a_pause_or_a_restart_beside_a_dead_node_is_brief` forbids. Both waits [were tried](waits-for-a-referee.md).
 
 **Tests.** `a_restart_of_every_master_does_not_hide_a_counter_set_forward`, `nor_does_the_word_of_one_that_missed_the_undone_time`, `masters_whose_processes_have_restarted_do_not_outvote_those_that_remember`, `masters_that_have_rebooted_do_not_hide_a_counter_set_forward`, `a_host_that_sets_the_counter_forward_does_not_hide_a_restore`, `nor_under_stock_servers`, `one_master_that_remembers_nothing_does_not_hide_a_restore` and `a_pause_beside_a_dead_node_ends_unaided_once_most_masters_answer` are in `sim/tests/membership/steps_or_restores.rs`,
 with `known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`. `models/era.pml` finds the loss with `NO_TALLY`, `IGNORES_GAPS`, `REBOOTED_REFEREES_COUNT` or `RESTARTED_REFEREES_COUNT`.

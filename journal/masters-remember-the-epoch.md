@@ -10,7 +10,7 @@ But they also know their time masters, cannot serve without those, and the new n
 A census is complete only when as many masters have answered as must after a pause, to questions from the present era, and none knows a higher epoch. One that does is enough, since its lie could only cost a wait.
 The replica cannot name the newer nodes, so it says that it waits for its own node, and `status` explains that.
 
-**What it costs.** A node sends each master one more datagram a second, or ten while some master has not answered in this era. A recovery of most of a group's voters waits for the masters, even while their clocks still serve without.
+**What it costs.** For this a node sends each master one more datagram a second, or ten while some master has not answered in this era. A recovery of most of a group's voters waits for the masters, even while their clocks still serve without.
 If a newer file was followed by some node and is then lost, each such recovery takes a `release`, until the file reaches that epoch again or the masters forget.
 Voters that were retired while all of them were down, and start where no newer node reaches them, used to serve meanwhile. They now wait for the file, except under stock servers (`a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach`).
 

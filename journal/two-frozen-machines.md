@@ -41,7 +41,7 @@ In a simulated cluster under load, a strong journal's timestamp took 0.2 s with 
 [held](two-futures-of-a-term.md), its median was 1.2 s. Such a cluster refuses most strong journals and audits. Those at a timestamp, or `stale`, wait for no group before they begin.
 
 ## The order of transfers
-The same two machines could give a transfer B a timestamp below that of a transfer A which was confirmed while they were frozen. Two ways to that are closed, and two are open.
+The same two machines could give a transfer B a timestamp below that of a transfer A which was confirmed while they were frozen. Two ways to that were closed first.
 
 **A healthy leader took their stamp.** No link had to be cut, and neither machine needed a replica. If B's group had been idle since the freeze began, B landed 3 s below A.
 But their frames are late by the length of the freeze. So a transfer in a late frame is now held like a Prepare, and dropped when its sender finds that it has lost time.
@@ -59,22 +59,7 @@ What these cost:
 The tests are in `frozen.rs`, from `a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped` on.
 
 ### What is left
-**They are a majority of B's group, and lose touch less than 200 ms before the freeze, or with it.** Take two runs:
-
-1. They are cut off from all other nodes. A moment later a client sends them B.
-2. They are cut off in the same way, and at that instant frozen for 3 s. Meanwhile another group confirms A. They wake, and the client sends B.
-
-Until they next hear a third machine or a master, they read the same counters and get the same messages in both, and the same as in a healthy cluster between two frames.
-So only a rule that makes *every* transfer wait for such a word can help. The runs are `two_machines_that_are_a_majority_commit_while_they_are_cut_off` and `known_bug_two_frozen_machines_that_are_a_majority_misorder_a_transfer`.
-
-**Any two are frozen for under 100 ms.** Their frames then seem no later than a slow link's, and B can be below A by as much (`known_bug_two_machines_that_are_frozen_for_under_100_ms_misorder_a_transfer`).
-
-Neither is beyond a fix for *two* machines. These were weighed, and none was built:
-
-- **A third clock, or a master's, for each stamp.** That is the rule of `company.rs` with no 200 ms of grace. Every transfer would wait for two witnesses, none could be hasty, and a region with two
-  machines left would wait for a far one or a poll. A host that pauses three machines has the same two runs again.
-- **Confirmation by the group,** as for reads. The pair may be that majority.
-- **Machines that any two transfers share,** such as a majority of the cluster or one service that gives out timestamps. Only that keeps the order however many are frozen. But every transfer would
-  ask it at the start and tell it at the end, across regions and whatever its shards, which is what clocks with bounds are there to avoid.
+The pair could still be a majority of B's group, and lose touch less than 200 ms before the freeze. Or any two could be frozen for under 100 ms, so that their frames seemed no later than a slow link's.
+[A third clock](third-clock.md) has since closed both, in a region of three machines or more, and has taken the place of the pings above.
 
 The timestamp of a strong read, and `Now`, can be too low after any such freeze.
