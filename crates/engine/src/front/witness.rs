@@ -324,7 +324,8 @@ impl Witnesses {
         lane.counters.witness_rounds += 1;
         lane.send(witness, Message::Witness { round: self.round, asker: own });
         self.last_question = Some(own);
-        if self.third_wanted_in > self.answered {
+        // Not with each hedge too, which would flood a witness that is merely slow.
+        if self.third_wanted_in == self.round {
             let machine = lane.other_machine(witness.node);
             // One that is sick has too much to do already, and is left to `seek_third`.
             let suits = |lane: &Lane, it: Endpoint| {
