@@ -9,6 +9,8 @@ So only a rule that makes *every* transfer wait for such a word can help. It mus
 **The fix.** In a cluster of four machines or more, a transfer's stamp is the highest `latest` of three (`engine/src/front/witness.rs`). With three machines two will do, since the third can confirm nothing by itself.
 The front puts each round of asking to a second witness, its *deputy*, at the same time as to the first. All transfers of a batch share that round. If the deputy is slow it asks all its usual witnesses, and then the others in turn.
 
+One version did so with every hedge too. That flooded a starved leader, whose word of sickness then came about 2 s later, and `a_front_that_still_takes_it_for_the_leader_asks_the_others` failed.
+
 Two machines that are left alone must go on. So if the masters check the front's clock first, any witness's answer to a later round ends the wait.
 
 **What it costs.** No transfer is hasty there. These are the medians of `meridian sim --load peak` before and after, from the first version, which had the rule in every region:
