@@ -115,11 +115,13 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [breach-that-the-leader-missed](breach-that-the-leader-missed.md): a breach that only the followers had found did not stop the group.
+- [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [bursts-of-calls](bursts-of-calls.md): short calls that began together all went the long way.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [chaos-met-a-wait](chaos-met-a-wait.md): a long run of `chaos` ended at a wait for an operator.
 - [check-before-a-jump-back](check-before-a-jump-back.md): a jump back made an old answer of the masters pass for a new one.
+- [checkpoint-within-a-tail](checkpoint-within-a-tail.md): a checkpoint from within a restored leader's tail was not compared.
 - [cold-start-a-year-ahead](cold-start-a-year-ahead.md): a cold start set time a year ahead.
 - [compared-too-early](compared-too-early.md): a restored leader compared its tail too early.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
@@ -135,8 +137,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [drained-tellers](drained-tellers.md): draining two missing machines forgot a time.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
-- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
+- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
@@ -151,7 +154,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
-- [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
+- [gaps-in-joining](gaps-in-joining.md): a way past joining that is open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
@@ -162,10 +165,12 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
+- [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [lending-stopped-early](lending-stopped-early.md): an overloaded lane stopped lending while it was still late.
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
@@ -179,6 +184,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [no-sponsor-after-a-step](no-sponsor-after-a-step.md): after a step beside a lost disk, the clocks wait for retired nodes.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
@@ -193,9 +199,11 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
-- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waits for a node that was retired long before.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
+- [polls-that-kept-a-queue](polls-that-kept-a-queue.md): starved nodes kept their own queue full, and never joined.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
@@ -229,6 +237,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
@@ -252,6 +261,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
+- [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
@@ -265,10 +275,11 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
 - [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
-- [tail-between-write-offs](tail-between-write-offs.md): a second write-off loses a tail that the first dropped.
+- [tail-between-write-offs](tail-between-write-offs.md): a second write-off lost a tail that the first had dropped.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
+- [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
-- [terms-that-go-back](terms-that-go-back.md): a group whose terms have gone back cannot pay into others.
+- [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
 - [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
@@ -282,6 +293,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
+- [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.

@@ -3,7 +3,7 @@
 A leader's machine that is put back to a snapshot of its memory logs a [second entry for one place](two-futures-of-a-term.md). When it recovers, it waits to compare its log with every voter's.
 
 **How it showed.** The one voter that had the first entry, a confirmed transfer, was down. An operator ran `release --accept-data-loss`, and the group committed the second entry. When the voter returned, its log seemed to match, and the replicas differed.
-So it was if that voter was up and had the first entry [only in its checkpoint](forgotten-tail.md), while the third was away. Even without such an entry, a release of any old disk lost the transfers that only the absent voter had.
+Even without such an entry, a release of any old disk lost the transfers that only the absent voter had.
 
 **The cause.** A release is the operator's word that the disk is good, and nothing checked that word. An operator may not know that a machine was put back.
 

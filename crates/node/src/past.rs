@@ -58,8 +58,14 @@ impl PastFile {
     }
 
     fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
-        let Proof { time, counter, era, whole_at } = proof;
-        let words = [time.as_nanos(), counter.as_nanos(), boot, era.into(), whole_at.as_nanos()];
+        let joined = i64::from(proof.epoch) << 32 | i64::from(proof.era);
+        let words = [
+            proof.time.as_nanos(),
+            proof.counter.as_nanos(),
+            boot,
+            joined,
+            proof.whole_at.as_nanos(),
+        ];
         let body = words.map(i64::to_le_bytes).concat();
         let checksum = crc32fast::hash(&[self.cluster.as_bytes(), &body].concat());
         [&body[..], &checksum.to_le_bytes()].concat()
@@ -73,6 +79,7 @@ impl PastFile {
             time: Timestamp::from_nanos(word(0)),
             counter: Monotonic::from_nanos(word(1)),
             era: word(3) as u32,
+            epoch: (word(3) >> 32) as u32,
             whole_at: Timestamp::from_nanos(word(4)),
         };
         if self.record(proof, word(2)) == bytes {
@@ -114,8 +121,10 @@ impl PastFile {
                 wait(PROVED_SAVING.to_duration());
                 let newest = lanes.proved_past();
                 let is_higher = newest.time > saved.time;
-                let (era, whole_at) = (newest.era, newest.whole_at.max(saved.whole_at));
-                let proved = Proof { era, whole_at, ..if is_higher { newest } else { saved } };
+                let (era, epoch) = (newest.era, newest.epoch.max(saved.epoch));
+                let whole_at = newest.whole_at.max(saved.whole_at);
+                let proved =
+                    Proof { era, epoch, whole_at, ..if is_higher { newest } else { saved } };
                 if proved == saved {
                     continue;
                 }
@@ -145,6 +154,7 @@ fn only_an_intact_record_of_this_cluster_is_believed() {
         time: Timestamp::from_nanos(1 << 60),
         counter: Monotonic::from_nanos(7),
         era: 9,
+        epoch: 4,
         whole_at: Timestamp::from_nanos(8),
     };
     assert_eq!(past.read(), Proof::default());

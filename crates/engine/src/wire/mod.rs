@@ -118,10 +118,12 @@ impl From<Brief> for Span {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub enum Fitness {
-    /// It cannot tell the time, is about to stop, or is missing from a peer's cluster file.
+    /// It cannot tell the time, or is about to stop.
     #[default]
     Unfit,
-    /// It is behind with its own work, and only better than a leader that is unfit.
+    /// A peer's cluster file lacks it, so it could serve all but the transfers with that peer's groups.
+    Unknown,
+    /// It is behind with its own work, and only better than a leader that is unfit or unknown.
     Strained,
     Fit,
 }
@@ -275,6 +277,13 @@ pub struct ClockAnswer {
     /// It has joined without doubt in its present run, though it may have lost support since.
     pub has_kept_line: bool,
     pub memory: Memory,
+    pub is_sponsor: bool,
+    /// It has kept its line, and has heard its masters without a break since that had support.
+    pub has_seen_no_step: bool,
+    /// Of the last cluster file with which it had joined.
+    pub joined_with: u32,
+    /// By an operator's word to its sender. The asker may have started since.
+    pub written_off: Vec<NodeId>,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,
@@ -480,6 +489,8 @@ pub enum Vote {
     Invalid(Invalid),
     /// [`Self::Prepared`] for a successor, which counts no other: the Prepare is the one in its [`Trace`].
     Upheld(Timestamp),
+    /// The attempt is ignored, since its owner's group has been in this later term.
+    Outdated(u64),
 }
 
 impl Message {

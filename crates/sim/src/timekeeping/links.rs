@@ -6,7 +6,7 @@ use meridian_time::Span;
 use super::Run;
 use super::stories::{Story, tell};
 use super::storms::Handicap;
-use crate::dice::{Dice, millis, secs};
+use crate::dice::{Dice, micros, millis, secs};
 
 /// Longer than any holdover.
 const LONG: Span = secs(30);
@@ -165,10 +165,9 @@ fn nor_does_a_standbys_drift_behind_a_slow_path() {
     }
 }
 
-/// The wrong one is never outvoted, and the other two widen with each takeover.
+/// The wrong one is never outvoted, and stays at the edge of the other two. They would widen with each takeover.
 #[test]
-#[should_panic(expected = "one host stopped the others")]
-fn known_bug_a_drift_that_keeps_the_lead_moving_stops_no_node() {
+fn a_drift_that_stays_at_the_edge_does_not_keep_the_lead_moving() {
     for seed in 0..20 {
         let mut run = Run::new(seed, crate::Options::default());
         run.recover().expect("time begins");
@@ -176,13 +175,93 @@ fn known_bug_a_drift_that_keeps_the_lead_moving_stops_no_node() {
         run.only_victim = Some(active);
         run.break_clock(active, None);
         run.hosts.machines[active].cut_from = !0b111;
-        run.hosts.machines[active].lag_to[far] = crate::dice::micros(8_500);
+        run.hosts.machines[active].lag_to[far] = micros(8_500);
         for (machine, ppm) in [(active, 400), (far, -180), (near, -200)] {
             run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
         }
-        let failed = run.run_for(LONG * 4).err().map(|it| it.check);
-        assert!(failed != Some(crate::Check::Progress), "one host stopped the others");
-        assert_eq!(failed, None);
+        assert_eq!(run.run_for(LONG * 4), Ok(()), "seed {seed}");
+    }
+}
+
+/// Its path to the other standby is too slow to count as a link, and still shows that one a contradiction.
+/// Its path to the active one hides that.
+#[test]
+fn a_standby_that_is_torn_leads_although_one_of_its_links_is_slow() {
+    for drift in [600, 900, -600, -900] {
+        tell(2, |run| {
+            let ([active, victim, torn], raw) = (run.cast(), run.hosts.raw());
+            run.only_victim = Some(victim);
+            run.break_clock(victim, None);
+            run.hosts.machines[victim].cut_from = !0b111;
+            for (from, to, lag) in [(victim, active, 7), (torn, victim, 9)] {
+                let (from, to) = if drift > 0 { (from, to) } else { (to, from) };
+                run.hosts.machines[from].lag_to[to] = millis(lag);
+            }
+            for (machine, ppm) in [(victim, drift), (active, 0), (torn, 0)] {
+                run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+            }
+            run.run_for(LONG * 2)
+        });
+    }
+}
+
+/// The wrong one's slow paths make the span of the other two far wider than the sound standby's own interval.
+#[test]
+fn a_standby_does_not_drop_its_time_for_a_far_vaguer_one() {
+    for jump in [6_700, 7_000, 7_500] {
+        tell(3, |run| {
+            let ([active, victim, sound], raw) = (run.cast(), run.hosts.raw());
+            run.only_victim = Some(victim);
+            run.break_clock(victim, None);
+            run.hosts.machines[victim].cut_from = !0b111;
+            for (from, to, lag) in
+                [(victim, active, 10_700), (victim, sound, 6_600), (sound, victim, 6_200)]
+            {
+                run.hosts.machines[from].lag_to[to] = micros(lag);
+            }
+            for (machine, ppm) in [(victim, 590), (active, 75), (sound, -90)] {
+                run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+            }
+            run.hosts.machines[victim].oscillator.jump(micros(jump));
+            run.hosts.restart_reference(victim);
+            run.run_for(LONG)
+        });
+    }
+}
+
+/// The old leader does not reach the new one. It stays aside of that one's middle, and never contradicts it.
+#[test]
+fn a_standby_does_not_wait_for_ever_for_a_third_that_is_far_away() {
+    tell(3, |run| {
+        let ([victim, heir, standby], raw) = (run.cast(), run.hosts.raw());
+        (run.only_victim, run.hosts.machines[victim].disk_is_dead) = (Some(victim), true);
+        run.break_clock(victim, None);
+        run.hosts.machines[victim].cut_from = !(1 << victim | 1 << standby);
+        run.hosts.machines[standby].lag_to[victim] = micros(9_600);
+        for (machine, ppm) in [(victim, 610), (heir, 80), (standby, 150)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        run.hosts.machines[victim].oscillator.jump(micros(-1_300));
+        run.run_for(LONG)
+    });
+}
+
+/// The standby that is torn leads. The wrong one backs it over a slow path, and the old leader must follow it too.
+#[test]
+fn a_drift_behind_two_slow_paths_stops_no_node() {
+    for seed in 0..10 {
+        let mut run = Run::new(seed, crate::Options::default());
+        run.recover().expect("time begins");
+        let ([active, far, victim], raw) = (run.cast(), run.hosts.raw());
+        run.only_victim = Some(victim);
+        run.break_clock(victim, None);
+        run.hosts.machines[victim].cut_from = !0b111;
+        run.hosts.machines[far].lag_to[victim] = micros(8_685);
+        run.hosts.machines[active].lag_to[victim] = micros(7_341);
+        for (machine, ppm) in [(victim, 573), (far, 116), (active, -131)] {
+            run.hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        assert_eq!(run.run_for(LONG * 5), Ok(()), "seed {seed}");
     }
 }
 

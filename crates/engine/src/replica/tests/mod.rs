@@ -3,6 +3,7 @@
 
 mod changes;
 mod starts;
+mod tail;
 mod vetting;
 mod words;
 
@@ -47,6 +48,7 @@ impl Scene {
             joined: 0,
             retired: false,
             retired_in: None,
+            is_survivor: false,
         };
         let (founders, wanted) = (vec![0, 1, 2], wanted.to_vec());
         let topology = Arc::new(Topology {
@@ -76,7 +78,7 @@ impl Scene {
         };
         let members = members_at(BASE, voters, learners);
         let reader: EntryReader = Arc::new(|_, _, _, _, _| unreachable!("nothing is evicted"));
-        let base = Base { applied: BASE, members };
+        let base = Base { applied: BASE, checksum: 0, members };
         let replica = Replica::new(&mut lane, 0, reader, state, base, &[]);
         let mut scene = Self { lane, replica };
         (1..5).for_each(|node| scene.meet(node));
@@ -139,7 +141,6 @@ impl Scene {
             from,
             term,
             log,
-            saved: log,
             overlap: None,
             members,
             has_rejoined: true,
