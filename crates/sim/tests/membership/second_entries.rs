@@ -860,6 +860,8 @@ fn a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared() -> 
         let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
         let shape = Shape { nodes: 6, limits, ..one_group() };
         let mut story = Story::begin_in(shape, Options::default())?;
+        // It would keep the second entry from being logged at all.
+        story.world.remove_safeguard(Safeguard::ThirdClock);
         let nodes @ [leader, second, third] = story.nodes();
         story.part(&[third], &Vec::from_iter(story.world.node_ids().filter(|&it| it != third)));
         let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
