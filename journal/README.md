@@ -131,6 +131,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
+- [deaf-voter-with-a-quick-disk](deaf-voter-with-a-quick-disk.md): a deaf voter's quick disk kept a group from having a leader.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -142,6 +143,8 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
+- [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
@@ -202,13 +205,14 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
-- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
 - [polls-that-kept-a-queue](polls-that-kept-a-queue.md): starved nodes kept their own queue full, and never joined.
+- [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
@@ -223,6 +227,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
+- [result-for-a-silent-leader](result-for-a-silent-leader.md): a strong read outwaited a ring, for a result that was never sent.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
 - [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
 - [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
@@ -259,6 +264,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
+- [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
