@@ -179,6 +179,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md): restored hosts formed a second group, although their masters knew better.
 - [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
@@ -219,7 +220,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
-- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
@@ -289,6 +290,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
+- [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -305,6 +307,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

@@ -155,7 +155,12 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        self.lane.proof_to_save()
+        // As of the referees' last word, or a restored machine would catch up with them before it has noticed.
+        let (lane, is_whole) = (&self.lane, self.groups.iter().all(|it| it.replica.has_rejoined()));
+        let age = lane.referees.unopposed_at.map(|at| lane.counter() - at.min(lane.counter()));
+        let whole_at =
+            age.filter(|_| is_whole).map_or(Timestamp::ZERO, |age| lane.proved_past() - age);
+        Proof { whole_at, ..self.lane.proof_to_save() }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
@@ -207,6 +212,8 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
+        referees.newest_epoch = standing.newest_epoch;
+        referees.may_be_rewound = standing.may_be_rewound;
         referees.are_awaited = standing.awaits_peers;
         referees.old_line = standing.old_line;
         reckoning.recall(standing.moment);

@@ -18,8 +18,8 @@ use meridian_engine::{
 };
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
-use crate::LogPosition;
 use crate::referees::{Arrival, Comparisons, DRIFT_ONE_IN, Finding, Referees, SLACK};
+use crate::{LogPosition, Remembered};
 
 /// A counter that moves on further between two looks at it may have been set forward after a restore.
 const GAP_MAX: Span = Span::from_millis(300);
@@ -113,7 +113,7 @@ impl Mark {
     }
 
     /// None while no lane may take a turn.
-    pub fn standing(&self, referees: &Referees) -> Option<Standing> {
+    pub fn standing(&self, referees: &Referees, remembered: &Remembered) -> Option<Standing> {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,
@@ -124,6 +124,8 @@ impl Mark {
             unopposed_at: self.comparisons.unopposed_at(referees),
             are_referees_new: self.comparisons.are_new(referees),
             mark_id: self.id,
+            newest_epoch: remembered.newest_epoch(self.era, referees),
+            may_be_rewound: remembered.may_be_rewound(self.era, referees),
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
             absence: self.absence,

@@ -43,13 +43,15 @@ const STEP_NOISE: Span = meridian_time::ERROR_BOUND_MAX;
 pub struct Referees {
     /// See [`Standing`](crate::Standing).
     pub borne_out_at: Option<Monotonic>,
-    unopposed_at: Option<Monotonic>,
+    pub unopposed_at: Option<Monotonic>,
     /// The same, while the referees are too new to us to end a meeting.
     answered_in_vain_at: Option<Monotonic>,
     heard_from_the_met_at: Option<Monotonic>,
     /// Until the driver takes it.
     pub verdict: Option<OnNewReferees>,
     pub mark_id: u32,
+    pub newest_epoch: Option<u32>,
+    pub may_be_rewound: bool,
     pub old_line: Option<(Monotonic, Interval)>,
     pub are_awaited: bool,
     /// The old lines of peers that were ahead of ours, each with our counter when we first heard of it.

@@ -406,7 +406,7 @@ impl Lane {
     }
 
     #[inline]
-    fn other_machine(&self, node: NodeId) -> Option<u32> {
+    pub fn other_machine(&self, node: NodeId) -> Option<u32> {
         let nodes = &self.config.topology.nodes;
         let mine = nodes[usize::from(self.config.me.node)].machine;
         nodes.get(usize::from(node)).map(|info| info.machine).filter(|&machine| machine != mine)
