@@ -131,29 +131,34 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
+- [deaf-voter-with-a-quick-disk](deaf-voter-with-a-quick-disk.md): a deaf voter's quick disk kept a group from having a leader.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
 - [descriptors-for-runs](descriptors-for-runs.md): runs could take the descriptors that the log needs.
 - [distance-taken-for-delay](distance-taken-for-delay.md): far regions were taken for an overload.
 - [drain-no-room](drain-no-room.md): a drain ran the remaining nodes out of memory.
+- [drained-tellers](drained-tellers.md): draining two missing machines forgot a time.
 - [drift-behind-a-slow-path](drift-behind-a-slow-path.md): a drift behind a slow path made nodes refuse.
-- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path can keep the lead moving.
+- [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
+- [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
 - [false-overflow](false-overflow.md): payments that were called an overflow.
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
+- [first-mark-id](first-mark-id.md): a peer's reboot went unnoticed if its earlier mark id was unknown.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
-- [gaps-in-joining](gaps-in-joining.md): two ways past joining, both open.
+- [gaps-in-joining](gaps-in-joining.md): a way past joining that is open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
@@ -164,6 +169,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
+- [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
@@ -173,6 +179,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md): restored hosts formed a second group, although their masters knew better.
 - [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
@@ -180,7 +187,9 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
+- [new-referees](new-referees.md): referees with nothing to compare let a restore pass for a step.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
+- [no-sponsor-after-a-step](no-sponsor-after-a-step.md): after a step beside a lost disk, the clocks wait for retired nodes.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
 - [offered-files](offered-files.md): cluster files that an operator offered could use any amount of memory.
 - [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
@@ -195,28 +204,34 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.
+- [polls-that-kept-a-queue](polls-that-kept-a-queue.md): starved nodes kept their own queue full, and never joined.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md): a power cut during a drain waited for a node that was retired long before.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
-- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [restart-after-a-hidden-restore](restart-after-a-hidden-restore.md): a restart got round the meeting of a peer.
 - [restart-backlog](restart-backlog.md): a restart beside a dead node cost seconds more than promised.
 - [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
+- [result-for-a-silent-leader](result-for-a-silent-leader.md): a strong read outwaited a ring, for a result that was never sent.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
 - [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
 - [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
@@ -254,8 +269,10 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
+- [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
+- [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [standbys-that-waited-for-each-other](standbys-that-waited-for-each-other.md): two standby references waited for each other.
 - [start-limit](start-limit.md): systemd could give up on a node.
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
@@ -274,6 +291,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
+- [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -291,6 +309,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

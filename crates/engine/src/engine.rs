@@ -106,6 +106,9 @@ impl<D: Disk> Engine<D> {
                 true
             });
         }
+        if !self.is_caught_up() {
+            self.watch_memory();
+        }
         self.take_all(inputs);
         let bulk = self.bulk.begin_turn(&mut self.lane);
         let mut bulk = bulk.into_iter();
@@ -152,7 +155,12 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        self.lane.proof_to_save()
+        // As of the referees' last word, or a restored machine would catch up with them before it has noticed.
+        let (lane, is_whole) = (&self.lane, self.groups.iter().all(|it| it.replica.has_rejoined()));
+        let age = lane.referees.unopposed_at.map(|at| lane.counter() - at.min(lane.counter()));
+        let whole_at =
+            age.filter(|_| is_whole).map_or(Timestamp::ZERO, |age| lane.proved_past() - age);
+        Proof { whole_at, ..self.lane.proof_to_save() }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
@@ -167,23 +175,28 @@ impl<D: Disk> Engine<D> {
         self.lane.note_saved_past(saved);
     }
 
-    /// What this lane can tell of its node's saved proof.
     #[inline]
-    pub fn memory(&self) -> Memory {
-        if !self.lane.goes_by_its_disk() {
-            return Memory::Sound;
-        }
-        // An empty disk has no replica that would recover.
-        if !self.lane.has_ever_joined() && self.groups.lack_any(&self.lane) {
-            return Memory::Doubted;
-        }
-        self.groups.iter().map(|it| it.replica.memory(&self.lane)).max().unwrap_or_default()
+    pub fn caught_up(&self) -> Option<CaughtUp> {
+        self.lane.caught_up()
     }
 
-    /// Before each turn: the greatest [`Self::memory`] of the node's lanes. One that is yet to say counts as doubted.
     #[inline]
-    pub fn note_memory(&mut self, of_node: Memory) {
-        self.lane.note_memory(of_node);
+    pub fn is_caught_up(&self) -> bool {
+        self.lane.is_caught_up()
+    }
+
+    /// Before each reading until [`Self::is_caught_up`]: the [`Self::caught_up`] of each lane of the node.
+    pub fn note_caught_up(&mut self, sibling: CaughtUp) {
+        self.lane.note_caught_up(sibling);
+    }
+
+    /// With no time saved, only the replicas tell a founder's first start from one on an empty disk.
+    fn watch_memory(&mut self) {
+        let Config { me, topology, .. } = &self.lane.config;
+        let is_wanted = topology.placement.iter().any(|it| it.wanted.contains(&me.node));
+        let is_formatted = is_wanted && !self.groups.lack_any(&self.lane);
+        let has_recovered = self.groups.iter().any(|it| !it.replica.is_recovering());
+        self.lane.watch_memory(is_formatted, has_recovered);
     }
 
     /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
@@ -199,11 +212,13 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
+        referees.newest_epoch = standing.newest_epoch;
+        referees.may_be_rewound = standing.may_be_rewound;
         referees.are_awaited = standing.awaits_peers;
-        (referees.mark_id, referees.are_known) = (standing.mark_id, true);
+        referees.old_line = standing.old_line;
         reckoning.recall(standing.moment);
-        self.lane.take_old_line(standing.old_line);
-        self.lane.note_unopposed(standing.unopposed_at);
+        self.lane.take_mark_id(standing.mark_id);
+        self.lane.note_unopposed(standing.unopposed_at, standing.are_referees_new);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 
@@ -215,6 +230,12 @@ impl<D: Disk> Engine<D> {
     /// After a turn: the answers that came in it.
     pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
         std::mem::take(&mut self.lane.referees.answers)
+    }
+
+    /// After a turn, for the mark.
+    #[inline]
+    pub fn take_verdict_on_referees(&mut self) -> Option<crate::OnNewReferees> {
+        self.lane.referees.verdict.take()
     }
 
     /// Before the first turn: what earlier processes on this machine have heard of the peers' tallies.
@@ -269,6 +290,8 @@ impl<D: Disk> Engine<D> {
             load: self.lane.load.wanted,
             sickness: self.lane.health.sickness,
             clock_waits_for: self.lane.clock_waits_for(),
+            memory: self.lane.memory(),
+            era: self.lane.config.era,
             leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
@@ -324,6 +347,7 @@ impl<D: Disk> Engine<D> {
                     group.replica.take_word(lane, word);
                 }
             }
+            Input::ClockWord { era, lost } => lane.take_clock_word(era, lost),
             Input::Resume { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.resume(lane);
@@ -357,6 +381,8 @@ impl<D: Disk> Engine<D> {
             Message::CounterQuestion(question) => lane.tell_counter(from, question),
             Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
             Message::OldLine(time) => lane.hear_old_line(from.node, time),
+            // They count only at the head of a frame.
+            Message::Stepped(_) | Message::Met(_) => {}
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });

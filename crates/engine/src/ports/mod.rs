@@ -51,20 +51,26 @@ pub struct Reading {
 pub struct Proof {
     pub time: Timestamp,
     pub counter: Monotonic,
-    /// The last [era](Config::era) in which the clock had joined, or 0. While that lasts, the disk is no old one.
+    /// The last [era](Config::era) in which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
     pub era: u32,
+    /// Of the last cluster file with which it had joined.
+    pub epoch: u32,
+    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
+    pub whole_at: Timestamp,
 }
 
 impl Proof {
     /// The higher of the two times, with the era of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
-        Self { era: newer.era, ..self.max(newer) }
+        let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
+        Self { era: newer.era, epoch, whole_at, ..self.max(newer) }
     }
 
     /// For two lanes of one node. An era counts only if both name it.
     pub fn beside(self, other: Self) -> Self {
-        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.max(other) }
+        let era = if self.era == other.era { self.era } else { 0 };
+        Self { era, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
     }
 }
 
@@ -98,17 +104,27 @@ pub struct Config {
     pub former: Option<FormerEra>,
 }
 
-/// Whether a node's saved proof is known to be the last that it saved. Its mark or its replicas find that out.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
-)]
+/// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Memory {
-    /// It has no replica.
-    #[default]
-    Unchecked,
+    /// By its mark, or by an operator's word.
     Sound,
-    /// The disk may be an old or an empty one.
+    /// The disk may be an old one, but every node of its cluster file has since told it their proof.
+    Refreshed,
+    /// The disk may be an old one.
     Doubted,
+    /// The disk is new or has been emptied, so no operator can vouch for it.
+    Blank,
+}
+
+/// What a lane has learned of the time since its node's era began. The node's other lanes may go by it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CaughtUp {
+    pub era: u32,
+    /// It is at least what some group remembered.
+    pub proved: Timestamp,
+    /// And what all nodes did, by the cluster file of this epoch.
+    pub with_all: Option<u32>,
 }
 
 /// What the node's mark says of its disk and memory.
@@ -121,8 +137,14 @@ pub struct Standing {
     pub borne_out_at: Option<Monotonic>,
     /// As many as must after a pause have shown no sign of a restore since then, however slow their answers.
     pub unopposed_at: Option<Monotonic>,
-    /// It lasts as long as the mark, and with that the memory of old lines.
+    /// Too many of those cannot speak for the time before they came, as when they have rebooted.
+    pub are_referees_new: bool,
+    /// It lasts until the mark is lost or the clock steps back. Peers then meet the node anew.
     pub mark_id: u32,
+    /// Of the cluster file, as far as its masters have heard. None until enough have answered in this era.
+    pub newest_epoch: Option<u32>,
+    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    pub may_be_rewound: bool,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
     /// Its masters tell the time and not their counters, so their step back looks like no lost time.
@@ -135,6 +157,15 @@ pub struct Standing {
     /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
     /// It may leave out those that were too brief for a write-off.
     pub absence: Option<Interval>,
+}
+
+/// What a lane has found out about referees that are [new](Standing::are_referees_new).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnNewReferees {
+    /// A peer has shown that no time was lost up to this reading of the counter.
+    AcceptedAt(Monotonic),
+    /// None has, and a meeting is overdue. The era must end.
+    InVain,
 }
 
 /// An era that ended in a mere doubt. If that is lifted, nothing has been lost in it or since.
@@ -241,6 +272,12 @@ pub enum Input<B> {
         group: GroupId,
         word: Word,
     },
+    /// An operator's [`Word`] to the node's clock, for each lane. It holds only in the era that the operator had read.
+    /// A release is not for a node of which any lane is [blank](Memory::Blank).
+    ClockWord {
+        era: u32,
+        lost: Vec<NodeId>,
+    },
     /// The operator's word that a replica may take transfers again after a [`Breach`].
     Resume {
         group: GroupId,
@@ -283,6 +320,8 @@ pub enum Effect {
 pub enum Safeguard {
     CommitWait,
     SecondClock,
+    /// Without it two clocks stamp a transfer in a cluster of any size.
+    ThirdClock,
     /// Without it another machine's reading counts however old it is.
     FreshReading,
     /// Without it a lane answers from below a time that was proved past.

@@ -126,6 +126,7 @@ pub struct GroupStatus {
     pub logged_epoch: u32,
     /// The silent peers that keep it from rejoining, or its group from having a majority. After some
     /// seconds with no leader, also every other node that a write-off would have to name.
+    /// Its own node, if its masters know of a newer cluster file or are yet to say.
     pub waiting_for: Vec<NodeId>,
     /// For an operator's [`Word`](crate::Word) to name. A leader takes none.
     pub view: Option<u64>,
@@ -161,6 +162,10 @@ pub struct Status {
     pub sickness: Option<Sickness>,
     /// If its clock has yet to be borne out: the nodes that have not lately agreed with it.
     pub clock_waits_for: Option<Vec<NodeId>>,
+    #[serde(skip)]
+    pub memory: super::Memory,
+    /// For [`Input::ClockWord`](super::Input::ClockWord).
+    pub era: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,
     /// Running totals by name, the same names in the same order every time. Besides the paths

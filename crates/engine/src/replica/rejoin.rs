@@ -73,6 +73,10 @@ impl Replica {
         }
         if nodes.is_empty() && self.needs_census(lane) {
             nodes.extend(lane.uncounted(self.group).map(|it| it.node));
+            // We cannot name the nodes that have that file, so it is our own that must come by it.
+            if nodes.is_empty() && lane.may_lack_the_newest_file() {
+                nodes.push(self.id.node());
+            }
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -160,7 +164,8 @@ impl Replica {
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
         // A sole voter is a majority by itself, and that shows nothing.
-        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        let is_backed =
+            members.voters != [self.id] && self.is_backed(lane, self.absence_if_released(lane));
         silent.iter().any(may_have_a_copy) && !self.has_run_on() && !is_backed
     }
 
@@ -295,6 +300,12 @@ impl Replica {
             return;
         }
         lane.counters.vouches += 1;
+        // So few commit without us only if the leader has heard them all, and its frame had their proofs.
+        let voters = &self.known_members().voters;
+        let are_current = self.answers.reports(lane.now).any(|it| it.log.term == entry.term);
+        if are_current && voters.contains(&self.id) && voters.len() <= 4 {
+            voters.iter().for_each(|it| lane.note_told_by(it.node()));
+        }
         if entry.term > self.term() {
             self.raft.raft.become_follower(entry.term, INVALID_ID);
         }

@@ -246,6 +246,10 @@ pub enum Message {
         boot: BootId,
         sequence: Sequence,
     },
+    /// The sender's clock has stepped back, and this is its new [`Standing::mark_id`](crate::Standing::mark_id).
+    Stepped(u32),
+    /// The answer: the sender's referees have since shown no restore.
+    Met(u32),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -277,6 +281,13 @@ pub struct ClockAnswer {
     /// It has joined without doubt in its present run, though it may have lost support since.
     pub has_kept_line: bool,
     pub memory: Memory,
+    pub is_sponsor: bool,
+    /// It has kept its line, and has heard its masters without a break since that had support.
+    pub has_seen_no_step: bool,
+    /// Of the last cluster file with which it had joined.
+    pub joined_with: u32,
+    /// By an operator's word to its sender. The asker may have started since.
+    pub written_off: Vec<NodeId>,
     pub is_fresh: bool,
     /// How far other lines that serve may be from its own.
     pub doubt: Span,
@@ -533,6 +544,8 @@ impl Message {
                 | Self::CounterQuestion(_)
                 | Self::CounterAnswer(_)
                 | Self::OldLine(_)
+                | Self::Stepped(_)
+                | Self::Met(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::Census

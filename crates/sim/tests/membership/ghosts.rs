@@ -295,10 +295,14 @@ fn written_off_voters_give_way_to_a_survivor_that_has_only_just_taken_over() -> 
 
 /// The voters are all the active nodes that their file knows of, and were retired without it. So nothing
 /// would make them wait, and the retired node waits instead: until they return, with their data or without.
+/// Only masters that have heard of the newer file hold them back, which stock servers cannot.
 #[test]
 fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach() -> Ending {
-    for loss in [Loss::Unsynced, Loss::Everything] {
-        let mut story = Story::begin(4, 3, Options::default())?;
+    for (loss, stock_masters) in
+        [(Loss::Unsynced, true), (Loss::Unsynced, false), (Loss::Everything, false)]
+    {
+        let shape = Shape { nodes: 4, groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let (retired, voters) = only_a_retired_node_is_left(&mut story)?;
         for node in voters {
             story.then(Fault::StaleFile { node, length: secs(20) });
@@ -311,12 +315,16 @@ fn a_retired_node_does_not_take_over_from_voters_that_no_newer_file_need_reach()
         voters.into_iter().for_each(|node| story.then(Fault::Start { node, loss }));
         story.wait(secs(6))?;
         let has_data = loss == Loss::Unsynced;
-        assert!(!has_data || story.pay(voters[0], 2, secs(2))?);
+        let has_paid = has_data && stock_masters;
+        assert!(!has_paid || story.pay(voters[0], 2, secs(2))?);
+        let waits_for_the_file =
+            |&node: &NodeId| story.replica(node).unwrap().waiting_for.contains(&node);
+        assert!(!has_data || stock_masters || voters.iter().all(waits_for_the_file));
         story.then(Fault::Mend);
         story.wait(secs(15))?;
         assert!(has_data || story.write_off(&[retired], &voters)?);
         await_voters(&mut story, &successors)?;
-        assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_data);
+        assert_eq!(story.pay(successors[0], 3, secs(2))?, !has_paid);
         story.end(&[])?;
     }
     Ok(())
@@ -548,6 +556,8 @@ fn a_release_ends_the_wait_for_a_node_that_is_not_listed() -> Ending {
     listed.iter().for_each(|&node| story.start(node));
     hold(&mut story, &voters, absent)?;
     voters.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    // The same command speaks for the disks of the spares.
+    listed.iter().for_each(|&node| story.then(Fault::ClockWord { node, lost: vec![] }));
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
@@ -644,4 +654,65 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     hold(&mut story, &reverted, heir)?;
     story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
     story.end(&[])
+}
+
+/// The new nodes are down when the founders are restored, and so many of the five masters have rebooted.
+fn restored_out_of_reach(rebooted: usize) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    (0..3).for_each(|node| story.then(Fault::BackUp { node }));
+    let founders @ [stays, second, third] = story.nodes();
+    for node in [second, third] {
+        story.replace(node);
+        assert!(story.wait_until(secs(30), |it| it.world.unsettled().is_none())?);
+    }
+    assert!(story.pay(stays, 2, secs(1))?);
+    (0..5).for_each(|node| story.stop(node));
+    for master in 0..rebooted {
+        story.then(Fault::RestartMaster { region: 0, master, reboots: true });
+    }
+    for node in founders {
+        story.then(Fault::FileFromBackup { node, number: 0, length: secs(40) });
+        story.then(Fault::Start { node, loss: Loss::SinceBackup });
+    }
+    Ok((story, founders))
+}
+
+#[test]
+fn restored_hosts_wait_while_one_master_remembers_a_newer_file() -> Ending {
+    for rebooted in [0, 4] {
+        let (mut story, founders) = restored_out_of_reach(rebooted)?;
+        founders.into_iter().try_for_each(|node| hold(&mut story, &[node], node))?;
+        assert!(!story.pay(founders[0], 3, secs(2))?, "the money was spent twice");
+        [3, 4].into_iter().for_each(|node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// Only a node that is gone has had the newer file, and all disks are good.
+#[test]
+fn a_release_ends_the_wait_for_a_file_that_is_lost() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    assert!(story.pay(0, 2, secs(1))?);
+    (0..3).for_each(|node| story.then(Fault::StaleFile { node, length: secs(50) }));
+    story.mute(&[3], &[0, 1, 2]);
+    story.then(Fault::AddNode { region: 0 });
+    story.wait(secs(2))?;
+    story.stop(3);
+    (0..3).for_each(|node| story.restart(node, Loss::Unsynced));
+    (0..3).try_for_each(|node| hold(&mut story, &[node], node))?;
+    (0..3).for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(3))?;
+    assert!(story.pay_from(0, (3, 1), secs(5))?);
+    story.start(3);
+    story.end(&[])
+}
+
+/// Every machine that they know of is as it would be after a power cut on the day of the backup.
+#[test]
+#[should_panic(expected = "they have formed a second group")]
+fn known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger() {
+    let (mut story, founders) = restored_out_of_reach(5).unwrap();
+    let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
+    assert!(is_held, "they have formed a second group");
 }
