@@ -455,7 +455,7 @@ fn a_written_off_voter_that_catches_up_before_its_removal_is_refilled() -> Endin
 fn two_skips_from_one_term(
     seed: u64,
     options: Options,
-    led_for: Span,
+    lead: impl Fn(&mut Story, NodeId) -> Ending,
 ) -> Result<(Story, NodeId, [NodeId; 2]), Violation> {
     let mut story =
         Story::open(World::new(Shape { groups: 1, ..Shape::default() }, seed, options))?;
@@ -472,7 +472,7 @@ fn two_skips_from_one_term(
     story.wait(secs(10))?;
     assert!(story.write_off(&[survivor], &gone)?);
     story.wait_for(survivor, Step::Elected, secs(3))?;
-    story.wait(led_for)?;
+    lead(&mut story, survivor)?;
     story.stop(survivor);
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
@@ -490,18 +490,27 @@ fn a_write_off_to_a_term_nearby_is_not_taken_for_catching_up() -> Ending {
     let without = Some(meridian_sim::Safeguard::Engine(Safeguard::FarSkips));
     (0..=2).try_for_each(|restarts| {
         let options = Options { without, ..Options::default() };
-        let (story, survivor, gone) = two_skips_from_one_term(1, options, secs(3))?;
+        let (story, survivor, gone) =
+            two_skips_from_one_term(1, options, |it, _| it.wait(secs(3)))?;
         meet(story, survivor, gone, restarts)
     })
 }
 
 /// It has removed nobody, and nor have the two, so only the terms show that their logs have parted.
+/// It drops an entry that it has not seen committed, so the safeguard is needed only once it has saved a commit.
 #[test]
 fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on() {
-    let tell = |options| {
+    let tell = |options, has_saved_a_commit| {
+        let lead = |story: &mut Story, survivor| {
+            let first = story.replica(survivor).unwrap().last_index;
+            story.wait(Span::from_millis(2))?;
+            while has_saved_a_commit && story.replica(survivor).unwrap().saved_index <= first {
+                story.wait(Span::from_micros(20))?;
+            }
+            Ok(())
+        };
         (1..=8).try_for_each(|seed| {
-            let (mut story, survivor, _) =
-                two_skips_from_one_term(seed, options, Span::from_millis(2))?;
+            let (mut story, survivor, _) = two_skips_from_one_term(seed, options, lead)?;
             story.start(survivor);
             story.wait(secs(15))?;
             if story.world.leader_of(0).is_none() {
@@ -514,6 +523,7 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
             story.end(&[])
         })
     };
-    assert_eq!(tell(Options::default()), Ok(()));
-    assert_eq!(without(Safeguard::FarSkips, tell), Some(Check::WriteOff));
+    assert_eq!(tell(Options::default(), false), Ok(()));
+    assert_eq!(tell(Options::default(), true), Ok(()));
+    assert_eq!(without(Safeguard::FarSkips, |options| tell(options, true)), Some(Check::WriteOff));
 }
