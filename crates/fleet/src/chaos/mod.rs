@@ -114,11 +114,12 @@ impl Chaos<'_> {
         let ended = Instant::now();
         let surveyor = Surveyor::new(self.fleet.cluster())?;
         let doubted = plan::doubted_beside_a_lost_disk(&round);
-        let doubted = doubted.and_then(|name| self.fleet.cluster().node(name).ok()).map(|it| it.0);
+        let id = |name| self.fleet.cluster().node(name).ok().map(|it| it.0);
+        let doubted = doubted.and_then(|[name, lost]| id(name).zip(id(lost)));
         let rotten = self.rotten.take();
         let mut watch = |survey: &Survey| {
-            if let Some(node) = doubted.filter(|_| ended.elapsed() >= OPERATOR_DELAY) {
-                self.release(&surveyor, survey, node);
+            if let Some((node, lost)) = doubted.filter(|_| ended.elapsed() >= OPERATOR_DELAY) {
+                self.release(&surveyor, survey, node, lost.into());
             }
             self.check_all_running()
         };
@@ -150,10 +151,12 @@ impl Chaos<'_> {
     }
 
     /// Does as the runbook says, for a node whose disk we know to be good. A refusal is left to the next survey.
-    fn release(&mut self, surveyor: &Surveyor, survey: &Survey, node: NodeId) {
+    fn release(&mut self, surveyor: &Surveyor, survey: &Survey, node: NodeId, lost: u32) {
         let held = |group| {
             let replica = survey.replica(node, group)?;
-            let waits = matches!(replica.role(), Role::Held | Role::CatchingUp);
+            // A group without the lost disk must come back unaided.
+            let waits = matches!(replica.role(), Role::Held | Role::CatchingUp)
+                && replica.voters.iter().chain(&replica.waiting_for).any(|it| *it == lost);
             Some(Replica { group, view: replica.view.filter(|_| waits)? })
         };
         let replicas: Vec<_> =

@@ -83,13 +83,16 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
 }
 
 /// The process that cannot tell what happened to its counter from a restore, while the lost disk
-/// cannot tell it what it may have forgotten.
-pub fn doubted_beside_a_lost_disk(round: &[Trouble]) -> Option<&str> {
-    round.iter().find(|it| matches!(it, Trouble::LoseDisk(..)))?;
+/// cannot tell it what it may have forgotten. The node with that disk comes second.
+pub fn doubted_beside_a_lost_disk(round: &[Trouble]) -> Option<[&str; 2]> {
+    let lost = round.iter().find_map(|trouble| match trouble {
+        Trouble::LoseDisk(name, _) => Some(name.as_str()),
+        _ => None,
+    })?;
     round.iter().find_map(|trouble| match trouble {
         Trouble::BadClock(name, Fault::Jump(by) | Fault::Stall(by) | Fault::Freeze(by)) => {
             // A node overlooks 100 ms, less the width of its intervals.
-            (by.as_nanos().abs() > Span::from_millis(80).as_nanos()).then_some(name.as_str())
+            (by.as_nanos().abs() > Span::from_millis(80).as_nanos()).then_some([name, lost])
         }
         _ => None,
     })
