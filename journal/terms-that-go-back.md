@@ -8,7 +8,7 @@ So their term is the lower, and elections raise it by only one each. A Prepare t
 
 **The fix.** The participant still ignores the attempt, and answers with the term of its watermark (`Vote::Outdated`). An inquiry about an open Prepare names such a term too.
 A leader that has merely been deposed hears the same, but can commit nothing more. So the leader logs an entry, and if that commits, it skips past the term and stands again (`hear_of_term` in `engine/src/leader/mod.rs`).
-The group is then as it would be had the second write-off taken the higher term. The first survivor's log has [parted](written-off-in-turn.md) from it in either order.
+The group's last change of members is then still below the first survivor's. That their logs have [parted](written-off-in-turn.md) takes [a rule of its own](passed-without-a-change.md).
 
 Only a leader whose own term comes from a skip does this. Any other may be one that was written off while it ran, or one of a second group on restored hosts, and must stay ignored.
 

@@ -59,10 +59,15 @@ fn is_defied(members: &Members, replica: ReplicaId, its: &Members, log: LogEnd, 
         // After a step back its own write-off may have skipped to much the same term.
         let has_followed = log.term.checked_sub(takeover.term).is_some_and(|it| it < ELECTIONS_MAX)
             && its.written_off.iter().all(|it| is_known(it.1.term));
+        // One that the survivor never knew may have skipped past us, with no later change of members to tell.
+        let has_passed = is_a_skip(takeover.term, log.term)
+            && members.is_newer_than(its)
+            && !members.voters.contains(&replica)
+            && its.written_off.iter().all(|it| it.1.term != takeover.term);
         match lost == replica {
             true if has_followed => is_a_skip(takeover.term, term),
             true => has_skipped(term),
-            false => has_skipped(log.term) && takeover.gave_up(log),
+            false => has_skipped(log.term) && takeover.gave_up(log) || has_passed,
         }
     })
 }

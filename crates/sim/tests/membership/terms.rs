@@ -1,5 +1,6 @@
 //! A term has one leader and logs match even after a write-off, when no survivor knows what the lost did.
 
+use meridian_engine::Role;
 use meridian_model::{NodeId, WalletId};
 use meridian_sim::{Fault, Loss, Options, Shape, Step, Violation};
 use meridian_time::Span;
@@ -242,6 +243,26 @@ fn the_first_survivor_does_not_lead_once_its_terms_have_been_passed() -> Ending 
             replica(survivor).written_off.contains(&gone[0]) && replica(survivor).leader.is_none()
         );
         assert!(gone.iter().all(|&it| replica(it).last_term > replica(survivor).last_term));
+    }
+    Ok(())
+}
+
+/// The group has moved on to replicas that the first survivor never wrote off, and no member changes after the skip.
+#[test]
+fn nor_does_it_once_the_group_has_moved_to_other_nodes() -> Ending {
+    for skips in [false, true] {
+        let (mut story, pair) = written_off_in_turn(2, Some(2), false)?;
+        let old @ [survivor, ..] = story.nodes::<3>();
+        story.then(Fault::Mend);
+        old.into_iter().for_each(|node| _ = story.replace(node));
+        story.wait(secs(60))?;
+        let leader = story.world.leader_of(0).unwrap();
+        let replica = |it: &Story, node| it.replica(node).filter(|it| it.group == 0).unwrap();
+        assert!(replica(&story, leader).voters.iter().all(|it| !old.contains(it)));
+        assert!(!skips || story.pay_from(leader, pair, secs(60))?);
+        story.then(Fault::Start { node: survivor, loss: Loss::SinceBackup });
+        story.wait(secs(15))?;
+        assert_eq!(replica(&story, survivor).role, Role::Recovering, "there is a second group");
     }
     Ok(())
 }
