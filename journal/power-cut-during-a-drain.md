@@ -15,7 +15,12 @@ A start that finds half of its voters retired leaves out each node that has no m
 One that was retired later is still asked, since it may have taken over while it was active and needed no mark.
 
 **What it costs.** The mark takes a majority of the active nodes, so the successors of the lost may have to be started first. A caller of the API cannot make it, and must use the command.
-It is never taken back, so a later power cut during a drain still waits for a marked node, or for its write-off. So it does for a node that left the group earlier and was retired since the group last logged an epoch.
+
+## What is left
+
+The mark is never taken back, so a later power cut during a drain still waits for a marked node, or for its write-off. The test is `known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor`.
+To end that, each write-off would need a mark of its own, in an epoch that the lost cannot have logged. That was not tried.
+A node that was retired too lately for the group to have logged it [must be waited for](survivor-retired-afterwards.md).
 
 ## What was tried before
 

@@ -19,7 +19,7 @@
 
 mtype = { idle, polling, taking_over, gone_on }; /* It has gone on once its log has removed the lost. */
 mtype heir = idle;
-bool is_listed;           /* Whether the file lists the heir for the group. If not, it is retired. */
+bool is_listed;           /* Whether the heir is active, or was so in the epoch that the voters have logged. */
 byte up = VOTERS, rejoined = VOTERS, proved;
 byte lost;                /* The voters that the word names. */
 bool had_notice;          /* They were down together for as long as a write-off takes. */
@@ -198,6 +198,9 @@ end:
     :: d_step { heir == polling && answered == left && will_be_asked -> heir = taking_over }
     :: d_step { heir == taking_over && (has_entry || !left) -> heir = gone_on }
     :: d_step { heir == gone_on -> has_served = true }
+#ifdef RETIRING_HIDES_THE_HEIR
+    :: d_step { heir == gone_on && is_listed -> is_listed = false }
+#endif
 #ifdef SERVES_WHILE_TAKING_OVER
     :: d_step { heir == taking_over && (has_entry || !left) -> has_served = true }
 #endif

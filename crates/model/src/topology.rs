@@ -100,9 +100,9 @@ pub struct GroupPlacement {
     /// The nodes that may stand in for one that is gone, and those that once could.
     pub spares: Vec<NodeId>,
     pub former_spares: Vec<NodeId>,
-    /// The last epoch that changed which nodes are [listed](Self::listed).
+    /// The last epoch that changed which nodes are [listed](Self::listed), or retired one that once was.
     pub epoch: u32,
-    /// The nodes that are no longer listed, each with the epoch that last dropped it.
+    /// The nodes that are no longer listed, each with the epoch that last dropped it or has retired it since.
     pub dropped: Vec<(NodeId, u32)>,
 }
 
@@ -113,7 +113,7 @@ impl GroupPlacement {
         self.wanted.iter().chain(spares).copied()
     }
 
-    /// Those that were listed in `epoch` or any later one.
+    /// Those that were listed in `epoch` or any later one, or were once listed and have been retired since.
     pub fn listed_since(&self, epoch: u32) -> impl Iterator<Item = NodeId> + Clone {
         let dropped = self.dropped.iter().filter(move |it| it.1 > epoch);
         self.listed().chain(dropped.map(|it| it.0))

@@ -57,6 +57,12 @@ pub(crate) fn replay(cluster: &ClusterFile) -> Topology {
         }
         (0..cluster.groups).for_each(|group| placer.choose_spares(group));
         for (group, before) in placer.topology.placement.iter_mut().zip(listed) {
+            // It may have taken the group over, and a start's census will find it no more.
+            for (node, dropped_in) in &mut group.dropped {
+                if cluster.nodes[usize::from(*node)].retired == Some(epoch) {
+                    (*dropped_in, group.epoch) = (epoch, epoch);
+                }
+            }
             let now = listed_by(group);
             if now != before {
                 group.epoch = epoch;

@@ -242,6 +242,15 @@ fn drained_voters_that_are_written_off_wait_for_a_survivor_that_was_marked_while
 /// It needed no mark, since it was still active, though no longer listed for the group.
 #[test]
 fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() -> Ending {
+    survivor_is_retired_after_its_takeover(true)
+}
+
+#[test]
+fn so_they_do_if_they_have_not_been_retired_themselves() -> Ending {
+    survivor_is_retired_after_its_takeover(false)
+}
+
+fn survivor_is_retired_after_its_takeover(are_replaced: bool) -> Ending {
     let mut story = Story::begin(9, 3, Options::default())?;
     let [survivor, ..] = story.nodes::<3>();
     let listed = |it: &Story| Vec::from_iter(it.world.topology().placement[0].listed());
@@ -267,13 +276,82 @@ fn written_off_voters_wait_for_a_survivor_that_was_retired_after_it_took_over() 
     await_voters(&mut story, &[survivor])?;
 
     story.then(Fault::Retire { node: survivor });
-    let successors = voters.map(|node| story.replace(node));
-    story.part(&[survivor], &successors);
+    if are_replaced {
+        let successors = voters.map(|node| story.replace(node));
+        story.part(&[survivor], &successors);
+    }
     voters.into_iter().for_each(|node| story.start(node));
     story.wait(secs(10))?;
     hold(&mut story, &voters, survivor)?;
+    if !are_replaced {
+        return story.end(&[]);
+    }
     voters.into_iter().for_each(|node| story.stop(node));
     story.end(&voters)
+}
+
+/// The mark is never taken back, so to the voters that node may have taken over once more.
+#[test]
+#[should_panic(expected = "it waits for a survivor that was erased")]
+fn known_bug_a_power_cut_during_a_drain_waits_for_a_former_survivor() {
+    let waits = || {
+        let mut story = Story::begin(6, 3, Options::default())?;
+        let (survivor, lost) = only_a_retired_node_is_left(&mut story)?;
+        lost.into_iter().for_each(|node| _ = story.replace(node));
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[survivor], &lost)?);
+        let voters @ [first, second, stays] = story.nodes();
+        await_voters(&mut story, &voters)?;
+        story.wait(secs(5))?;
+        story.stop(survivor);
+
+        voters.into_iter().for_each(|node| story.stop(node));
+        [first, second].into_iter().for_each(|node| _ = story.replace(node));
+        voters.into_iter().for_each(|node| story.start(node));
+        let is_led = story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?;
+        let waits = !is_led && story.replica(stays).unwrap().waiting_for.contains(&survivor);
+        story.end(&[&lost[..], &[survivor]].concat()).map(|()| waits)
+    };
+    assert!(!waits().unwrap(), "it waits for a survivor that was erased");
+}
+
+/// It has never heard of the voters, so its log does not name them, and their write-off changes no member.
+#[test]
+fn a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in_turn() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let founders @ [survivor, second, third] = story.nodes();
+    story.stop(survivor);
+    story.then(Fault::AddNode { region: 0 });
+    story.then(Fault::Pin { group: 0, node: 3 });
+    await_voters(&mut story, &[3, second, third])?;
+    for node in [second, third] {
+        story.replace(node);
+        let wanted = story.nodes::<3>();
+        await_voters(&mut story, &wanted)?;
+    }
+    story.wait(secs(5))?;
+    let voters = story.nodes::<3>();
+    assert!(voters.iter().all(|it| !founders.contains(it)));
+    voters.into_iter().for_each(|node| story.stop(node));
+    story.start(survivor);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &[&voters[..], &[second, third]].concat())?);
+    await_voters(&mut story, &[survivor])?;
+
+    story.stop(survivor);
+    voters.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+    assert!(story.write_off(&voters, &[survivor])?);
+    story.wait(secs(3))?;
+    assert!(story.pay(voters[0], 2, secs(5))?);
+    story.start(survivor);
+    story.wait(secs(15))?;
+    assert_eq!(story.replica(survivor).unwrap().role, Role::Recovering, "there is a second group");
+    // Nor do the voters take its members for theirs.
+    story.restart(voters[0], Loss::Unsynced);
+    story.wait(secs(5))?;
+    story.restart(survivor, Loss::Everything);
+    story.end(&[])
 }
 
 /// The survivor restarts as soon as it has confirmed a transfer, and forgets that it was taking over.

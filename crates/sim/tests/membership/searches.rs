@@ -236,6 +236,72 @@ fn a_power_cut_during_a_drain_of_most_voters_does_not_wait_for_a_node_that_was_r
     }
 }
 
+/// The voters are replaced while they are down, so they never log that epoch.
+#[test]
+fn nor_does_a_drain_that_begins_during_the_power_cut() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [retired, ..] = story.nodes::<3>();
+    story.replace(retired);
+    story.settle()?;
+    story.wait(secs(5))?;
+    story.stop(retired);
+    let voters @ [first, second, stays] = story.nodes();
+    assert!(story.pay(stays, 2, secs(1))?);
+    voters.into_iter().for_each(|node| story.stop(node));
+    [first, second].into_iter().for_each(|node| _ = story.replace(node));
+    voters.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?);
+    story.end(&[retired])
+}
+
+/// Returns a node that the group has left, and that is active but not even a spare.
+fn with_a_former_holder() -> Result<(Story, NodeId), Violation> {
+    let mut story = Story::begin(9, 3, Options::default())?;
+    let [former, ..] = story.nodes::<3>();
+    let is_listed = |it: &Story| it.world.topology().placement[0].listed().any(|n| n == former);
+    for node in (0..9).rev().filter(|&it| it != former) {
+        if is_listed(&story) && !story.nodes::<3>().contains(&node) {
+            story.then(Fault::Pin { group: 0, node });
+            story.settle()?;
+        }
+    }
+    assert!(!is_listed(&story));
+    Ok((story, former))
+}
+
+/// The group logs the epoch that retires it, although that lists no other nodes.
+#[test]
+fn a_power_cut_does_not_wait_for_a_node_that_the_group_had_left_before_it_was_retired() -> Ending {
+    for drained in [0, 2] {
+        let (mut story, former) = with_a_former_holder()?;
+        story.then(Fault::Retire { node: former });
+        story.wait(secs(5))?;
+        story.stop(former);
+        let voters = story.nodes::<3>();
+        voters.into_iter().for_each(|node| story.stop(node));
+        voters[..drained].iter().for_each(|&node| _ = story.replace(node));
+        voters.into_iter().for_each(|node| story.start(node));
+        assert!(story.wait_until(secs(30), |it| it.world.leader_of(0).is_some())?);
+        story.end(&[former])?;
+    }
+    Ok(())
+}
+
+/// To the voters it may have taken over before it was retired: see `ghosts`.
+#[test]
+fn a_write_off_ends_the_wait_for_one_that_was_retired_after_the_power_cut() -> Ending {
+    let (mut story, former) = with_a_former_holder()?;
+    let voters = story.nodes::<3>();
+    assert!(story.pay(voters[0], 2, secs(1))?);
+    story.stop(former);
+    story.restart_all(&voters, Loss::Unsynced);
+    story.then(Fault::Retire { node: former });
+    story.hold(&voters, former)?;
+    story.write_off(&voters, &[former])?;
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.end(&[former])
+}
+
 /// No member changes, so the log needs an entry just to say that the spare is one no more.
 #[test]
 fn a_spare_that_was_drained_is_not_waited_for() -> Ending {
