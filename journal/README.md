@@ -131,6 +131,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
+- [deaf-voter-with-a-quick-disk](deaf-voter-with-a-quick-disk.md): a deaf voter's quick disk kept a group from having a leader.
 - [dear-retries](dear-retries.md): retries of one old transfer stalled every payer.
 - [decoded-larger](decoded-larger.md): messages grew far beyond their charge when they were decoded.
 - [delayed-second-answer](delayed-second-answer.md): a delayed answer passed for a fresh one.
@@ -142,12 +143,15 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [drift-that-keeps-the-lead-moving](drift-that-keeps-the-lead-moving.md): a drift behind a slow path kept the lead moving.
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
+- [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
 - [failed-write-is-not-damage](failed-write-is-not-damage.md): a failed write was taken for damage.
 - [false-overflow](false-overflow.md): payments that were called an overflow.
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
+- [first-mark-id](first-mark-id.md): a peer's reboot went unnoticed if its earlier mark id was unknown.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
@@ -175,6 +179,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md): restored hosts formed a second group, although their masters knew better.
 - [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
@@ -182,6 +187,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
+- [new-referees](new-referees.md): referees with nothing to compare let a restore pass for a step.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [no-sponsor-after-a-step](no-sponsor-after-a-step.md): after a step beside a lost disk, the clocks wait for retired nodes.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
@@ -209,20 +215,24 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
-- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [restart-after-a-hidden-restore](restart-after-a-hidden-restore.md): a restart got round the meeting of a peer.
 - [restart-backlog](restart-backlog.md): a restart beside a dead node cost seconds more than promised.
 - [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [restored-voter-late-frames](restored-voter-late-frames.md): a restored voter took frames that were as late as it was.
 - [restored-without-a-time](restored-without-a-time.md): a machine that had never told the time missed its restore.
+- [result-for-a-silent-leader](result-for-a-silent-leader.md): a strong read outwaited a ring, for a result that was never sent.
 - [retired-late-region](retired-late-region.md): a retired node bore out the old line.
 - [retired-tellers](retired-tellers.md): a write-off was refused after every old node had been replaced.
 - [reused-attempt-serials](reused-attempt-serials.md): one transfer's debit was committed with another's credit.
@@ -259,6 +269,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
+- [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
@@ -281,6 +292,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
+- [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -297,6 +309,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

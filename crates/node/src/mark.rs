@@ -11,9 +11,9 @@ use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
 use std::time::{Duration, SystemTime};
 
 use meridian_cluster::ClusterFile;
-use meridian_engine::{FormerEra, LOST_TIME_MAX, Proof, Standing};
+use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing};
 use meridian_model::NodeId;
-use meridian_store::{Mark, Moment, Referees, Store};
+use meridian_store::{Mark, Moment, Referees, Remembered, Store};
 use meridian_time::{CounterAnswer, CounterQuestion, ERROR_BOUND_MAX, HeardTally, Monotonic};
 use meridian_timekeeper::{Clock, Comparer, Reading, shared_memory::open};
 use parking_lot::Mutex;
@@ -24,7 +24,7 @@ const CLOCK_WAIT: Duration = Duration::from_secs(1);
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record is padded to this, so that a shorter one leaves nothing of the last.
-const BODY_BYTES: usize = 1_276;
+const BODY_BYTES: usize = 1_788;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3_600);
 /// A reading whose offset is this near to the mark's cannot end the era, however wide the two are.
 const OFFSET_SLACK: u64 = (LOST_TIME_MAX.as_nanos() - 4 * ERROR_BOUND_MAX.as_nanos()) as u64;
@@ -53,6 +53,7 @@ pub struct MarkFile {
 struct State {
     mark: Mark,
     referees: Referees,
+    remembered: Remembered,
     /// The names of the referees, if they are masters.
     masters: Vec<String>,
     standing: Option<Standing>,
@@ -110,6 +111,7 @@ impl MarkFile {
         });
         let (era, is_found) = (mark.era, mark.moment.is_some());
         let (referees, masters) = referees(cluster, me);
+        let remembered = Remembered::new(&cluster.id, me, cluster.epoch);
         let (tallies, failure) = match TalliesFile::open(&cluster.peers_tallies_path(me)) {
             Ok(tallies) => (tallies, None),
             Err(error) => (TalliesFile::default(), Some(error)),
@@ -117,7 +119,7 @@ impl MarkFile {
         let taken = Arc::new(Self {
             file,
             tallies,
-            state: Mutex::new(State { mark, referees, masters, standing: None }),
+            state: Mutex::new(State { mark, referees, remembered, masters, standing: None }),
             version: 1.into(),
             offset: 0.into(),
             looked_at: 0.into(),
@@ -144,10 +146,11 @@ impl MarkFile {
         taken
     }
 
-    /// Takes the referees from a new cluster file.
+    /// Takes the referees and the epoch from a new cluster file.
     pub fn follow(&self, cluster: &ClusterFile, me: NodeId) {
         let (new, state) = (referees(cluster, me), &mut *self.state.lock());
         (state.referees, state.masters) = new;
+        state.remembered.follow(cluster.epoch);
     }
 
     pub fn is_kept(&self) -> bool {
@@ -200,7 +203,19 @@ impl MarkFile {
     }
 
     pub fn hear_referee(&self, referee: u32, answer: CounterAnswer, at: Monotonic) {
-        self.look(|it| it.mark.hear((referee, answer, at), &it.referees, &mut fresh));
+        self.look(|it| {
+            it.mark.hear((referee, answer, at), &it.referees, &mut fresh);
+            it.remembered.hear(referee, answer, at);
+        });
+    }
+
+    pub fn take_verdict(&self, verdict: OnNewReferees) {
+        let take = |it: &mut State| it.mark.take_verdict(verdict, &it.referees, &mut fresh);
+        match verdict {
+            // It comes all the time, and can wait for the next look to be saved.
+            OnNewReferees::AcceptedAt(_) => take(&mut self.state.lock()),
+            OnNewReferees::InVain => _ = self.look(take),
+        }
     }
 
     /// Must come between a sync and any lane's hearing of it.
@@ -212,11 +227,17 @@ impl MarkFile {
 
     /// Must come between the saving of a proof and any lane's hearing of it.
     pub fn keep_past(&self, saved: Proof) {
-        self.look(|it| it.mark.past = it.mark.past.followed_by(saved));
+        self.look(|it| {
+            it.mark.past = it.mark.past.followed_by(saved);
+            it.remembered.note_saved(saved);
+        });
     }
 
     pub fn past_or(&self, on_disk: Proof) -> Proof {
-        self.state.lock().mark.past_or(on_disk)
+        let state = &mut *self.state.lock();
+        let past = state.mark.past_or(on_disk);
+        state.remembered.note_saved(past);
+        past
     }
 
     /// Shows the mark a new reading, lets `then` change it, and saves it. Returns the reading and the version.
@@ -236,7 +257,10 @@ impl MarkFile {
         }
         self.store.keep_log_from(mark.log);
         // The version first: a lane that finds the rest in order must not go on in the old era.
-        let last = std::mem::replace(&mut state.standing, mark.standing(&state.referees));
+        let last = std::mem::replace(
+            &mut state.standing,
+            mark.standing(&state.referees, &state.remembered),
+        );
         let gist = |it: Option<Standing>| it.map(|it| Standing { moment: None, ..it });
         let news = u64::from(gist(last) != gist(state.standing));
         let version = self.version.fetch_add(news, SeqCst) + news;
@@ -251,14 +275,18 @@ impl MarkFile {
 }
 
 impl Comparer for MarkFile {
-    fn question(&self) -> Option<(CounterQuestion, Vec<String>)> {
+    fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>) {
         // This also keeps an idle node's moment new, since drift wears out an old one.
         self.look(|_| ());
         let state = &mut *self.state.lock();
         let now = self.clock.read().counter;
         let question =
             state.referees.are_masters.then(|| state.mark.question(now, &state.referees));
-        Some((question??, state.masters.clone()))
+        let others = state.remembered.questions(state.mark.era, now, &state.referees);
+        (
+            question.flatten().into_iter().chain(others.into_iter().flatten()).collect(),
+            state.masters.clone(),
+        )
     }
 
     fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic) {

@@ -246,6 +246,7 @@ impl Lane {
         };
         self.links.end_dry_streams(self.now);
         self.tell_old_line();
+        self.links.tell_of_steps();
         if time.earliest == Timestamp::ZERO {
             self.date_frames();
         }
@@ -405,7 +406,7 @@ impl Lane {
     }
 
     #[inline]
-    fn other_machine(&self, node: NodeId) -> Option<u32> {
+    pub fn other_machine(&self, node: NodeId) -> Option<u32> {
         let nodes = &self.config.topology.nodes;
         let mine = nodes[usize::from(self.config.me.node)].machine;
         nodes.get(usize::from(node)).map(|info| info.machine).filter(|&machine| machine != mine)

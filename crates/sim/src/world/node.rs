@@ -7,7 +7,7 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::{Job, Mark, Referees};
+use meridian_store::{Job, Mark, Referees, Remembered};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
@@ -84,6 +84,7 @@ pub struct Process {
     pub mark: Mark,
     pub tallies: Tallies,
     pub referees: Referees,
+    pub remembered: Remembered,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
     /// A start that has a mark waits for its clock, until then at most.
@@ -167,6 +168,8 @@ impl World {
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
         let (clock, now, referees) = (self.new_clock(id), self.now, self.referees(id, &topology));
+        let mut remembered = Remembered::new("", id, topology.epoch);
+        remembered.note_saved(mark.past_or(self.nodes[usize::from(id)].saved_past.0));
         let awaits_clock_until = if mark.moment.is_some() { now + CLOCK_WAIT } else { now };
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);
@@ -176,6 +179,7 @@ impl World {
             mark,
             tallies,
             referees,
+            remembered,
             lanes,
             paused_until: now,
             awaits_clock_until,
@@ -263,6 +267,9 @@ impl World {
         }
         for (referee, answer) in self.lane(me).engine.take_referees_answers() {
             self.hear_referee(me.node, referee.into(), answer);
+        }
+        if let Some(verdict) = self.lane(me).engine.take_verdict_on_referees() {
+            self.with_mark(me.node, |mark, by, fresh| mark.take_verdict(verdict, by, fresh));
         }
         while let Some((peer, heard)) = self.lane(me).engine.take_heard_tally() {
             self.process(me.node).tallies.insert(peer, heard);
