@@ -164,6 +164,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
 - [health-without-a-witness](health-without-a-witness.md): the health check passed on a leader that had no witness.
 - [held-frames-of-many-peers](held-frames-of-many-peers.md): held frames had no limit but one for each peer.
+- [hidden-absence](hidden-absence.md): one wrong counter hid an absence, and the written-off formed a second group.
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.

@@ -10,4 +10,6 @@ A span of 5 s is kept until the replicas have rejoined, as before. Shorter lives
 
 **What it costs.** Nothing. Nodes that never stay up for 2 s, for 5 s on end, still wait.
 
+**Checked since.** `brief_restarts_around_a_write_off_do_not_hide_it` has nodes that are cut off, paused, frozen or without a clock between their starts. The rule held, but [the measure of an absence](hidden-absence.md) did not.
+
 **The tests** are `brief_restarts_do_not_add_up_to_an_absence_that_could_have_been_written_off` and the one after it, in `sim/tests/membership/written_off.rs`. The models have no lengths of time, and are unchanged.

@@ -10,7 +10,8 @@ So it took their reports for those of harmless stragglers, and as its own sole v
 
 **The fix.** A log has also parted if it has skipped past a takeover that its members know nothing of, those members are the older, and its replica is not one of the survivor's voters (`is_defied` in `engine/src/replica/salvage.rs`).
 A voter is left out since it may have the takeover's entries, and only not know that they are committed.
+So is a log that ends in the term of another takeover that the survivor knows of. At first it was not, and a learner that had followed a repeated takeover then counted as silent for good.
 
 **What it costs.** Such a survivor waits until its folder is emptied, as the runbook says.
 
-**The tests** are `a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in_turn` in `sim/tests/membership/ghosts.rs`, and `nor_does_it_once_the_group_has_moved_to_other_nodes` in `terms.rs`. No model has two write-offs that part.
+**The tests** are `a_survivor_that_had_missed_every_move_does_not_lead_once_it_is_written_off_in_turn` in `sim/tests/membership/ghosts.rs`, and `nor_does_it_once_the_group_has_moved_to_other_nodes` in `terms.rs`. `a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor` is in `written_off.rs`. No model has two write-offs that part.

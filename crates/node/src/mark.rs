@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicI64, AtomicU64, AtomicUsize};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use meridian_cluster::ClusterFile;
 use meridian_engine::{FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing};
@@ -24,7 +24,7 @@ const CLOCK_WAIT: Duration = Duration::from_secs(1);
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record is padded to this, so that a shorter one leaves nothing of the last.
-const BODY_BYTES: usize = 1_788;
+const BODY_BYTES: usize = 1_796;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3_600);
 /// A reading whose offset is this near to the mark's cannot end the era, however wide the two are.
 const OFFSET_SLACK: u64 = (LOST_TIME_MAX.as_nanos() - 4 * ERROR_BOUND_MAX.as_nanos()) as u64;
@@ -345,9 +345,12 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<Mark, &'static str>
     if !store.log_had_reached(mark.log) {
         return Err("its log ends before the mark");
     }
-    let mark = mark.taken_over(clock.read().counter).ok_or("the mark has expired")?;
+    let mut mark = mark.taken_over(clock.read().counter).ok_or("the mark has expired")?;
     store.keep_log_from(mark.log);
-    let _ = clock.wait_until_serving(CLOCK_WAIT);
+    let (began, slice) = (Instant::now(), Mark::LOOKING.to_duration());
+    while clock.wait_until_serving(slice).is_err() && began.elapsed() < CLOCK_WAIT {
+        mark.watch_start(clock.read().counter);
+    }
     Ok(mark)
 }
 

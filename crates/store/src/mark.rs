@@ -43,6 +43,11 @@ pub struct Mark {
     pub moment: Option<Moment>,
     /// For [`Standing::absence`].
     pub absence: Option<Interval>,
+    /// The counter at the last look since the start, until there is a time to check it by.
+    #[borsh(skip)]
+    unchecked: Option<Monotonic>,
+    /// The later gaps that the referees have not shown to be pauses. After a jump `moment` may be ahead by as much.
+    open_gaps: Span,
     former: Option<FormerEra>,
     /// For [`Standing::old_line`], with the counter at the last step.
     old_line: Option<(Moment, Monotonic)>,
@@ -89,6 +94,8 @@ impl Mark {
             past: Proof::default(),
             moment: None,
             absence: None,
+            unchecked: None,
+            open_gaps: Span::ZERO,
             former: None,
             old_line: None,
             comparisons: Comparisons::new(fresh(), counter),
@@ -108,8 +115,18 @@ impl Mark {
         let before = self.absence.filter(|it| !is_over(it)).unwrap_or(then.time);
         // If the counter has lost more than this, the next moment ends the era.
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
-        let absence = Interval { earliest: before.earliest, latest: latest.max(before.latest) };
-        Some(Self { absence: Some(absence), ..self })
+        let earliest = before.earliest.min(then.time.earliest - self.open_gaps);
+        let absence = Some(Interval { earliest, latest: latest.max(before.latest) });
+        Some(Self { absence, unchecked: Some(counter), open_gaps: Span::ZERO, ..self })
+    }
+
+    /// For a start that has no time yet. A gap may be its counter making up for time that it lost during the
+    /// absence, which no later moment would show.
+    pub fn watch_start(&mut self, now: Monotonic) {
+        if let Some(last) = &mut self.unchecked {
+            let passed = now - std::mem::replace(last, now);
+            self.absence.iter_mut().filter(|_| passed > GAP_MAX).for_each(|it| it.latest += passed);
+        }
     }
 
     /// None while no lane may take a turn.
@@ -143,13 +160,22 @@ impl Mark {
 
     /// Takes a new reading, with its time if it has one. The first time may be from a clock's pause.
     pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
-        let is_gap = now - std::mem::replace(&mut self.looked_at, now) > GAP_MAX;
+        let passed = now - std::mem::replace(&mut self.looked_at, now);
+        let is_gap = passed > GAP_MAX;
+        self.watch_start(now);
+        if !self.is_waiting() && self.comparisons.count(|it| it == Finding::Ahead) < by.fewest {
+            self.open_gaps = Span::ZERO;
+        }
+        if is_gap && self.unchecked.is_none() {
+            self.open_gaps += passed;
+        }
         self.has_gap = is_gap || self.has_gap && self.is_waiting();
         if is_gap && self.comparisons.has_been_heard() {
             self.awaits_referees = true;
             self.comparisons.ask_anew(now);
         }
         if let Some(time) = time {
+            self.unchecked = None;
             self.observe(Moment { counter: now, time }, by, fresh);
         }
         self.weigh(now, by, fresh);
@@ -213,9 +239,9 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let Self { id, stepped_back_at, past, moment, absence, .. } = *self;
-        *self =
-            Self { id, stepped_back_at, past, moment, absence, ..Self::new(self.log, now, fresh) };
+        let Self { id, stepped_back_at, past, moment, absence, unchecked, .. } = *self;
+        let new = Self::new(self.log, now, fresh);
+        *self = Self { id, stepped_back_at, past, moment, absence, unchecked, ..new };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -268,6 +294,8 @@ impl Mark {
         // Unlike a master, a peer does not lie.
         let is_undone = against >= by.needed || undone > 0 && !by.are_masters;
         if is_undone || hidden >= by.needed && !has_stepped {
+            // The absence may have been longer by the time that was lost, and a release would go by it.
+            self.absence.take_if(|_| hidden > 0);
             return self.end_era(now, fresh);
         }
         let has_waited = |span| !(Span::ZERO..span).contains(&(now - found.since()));

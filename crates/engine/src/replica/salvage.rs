@@ -53,17 +53,19 @@ fn is_a_skip(from_term: u64, to_term: u64) -> bool {
 /// nothing of. That term may be below theirs, since the clocks that chose the two may have stepped.
 fn is_defied(members: &Members, replica: ReplicaId, its: &Members, log: LogEnd, term: u64) -> bool {
     let is_known = |term| members.written_off.iter().any(|it| it.1.term == term);
+    let ends_in = |it: Takeover| log.term.checked_sub(it.term).is_some_and(|it| it < ELECTIONS_MAX);
     members.written_off.iter().any(|&(lost, takeover)| {
         let has_skipped = |term| is_a_skip(takeover.kept.term, term);
         // One that returns before its removal is committed may have caught up from the survivor.
         // After a step back its own write-off may have skipped to much the same term.
-        let has_followed = log.term.checked_sub(takeover.term).is_some_and(|it| it < ELECTIONS_MAX)
-            && its.written_off.iter().all(|it| is_known(it.1.term));
+        let has_followed =
+            ends_in(takeover) && its.written_off.iter().all(|it| is_known(it.1.term));
         // One that the survivor never knew may have skipped past us, with no later change of members to tell.
         let has_passed = is_a_skip(takeover.term, log.term)
             && members.is_newer_than(its)
             && !members.voters.contains(&replica)
-            && its.written_off.iter().all(|it| it.1.term != takeover.term);
+            && its.written_off.iter().all(|it| it.1.term != takeover.term)
+            && !members.written_off.iter().any(|it| ends_in(it.1));
         match lost == replica {
             true if has_followed => is_a_skip(takeover.term, term),
             true => has_skipped(term),

@@ -140,6 +140,102 @@ fn but_those_of_nodes_that_keep_failing_to_start_do() {
     assert_eq!(go_on_after_restarts(secs(1), secs(1), 4), Ok(false));
 }
 
+/// Each brief life is long enough to forget a brief absence by.
+#[test]
+fn brief_restarts_around_a_write_off_do_not_hide_it() -> Ending {
+    let troubles: [fn(NodeId, Span) -> Fault; 4] = [
+        |node, length| Fault::Pause { node, length },
+        |node, length| Fault::Freeze { node, length },
+        |node, length| Fault::SlowTime { node, lag: LONG, length },
+        |node, length| Fault::SlowDisk { node, length },
+    ];
+    for trouble in troubles {
+        let mut story = Story::begin(3, 3, Options::default())?;
+        let [survivor, gone @ ..] = story.nodes::<3>();
+        story.part(&[survivor], &gone);
+        story.part(&gone[..1], &gone[1..]);
+        for down in [BRIEFLY, secs(6), BRIEFLY, BRIEFLY] {
+            kill(&mut story, &gone);
+            story.wait(down)?;
+            assert!(down == BRIEFLY || story.write_off(&[survivor], &gone)?);
+            gone.into_iter().for_each(|node| story.start(node));
+            story.wait(Span::from_millis(500))?;
+            gone.into_iter().for_each(|node| story.then(trouble(node, secs(3))));
+            story.wait(secs(4))?;
+        }
+        story.then(Fault::Mend);
+        stay_held(story, survivor, gone)?;
+    }
+    Ok(())
+}
+
+/// They reach only each other, and are released in vain.
+fn stay_held(mut story: Story, survivor: NodeId, gone: [NodeId; 2]) -> Ending {
+    story.part(&[survivor], &gone);
+    story.wait(secs(10))?;
+    gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(3))?;
+    assert!(gone.iter().all(|&it| story.replica(it).unwrap().role == Role::Recovering));
+    story.end(&[])
+}
+
+/// One counter stands still for all but a second of the time that the two are down.
+fn written_off_with_a_stalled_counter(
+    before: impl Fn(&mut Story, NodeId) -> Ending,
+    after: impl Fn(&mut Story, NodeId) -> Ending,
+) -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    before(&mut story, gone[0])?;
+    kill(&mut story, &gone);
+    story.then(Fault::Stall { node: gone[0], length: secs(10) });
+    story.wait(secs(11))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.part(&[survivor], &gone);
+    gone.into_iter().for_each(|node| story.start(node));
+    after(&mut story, gone[0])?;
+    stay_held(story, survivor, gone)
+}
+
+fn jump(story: &mut Story, node: NodeId) -> Ending {
+    story.then(Fault::Jump { node, by: secs(10) });
+    story.wait(Span::from_millis(20))
+}
+
+/// It is right again by the first reading of the time.
+#[test]
+fn a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence() -> Ending {
+    written_off_with_a_stalled_counter(|_, _| Ok(()), jump)
+}
+
+/// The clock has yet to find the jump, so the mark's last time is as wrong as its counter.
+#[test]
+fn nor_does_one_that_jumped_just_before_the_process_ended() -> Ending {
+    let before = |story: &mut Story, node| {
+        story.then(Fault::SlowTime { node, lag: secs(1), length: secs(1) });
+        jump(story, node)
+    };
+    written_off_with_a_stalled_counter(before, |_, _| Ok(()))
+}
+
+/// They have said that the counter is ahead, and the clock has not asked them since.
+#[test]
+fn nor_if_the_masters_have_answered_after_that_jump() -> Ending {
+    written_off_with_a_stalled_counter(jump, |_, _| Ok(()))
+}
+
+/// Only the masters' counters show the lost time. That ends the proof, which a release replaces.
+#[test]
+fn nor_does_a_step_back_by_as_much_as_the_counter_has_lost() -> Ending {
+    written_off_with_a_stalled_counter(
+        |_, _| Ok(()),
+        |story, _| {
+            story.then(Fault::StepSources { offset: secs(-10), within: Span::ZERO });
+            story.wait(secs(5))
+        },
+    )
+}
+
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
@@ -526,4 +622,43 @@ fn a_survivor_that_skipped_from_the_same_term_does_not_depose_those_that_went_on
     assert_eq!(tell(Options::default(), false), Ok(()));
     assert_eq!(tell(Options::default(), true), Ok(()));
     assert_eq!(without(Safeguard::FarSkips, |options| tell(options, true)), Some(Check::WriteOff));
+}
+
+/// The survivor stops before its first removal is committed, and takes over again. The learner gets the first
+/// entry of that, and is cut off before it hears of any commit.
+#[test]
+fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    story.stop(gone[1]);
+    let learner = story.replace(gone[1]);
+    assert!(story.wait_for(learner, Step::Fetches { from: survivor }, secs(10))?);
+    story.stop(gone[0]);
+    story.mute(&[learner], &[survivor]);
+    story.wait(secs(3))?;
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    assert!(story.wait_for(survivor, Step::Removes(gone[0]), secs(3))?);
+    story.wait(Span::from_micros(150))?;
+    story.restart(survivor, Loss::Unsynced);
+    story.wait(secs(8))?;
+
+    let last_term = |it: &Story| it.replica(learner).unwrap().last_term;
+    let (first, limit) = (last_term(&story), story.world.now() + secs(3));
+    assert!(story.write_off(&[survivor], &gone)?);
+    while last_term(&story) == first && story.world.now() < limit {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.part(&[survivor], &[learner]);
+    story.wait(secs(2))?;
+    assert!(last_term(&story) > first && story.replica(learner).unwrap().written_off.is_empty());
+    assert_eq!(story.replica(survivor).unwrap().voters, [survivor]);
+
+    [survivor, learner].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    assert_eq!(story.replica(survivor).unwrap().waiting_for, gone, "the learner counts as silent");
+    story.replace(gone[0]);
+    story.end(&gone)
 }
