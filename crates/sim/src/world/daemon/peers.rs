@@ -60,6 +60,8 @@ struct Link {
     queued: Vec<Frame>,
     /// When a call that is unanswered, or a connection that is broken, is tried again.
     call_at: Timestamp,
+    /// When the last call, by either end, is through its handshake.
+    secured_at: Timestamp,
     /// An urgent frame is waiting.
     is_hurried: bool,
     written_at: Timestamp,
@@ -229,7 +231,13 @@ impl World {
         match packet {
             Packet::Call => {
                 self.count("connections between nodes");
-                let securing = self.delay_between(node, peer) * 2 * ROUND_TRIPS_TO_SECURE;
+                let one_way = self.delay_between(node, peer);
+                let securing = one_way * 2 * ROUND_TRIPS_TO_SECURE;
+                for (end, other) in [(node, peer), (peer, node)] {
+                    if self.is_up(end) {
+                        self.daemon(end).peers.link(other).secured_at = now + securing + one_way;
+                    }
+                }
                 self.send_packet((node, peer), Packet::Welcome, after + securing);
             }
             Packet::Frames { frames, has_receipt } => {
@@ -282,7 +290,13 @@ impl World {
             peers.perform((node, peer), errand, now);
         }
         for (&peer, link) in &mut peers.links {
-            if link.connection != Connection::Open && now >= link.call_at {
+            // During a handshake the daemon neither calls again nor hangs up for want of a receipt.
+            let is_securing = now < link.secured_at;
+            if link.connection == Connection::Open && is_securing {
+                peers.router.connected(peer);
+            }
+            let is_answered = link.connection == Connection::Calling && is_securing;
+            if link.connection != Connection::Open && now >= link.call_at && !is_answered {
                 link.connection = Connection::Closed;
                 peers.to_write.extend((!link.queued.is_empty()).then_some(peer));
             }
