@@ -2,7 +2,10 @@
 //! runs, so that it does not hang on the luck of one.
 
 use meridian_bench::{Config, Load, Mix, Workload};
-use meridian_sim::{Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, Violation, World};
+use meridian_model::{Currency, Endpoint, Leg, Reply, Request, Terms, Transfer, Verdict};
+use meridian_sim::{
+    Cut, Fault, Hardware, LoadRun, Loss, Options, Shape, Sickness, Violation, World,
+};
 use meridian_time::Span;
 
 fn ms(millis: i64) -> Span {
@@ -179,4 +182,64 @@ fn a_leader_whose_frames_are_ever_later_loses_its_group() {
             "a leader whose frames are ever later keeps its group: {micros} us a byte"
         );
     }
+}
+
+/// A handshake with the late region takes over four seconds. Fronts may refuse a share for its slowness.
+#[test]
+fn transfers_are_confirmed_with_one_region_dead_and_another_very_late() -> Result<(), Violation> {
+    let (hardware, wan_delay) = (Some(Hardware::default()), ms(110));
+    let shape = Shape { regions: 3, nodes: 6, wan_delay, hardware, ..Shape::default() };
+    for seed in 1..=3 {
+        let mut world = World::new(Shape { real_store: false, ..shape }, seed, Options::default());
+        for node in [2, 5] {
+            world.inject(Fault::Sick {
+                node,
+                sickness: Sickness::Late(ms(800)),
+                length: ms(900_000),
+            });
+        }
+        world.run_for(ms(85_000))?;
+        let front = Endpoint { node: 0, lane: 0 };
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 100, overdraft_limit: 0 };
+        (0..2).for_each(|wallet| {
+            _ = world.ask(front, Request::Open { terms, wallets: vec![wallet] })
+        });
+        world.run_for(ms(8_000))?;
+        [1, 4].into_iter().for_each(|node| world.inject(killed(Span::MAX, node)));
+        world.run_for(ms(20_000))?;
+        let mut confirmed = 0;
+        for id in 1..=10_u64 {
+            let legs = [Leg { wallet: 0, change: -1 }, Leg { wallet: 1, change: 1 }];
+            let transfer =
+                Transfer::new(id.into(), None, legs.into_iter().collect(), None, "".into());
+            let call = world.ask(front, Request::Transfer(transfer.unwrap())).expect("it is up");
+            world.run_for(ms(6_000))?;
+            let reply = world.calls()[call].reply();
+            confirmed += u32::from(
+                matches!(reply, Some(Reply::Transfer(it)) if it.verdict == Verdict::Confirmed),
+            );
+        }
+        assert!(confirmed >= 5, "seed {seed}: {confirmed} of 10 were confirmed");
+    }
+    Ok(())
+}
+
+/// It has not led, is not first in line, and alone has the last commit.
+#[test]
+fn a_restarted_follower_with_the_longer_log_stands_at_once() -> Result<(), Violation> {
+    for seed in 1..=8 {
+        let shape = Shape { groups: 1, real_store: false, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(ms(10_000))?;
+        let cut = Cut { from: vec![0], to: vec![1], delays: false };
+        world.inject(Fault::Cut { cut, length: ms(100) });
+        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 1, overdraft_limit: 0 };
+        world.ask(Endpoint { node: 0, lane: 0 }, Request::Open { terms, wallets: vec![0] });
+        world.run_for(ms(50))?;
+        world.inject(killed(Span::MAX, 0));
+        world.inject(killed(ms(500), 2));
+        world.run_for(ms(500 + 1_000))?;
+        assert_eq!(world.leader_of(0), Some(2), "seed {seed}");
+    }
+    Ok(())
 }

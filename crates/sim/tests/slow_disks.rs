@@ -410,3 +410,22 @@ fn no_copy_that_shared_a_rejection_takes_effect_later() -> Result<(), Violation>
     }
     Ok(())
 }
+
+/// Each survivor has the other's pre-vote before it hears that the other stands.
+#[test]
+#[should_panic(expected = "no leader 20 s after the restart")]
+fn known_bug_far_apart_voters_on_slow_disks_split_their_vote() {
+    for seed in 1..=8 {
+        let (wan_delay, real_store) = (Span::from_millis(400), false);
+        let shape = Shape { regions: 3, groups: 1, wan_delay, real_store, ..Shape::default() };
+        let mut world = World::new(shape, seed, Options::default());
+        world.run_for(SECOND * 85).unwrap();
+        let term = world.replicas_on(world.leader_of(0).expect("it has a leader"))[0].term;
+        (0..3).for_each(|node| world.inject(slow(node, 2_000)));
+        world.inject(killed(0, FOR_GOOD));
+        world.inject(killed(1, Span::from_millis(500)));
+        world.run_for(Span::from_millis(20_500)).unwrap();
+        let has_split = world.replicas_on(2)[0].term > term + 1;
+        assert!(world.leader_of(0).is_some() || !has_split, "no leader 20 s after the restart");
+    }
+}

@@ -68,3 +68,24 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
     }
     Ok(())
 }
+
+/// The links carry the running cluster, but not the polls and pre-votes of groups that have no leader.
+#[test]
+#[should_panic(expected = "starved nodes do not recover from a restart")]
+fn known_bug_starved_nodes_with_many_groups_stay_down_after_a_restart_of_all() {
+    let play = || -> Result<bool, Violation> {
+        let shape = Shape { regions: 3, nodes: 6, groups: 18, lanes: 2, ..Shape::default() };
+        let mut bank = Bank::open(Shape { wan_delay: ms(250), ..shape }, None)?;
+        bank.world.run_for(ms(70_000))?;
+        for node in 0..6 {
+            let per_byte = Span::from_micros(20);
+            bank.world.inject(Fault::Starve { node, per_byte, length: ms(600_000) });
+        }
+        bank.world.run_for(ms(30_000))?;
+        assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "the links are too thin");
+        bank.restart_processes(0..6)?;
+        bank.world.run_for(ms(120_000))?;
+        Ok(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some())
+    };
+    assert!(play().unwrap(), "starved nodes do not recover from a restart");
+}
