@@ -151,6 +151,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [false-overflow](false-overflow.md): payments that were called an overflow.
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
+- [first-mark-id](first-mark-id.md): a peer's reboot went unnoticed if its earlier mark id was unknown.
 - [flipped-bit-in-a-references-file](flipped-bit-in-a-references-file.md): one flipped bit in a reference's file stopped time for good.
 - [forged-frames](forged-frames.md): a payer's bytes passed for frames of the log.
 - [forgetful-peers](forgetful-peers.md): peers that had restarted hid a counter set forward.
@@ -178,6 +179,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [log-scrub](log-scrub.md): rot in the log was found only by the next start.
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [marked-file-given-up](marked-file-given-up.md): a mark that named a file which was gone.
+- [masters-remember-the-epoch](masters-remember-the-epoch.md): restored hosts formed a second group, although their masters knew better.
 - [meeting-a-peer](meeting-a-peer.md): three faults in how a lane meets a peer.
 - [mended-to-a-lower-epoch](mended-to-a-lower-epoch.md): mending parted files could leave a group unable to move.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
@@ -185,6 +187,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [missed-move](missed-move.md): a start gave up on the node that its group had moved to.
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
+- [new-referees](new-referees.md): referees with nothing to compare let a restore pass for a step.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [no-sponsor-after-a-step](no-sponsor-after-a-step.md): after a step beside a lost disk, the clocks wait for retired nodes.
 - [now-beyond-its-stamp](now-beyond-its-stamp.md): `Now` told a time that no disk covered.
@@ -216,11 +219,13 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
-- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader keeps its second entry.
+- [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
+- [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
+- [restart-after-a-hidden-restore](restart-after-a-hidden-restore.md): a restart got round the meeting of a peer.
 - [restart-backlog](restart-backlog.md): a restart beside a dead node cost seconds more than promised.
 - [restored-leader-answers-inquiry](restored-leader-answers-inquiry.md): a restored leader called a confirmed transfer aborted.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
@@ -285,6 +290,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
+- [third-clock](third-clock.md): two frozen machines misordered a transfer.
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
 - [time-told-by-two](time-told-by-two.md): a time that only two missing machines told was forgotten.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
@@ -301,6 +307,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
+- [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [wanted-again](wanted-again.md): replaced replicas served when the file wanted their nodes again.
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

@@ -155,7 +155,12 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        self.lane.proof_to_save()
+        // As of the referees' last word, or a restored machine would catch up with them before it has noticed.
+        let (lane, is_whole) = (&self.lane, self.groups.iter().all(|it| it.replica.has_rejoined()));
+        let age = lane.referees.unopposed_at.map(|at| lane.counter() - at.min(lane.counter()));
+        let whole_at =
+            age.filter(|_| is_whole).map_or(Timestamp::ZERO, |age| lane.proved_past() - age);
+        Proof { whole_at, ..self.lane.proof_to_save() }
     }
 
     /// Before the first turn. `counter` is what the counter reads now.
@@ -207,11 +212,13 @@ impl<D: Disk> Engine<D> {
             (config.era, config.former) = (standing.era, standing.former);
         }
         (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
+        referees.newest_epoch = standing.newest_epoch;
+        referees.may_be_rewound = standing.may_be_rewound;
         referees.are_awaited = standing.awaits_peers;
-        (referees.mark_id, referees.are_known) = (standing.mark_id, true);
+        referees.old_line = standing.old_line;
         reckoning.recall(standing.moment);
-        self.lane.take_old_line(standing.old_line);
-        self.lane.note_unopposed(standing.unopposed_at);
+        self.lane.take_mark_id(standing.mark_id);
+        self.lane.note_unopposed(standing.unopposed_at, standing.are_referees_new);
         self.lane.links.note_masters(standing.has_stock_masters);
     }
 
@@ -223,6 +230,12 @@ impl<D: Disk> Engine<D> {
     /// After a turn: the answers that came in it.
     pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
         std::mem::take(&mut self.lane.referees.answers)
+    }
+
+    /// After a turn, for the mark.
+    #[inline]
+    pub fn take_verdict_on_referees(&mut self) -> Option<crate::OnNewReferees> {
+        self.lane.referees.verdict.take()
     }
 
     /// Before the first turn: what earlier processes on this machine have heard of the peers' tallies.
@@ -368,6 +381,8 @@ impl<D: Disk> Engine<D> {
             Message::CounterQuestion(question) => lane.tell_counter(from, question),
             Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
             Message::OldLine(time) => lane.hear_old_line(from.node, time),
+            // They count only at the head of a frame.
+            Message::Stepped(_) | Message::Met(_) => {}
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });

@@ -55,18 +55,22 @@ pub struct Proof {
     pub era: u32,
     /// Of the last cluster file with which it had joined.
     pub epoch: u32,
+    /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
+    pub whole_at: Timestamp,
 }
 
 impl Proof {
     /// The higher of the two times, with the era of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
-        Self { era: newer.era, epoch: self.epoch.max(newer.epoch), ..self.max(newer) }
+        let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
+        Self { era: newer.era, epoch, whole_at, ..self.max(newer) }
     }
 
     /// For two lanes of one node. An era counts only if both name it.
     pub fn beside(self, other: Self) -> Self {
-        Self { era: if self.era == other.era { self.era } else { 0 }, ..self.followed_by(other) }
+        let era = if self.era == other.era { self.era } else { 0 };
+        Self { era, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
     }
 }
 
@@ -133,8 +137,14 @@ pub struct Standing {
     pub borne_out_at: Option<Monotonic>,
     /// As many as must after a pause have shown no sign of a restore since then, however slow their answers.
     pub unopposed_at: Option<Monotonic>,
-    /// It lasts as long as the mark, and with that the memory of old lines.
+    /// Too many of those cannot speak for the time before they came, as when they have rebooted.
+    pub are_referees_new: bool,
+    /// It lasts until the mark is lost or the clock steps back. Peers then meet the node anew.
     pub mark_id: u32,
+    /// Of the cluster file, as far as its masters have heard. None until enough have answered in this era.
+    pub newest_epoch: Option<u32>,
+    /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
+    pub may_be_rewound: bool,
     /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
     pub awaits_peers: bool,
     /// Its masters tell the time and not their counters, so their step back looks like no lost time.
@@ -147,6 +157,15 @@ pub struct Standing {
     /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
     /// It may leave out those that were too brief for a write-off.
     pub absence: Option<Interval>,
+}
+
+/// What a lane has found out about referees that are [new](Standing::are_referees_new).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OnNewReferees {
+    /// A peer has shown that no time was lost up to this reading of the counter.
+    AcceptedAt(Monotonic),
+    /// None has, and a meeting is overdue. The era must end.
+    InVain,
 }
 
 /// An era that ended in a mere doubt. If that is lifted, nothing has been lost in it or since.
@@ -301,6 +320,8 @@ pub enum Effect {
 pub enum Safeguard {
     CommitWait,
     SecondClock,
+    /// Without it two clocks stamp a transfer in a cluster of any size.
+    ThirdClock,
     /// Without it another machine's reading counts however old it is.
     FreshReading,
     /// Without it a lane answers from below a time that was proved past.

@@ -73,6 +73,10 @@ impl Replica {
         }
         if nodes.is_empty() && self.needs_census(lane) {
             nodes.extend(lane.uncounted(self.group).map(|it| it.node));
+            // We cannot name the nodes that have that file, so it is our own that must come by it.
+            if nodes.is_empty() && lane.may_lack_the_newest_file() {
+                nodes.push(self.id.node());
+            }
         }
         nodes.sort_unstable();
         nodes.dedup();
@@ -160,7 +164,8 @@ impl Replica {
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
         // A sole voter is a majority by itself, and that shows nothing.
-        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        let is_backed =
+            members.voters != [self.id] && self.is_backed(lane, self.absence_if_released(lane));
         silent.iter().any(may_have_a_copy) && !self.has_run_on() && !is_backed
     }
 
