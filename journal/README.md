@@ -260,6 +260,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
+- [slow-handshakes-in-the-simulator](slow-handshakes-in-the-simulator.md): simulated nodes hung up on their own slow handshakes.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [slow-referees](slow-referees.md): peers that are far away bear out no step.
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
@@ -269,6 +270,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
+- [split-vote-far-apart](split-vote-far-apart.md): far-apart voters on slow disks split their vote.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.

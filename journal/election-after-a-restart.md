@@ -15,4 +15,4 @@ The client and admission are unchanged: in the simulator the backlog is gone abo
 
 **What it costs.** Up to 30 more requests for pre-votes to each voter, for each group without a leader and each start.
 
-**The test** is `under_a_light_load_that_restart_leaves_a_second_to_spare` in `crates/sim/tests/long_waits.rs`.
+**The tests** are `under_a_light_load_that_restart_leaves_a_second_to_spare` and `a_restarted_follower_with_the_longer_log_stands_at_once`, in `crates/sim/tests/long_waits.rs`.

@@ -15,6 +15,6 @@ With uneven disks the lead could then go round for as long as the run lasted. No
 
 **What it costs.** When a hung disk that a group needs comes back, the group can be without a leader for 0.5 s more, since a pre-vote was ignored. An idle node whose disk has recovered gets its groups back up to 5 s later.
 
-**What is left.** With both slow disks and 250 ms or more each way between regions, an election can still take half a minute.
+**What is left.** With both slow disks and 250 ms or more each way between regions, an election can [still take half a minute](split-vote-far-apart.md).
 
 **The tests** are in `crates/sim/tests/slow_disks.rs`: `an_idle_group_on_slow_disks_keeps_the_first_leader_that_it_elects`, `quick_voters_wait_for_the_slow_vote_that_they_need` and `the_lead_does_not_go_round_among_idle_slow_disks`.

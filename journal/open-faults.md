@@ -13,8 +13,8 @@ Every area's mends were attacked by someone who had not written them, and most o
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md), which fails about once in 65,000.
 - Seconds after a starved leader has lost its group, a front can still [refuse a lone request](ever-later-leader.md) for a `slow_leader`.
 - `init` spreads the references over regions without a warning, although they need a round trip of under 8 ms.
-- Far-apart nodes that are starved to little more than their idle traffic [do not join](polls-that-kept-a-queue.md) after a restart of all.
-- With one of three regions dead, and the frames of another 800 ms late or more, simulated groups kept losing their leaders and confirmed nothing. The cause was not found. With 600 ms each way they confirmed all.
+- By reading, two nodes that are over 1.2 s of round trip apart [make no new connection](slow-handshakes-in-the-simulator.md). The simulator has no such limit.
+- A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.

@@ -10,5 +10,8 @@ Together they were more than a node could move, so the queue only grew, and no a
 **The cost.** While most peers are that late, each round of a recovery takes up to 600 ms longer. Otherwise nothing changes.
 
 **What is left.** With 18 groups on two lanes the same nodes need 42 kB/s when idle. They now join at 67 kB/s, where 100 was too little, but not at 50.
+That is still the same bug, since such links carry the running cluster. Each replica without a leader polls at least every 700 ms, because an older answer would not count, and asks for pre-votes.
+Those and their answers fill the links. To poll more rarely would need answers that count for longer, which was not tried.
+`known_bug_starved_nodes_with_many_groups_stay_down_after_a_restart_of_all` shows it.
 
 **The test** is `starved_nodes_far_apart_join_after_a_restart_of_all` in `sim/tests/clocks/slow_links.rs`.

@@ -7,6 +7,6 @@ An overloaded group can apply next to nothing for that long. The lane then calle
 
 **The fix.** It goes by a sum over the earlier windows too, in which each counts a quarter less than the next (`engine/src/lane/health.rs`).
 
-**What it costs.** When a group stops being hot, its lane takes a second or two longer to notice.
+**What it costs.** When a group stops being hot, its lane takes a second or two longer to notice. If the load moves to another of its groups, for about half a second neither counts as hot.
 
 **The test** is `one_quiet_window_does_not_hide_a_hot_group`, in `sim/tests/sick_node.rs`.

@@ -18,7 +18,7 @@
 A node that fails again and again, over 2 s apart, begins a new outage each time. Paused every 3 s under three times the load that the simulated cluster could carry, one cost 22% of the confirmations, and 17% before this fix.
 
 **What is left.** The promise rests on the other nodes having room. A backlog still takes as long as their spare capacity needs for it, and a retry queues at its node behind newer requests.
-The restart itself took 1.8 of the 2.18 s, until [its elections were hastened](election-after-a-restart.md). Real processes have not yet been seen to keep the promise reliably at this rate, and were tried only on a host with five times as much work as cores.
-There the longest wait fell from 6.7 s to between 3.1 and 3.7, against about 3.2. At 3,000 and 15,000 a second the promise held.
+The restart itself took 1.8 of the 2.18 s, until [its elections were hastened](election-after-a-restart.md).
+With real processes on a busy host, the longest wait fell from 6.7 s to between 3.1 and 3.7 by this fix, against about 3.2. With both it was 1.9 to 2.5 s in eight runs of eight, against 3.0 to 3.2.
 
 **The tests** are `a_restart_beside_a_dead_node_costs_two_seconds` in `crates/sim/tests/long_waits.rs`, and `the_backlog_of_an_outage_is_neither_held_back_nor_given_up` in `crates/client/src/pipeline/tests/overload.rs`.
