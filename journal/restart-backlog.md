@@ -19,6 +19,6 @@ A node that fails again and again, over 2 s apart, begins a new outage each time
 
 **What is left.** The promise rests on the other nodes having room. A backlog still takes as long as their spare capacity needs for it, and a retry queues at its node behind newer requests.
 The restart itself took 1.8 of the 2.18 s, until [its elections were hastened](election-after-a-restart.md).
-With real processes on a busy host, the longest wait fell from 6.7 s to between 3.1 and 3.7 by this fix, against about 3.2. With both it was 1.9 to 2.5 s in eight runs of eight, against 3.0 to 3.2.
+With real processes on a busy host, the longest wait fell from 6.7 s to between 3.1 and 3.7 by this fix, against about 3.2. With both it was 1.9 to 2.5 s in 14 runs, against 3.0 to 3.3.
 
 **The tests** are `a_restart_beside_a_dead_node_costs_two_seconds` in `crates/sim/tests/long_waits.rs`, and `the_backlog_of_an_outage_is_neither_held_back_nor_given_up` in `crates/client/src/pipeline/tests/overload.rs`.
