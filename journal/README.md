@@ -113,6 +113,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
 - [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
+- [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [breach-that-the-leader-missed](breach-that-the-leader-missed.md): a breach that only the followers had found did not stop the group.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
@@ -212,6 +213,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
+- [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
 - [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.

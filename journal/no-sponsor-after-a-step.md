@@ -5,12 +5,14 @@ This is open.
 **How it shows.** Under stock servers three nodes are active, and others were retired and stopped long before. One of the three reboots on an empty disk while all sources step.
 `Now` is then refused until an operator releases the other two, or the retired nodes are started. Seeds 13002108 and 13004380 showed that at the next step, as a pause of over a second.
 The first now passes, since a peer whose counter has run on [bears a step out](peer-down-during-a-step.md) although it has lost its tallies. In the second another node had rebooted too, and the third was paused.
+So it is under any servers after a power cut from which one of the three comes back empty, as in seed 14100068.
 
 **The cause.** The other two have [too few referees](proof-thrown-away.md#what-is-left) to tell the step from a restore, so their replicas wait for that release in any case.
 All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.
 
 **What was tried.** Doubted nodes that have a saved time were taken for a sponsor, if they were a quorum and no active node was missing. One of their disks must be good.
 But a good disk is not enough when two missing machines have just been [drained](gaps-in-joining.md#draining-two-missing-machines-forgets-a-time), and `Now` then went back by 70 s.
-A disk does not say by which cluster file its time was saved, so the two runs look alike.
+A disk now says by which cluster file it had joined, which would tell those two runs apart. But two that were [drained while cut off](drained-tellers.md#what-is-left) would then be forgotten after a power cut too.
+That would trade a wait for a wrong answer, while payments need the operator anyway. So it was not built.
 
 **The tests** are `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired`, and `doubted_nodes_are_no_sponsor_although_they_are_a_quorum` against that attempt. Both are in `sim/tests/clocks`.

@@ -21,7 +21,7 @@ A group's log cannot carry that time. Any two machines may tell it, for 13 s wit
 The clock goes by the mark (`Memory` in `engine/src/ports/mod.rs`). The era in which it joined is saved with the proof, and the node is trusted while its mark bears that era out. The mark keeps the last saved proof too, since a backup of an idle node has all of the log.
 Any other node counts towards a new line only if nobody is missing (`lacking` in `engine/src/lane/joining.rs`). There are four ways out, so that an operator is needed only where a time may really be lost:
 
-- **Every node has told it their proof** since its era began, and a replica has recovered. A leader's vouch speaks for up to four voters. Without this, a cluster of three stopped if one node died just after another had rebooted.
+- **Every node has told it their proof** since its era began, and a replica has recovered, and [its clock is well past those](proof-heard-late.md). A leader's vouch speaks for up to four voters. Without this, a cluster of three stopped if one node died just after another had rebooted.
 - **Two machines have seen no step** since their line last had support. Nothing was then told above the present time. Without this, retired nodes waited for the last of their successors, and not for the second.
 - **`release`** says that the disk is no old one. It goes to the clocks too, with or without replicas, and holds only in the era that the command has read. It is refused for a disk that is plainly empty.
 - **A write-off** gives up what the missing remember.
@@ -33,6 +33,7 @@ To establish a file only with a node to spare was weighed. It mends only the sec
 ## What it costs
 - After a power cut with a node missing, `Now` waits for that node or for `release`. The groups did so already, and the same command ends both waits.
 - If a node is missing and another has rebooted, a step or a restart of the rest before that one has joined stops every group. That lasts about 18 s, or a minute under real servers. If the rest are no quorum, it takes `release`.
+- An added node that has yet to join cannot be told from an emptied one. So if one of three is dead, and a fourth is added without draining it, a restart before that has joined takes a write-off.
 - A clock's answer is 11 bytes longer, the file `proved-past` 8 bytes and the mark 24.
 
 `status` names the silent nodes, the disks in doubt, and the commands.

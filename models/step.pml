@@ -132,6 +132,11 @@ inline watch(n) {
     :: else
     fi;
 #endif
+    /* Proofs may go on rising although no vote comes. */
+    if
+    :: !adrift[n] && reads(n) && proved[n] <= time(n) && time(n) < bar(n) -> limit[n] = min(limit[n], proved[n] + 2 * UNPROVED)
+    :: else
+    fi;
     /* It has passed its bar on a proof from too long before the step. A newer one opens its eyes. */
     if
     :: step < 0 && offset[n] == step && above(n) && time(n) <= STEP_AT && min(limit[n], proved[n] + UNPROVED) <= STEP_AT ->

@@ -56,7 +56,7 @@ impl Survey<'_> {
         let release = match self.names(doubted) {
             names if names.is_empty() => names,
             names => format!(
-                " If you cannot, and no disk of {names} was restored from an older copy, run \
+                " If you cannot, and no disk of {names} was emptied or restored from an older copy, run \
                  `meridian release`."
             ),
         };

@@ -253,7 +253,7 @@ fn clocks_to_tell(
 fn clock_warning(survey: &Survey, clocks: &[NodeId], write_off: &[u32]) -> String {
     let condition = match write_off {
         [] => format!(
-            "The clocks of {} will trust their disks. If one is an older copy",
+            "The clocks of {} will trust their disks. If one is an older copy or was emptied",
             names(survey, clocks.iter().copied())
         ),
         lost => format!(

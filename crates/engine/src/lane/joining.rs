@@ -253,7 +253,7 @@ impl Lane {
     pub fn memory(&self) -> Memory {
         if self.has_lost_nothing_since_joining() || !self.needs_joining() {
             Memory::Sound
-        } else if self.is_caught_up() {
+        } else if self.is_caught_up() && self.is_past_what_it_heard() {
             Memory::Refreshed
         } else if self.joining.newcomers.has_past || self.joining.is_formatted {
             Memory::Doubted
@@ -263,7 +263,14 @@ impl Lane {
     }
 
     fn is_sponsor(&self) -> bool {
-        (self.memory() == Memory::Sound || self.caught_up().is_some()) && !self.is_newcomer()
+        (self.memory() == Memory::Sound || self.is_past_what_it_heard()) && !self.is_newcomer()
+    }
+
+    /// Answers may have gone beyond the proof that we caught up with. That does not raise our bar, if it came
+    /// after our wait and was not ahead of our clock.
+    fn is_past_what_it_heard(&self) -> bool {
+        let both = self.caught_up().zip(self.joining.clock);
+        both.is_some_and(|(it, own)| own.latest >= it.proved + timing::UNPROVED_MAX)
     }
 
     #[inline]

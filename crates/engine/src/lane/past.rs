@@ -17,10 +17,11 @@
 //! only once a machine that did is above its bar too: see `joining`.
 //!
 //! A counter that has jumped leaves a reach that is too high, so others' *votes* can end a wait early.
+//! With no vote, proofs that go on rising behind our clock at most double it.
 //! The voters may be blind. That cannot mislead a lane that has seen its clock below a proof, because:
 //!
-//! 1. Votes lower only `wait_ends`, and never below `kept_bound`.
-//! 2. Seeing a proof ahead cancels all that votes have done, and sets `kept_bound` to the second bound
+//! 1. Either lowers only `wait_ends`, and never below `kept_bound`.
+//! 2. Seeing a proof ahead cancels all that they have done, and sets `kept_bound` to the second bound
 //!    for that proof. Only finding that our counter has lost time undoes that, and we are then blind anyway.
 //! 3. The reach is lowered only to a time that our clock has passed. So any proof that we then see
 //!    ahead is beyond the reach too, and that makes the reach unknown.
@@ -57,7 +58,7 @@ pub struct Past {
     /// From when our clock falls back or refuses until its pause has ended.
     is_adrift: bool,
     reach: Timestamp,
-    /// The most that the second bound may become once we have met a machine that serves, whose proofs go on rising.
+    /// The most that the second bound may become, since the proofs of a machine that serves go on rising.
     wait_ends: Timestamp,
     outvoted: Outvoted,
     /// The second bound for a proof that we had saved, or have seen ahead of our clock. No vote lowers it.
@@ -211,6 +212,10 @@ impl Past {
             // Others may serve the line that a pause ends on. A leap with no pause needs a proof to bear it out.
             let is_followed = was_adrift || own.latest <= self.proved + timing::SLEEP_MAX;
             self.line = if is_followed { own.latest } else { own.latest.min(self.line) };
+            // One machine that serves keeps the proof rising. It may be our own, or out of our reach, and give no vote.
+            if (self.proved..self.high_water()).contains(&own.latest) {
+                self.limit_wait();
+            }
         }
         let is_steady = ran_on.is_some_and(|(last, _)| {
             // Whoever gives us our first proof after a wait has then seen that we serve.
@@ -290,10 +295,14 @@ impl Past {
         self.refused_below = self.refused_below.min(self.reach);
     }
 
+    /// Whoever serves may be blind, so a proof that comes within the wait must still count in full.
+    fn limit_wait(&mut self) {
+        self.wait_ends = self.wait_ends.min(self.proved + timing::UNPROVED_MAX * 2);
+    }
+
     #[cold]
     fn take_vote(&mut self, machine: u32, own: Interval) {
-        // The voter may be blind, so a proof that comes within the wait must still count in full.
-        self.wait_ends = self.wait_ends.min(self.proved + timing::UNPROVED_MAX * 2);
+        self.limit_wait();
         let is_outvoted = match &mut self.outvoted {
             Outvoted::Never => false,
             Outvoted::ByTwo { first } => *first.get_or_insert(machine) != machine,

@@ -4,6 +4,7 @@
 //! Only one runs at a time, and gets what is sent to the node. Swapping them every few milliseconds
 //! is as good as running both, since what each has sent stays on its way.
 
+use meridian_engine::Proof;
 use meridian_model::NodeId;
 use meridian_time::{Span, Timestamp};
 
@@ -19,8 +20,9 @@ pub struct Twin {
     /// What has come due for it.
     pub(super) events: Vec<Event>,
     since: Timestamp,
-    /// Of its disk's saved proof. The rest of that is shared.
-    whole_at: Timestamp,
+    /// Its disk's. Unless a story took it, the two share all of that but `whole_at`.
+    saved: Proof,
+    shares_proof: bool,
     /// The sources had stepped before a story took it, so its clock is excused already.
     keeps_clock: bool,
 }
@@ -52,12 +54,20 @@ impl World {
         let node = &mut self.nodes[usize::from(id)];
         let disk = std::mem::replace(&mut node.disk, copy);
         let (life, since) = (node.life, self.now);
-        let whole_at = node.saved_past.0.whole_at;
+        let (saved, keeps_clock, shares_proof) = (node.saved_past.0, false, true);
         if loss != Loss::Unsynced {
             node.saved_past.0.whole_at = Timestamp::ZERO;
         }
-        node.twin =
-            Some(Twin { process, disk, life, events: vec![], since, whole_at, keeps_clock: false });
+        node.twin = Some(Twin {
+            process,
+            disk,
+            life,
+            events: vec![],
+            since,
+            saved,
+            shares_proof,
+            keeps_clock,
+        });
         self.start(id);
     }
 
@@ -68,7 +78,7 @@ impl World {
         copy.set_aside(id);
         let keeps_clock = self.machines[self.machine_of(id)].broken_until == Timestamp::MAX;
         let twin = copy.give_up(id).expect("the node is up");
-        self.keep_as_snapshot(id, Twin { keeps_clock, ..twin });
+        self.keep_as_snapshot(id, Twin { keeps_clock, shares_proof: false, ..twin });
     }
 
     pub(super) fn set_aside(&mut self, id: NodeId) {
@@ -106,7 +116,10 @@ impl World {
         std::mem::swap(process, &mut twin.process);
         std::mem::swap(&mut node.disk, &mut twin.disk);
         std::mem::swap(&mut node.life, &mut twin.life);
-        std::mem::swap(&mut node.saved_past.0.whole_at, &mut twin.whole_at);
+        match twin.shares_proof {
+            true => std::mem::swap(&mut node.saved_past.0.whole_at, &mut twin.saved.whole_at),
+            false => std::mem::swap(&mut node.saved_past.0, &mut twin.saved),
+        }
         let since = std::mem::replace(&mut twin.since, self.now);
         let keeps_clock = std::mem::take(&mut twin.keeps_clock);
         let file = node.own_file.clone().unwrap_or_else(|| self.topology.clone());

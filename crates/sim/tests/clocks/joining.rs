@@ -274,7 +274,7 @@ fn with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written
     assert_eq!(bank.ask(3, Request::Now)?, Reply::Failed(refusal.into()));
     bank.world.inject(Fault::Retire { node: 0 });
     assert_eq!(bank.try_for(ms(3_000), 3, &Request::Now)?, None);
-    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0, 1] }));
+    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0] }));
     assert!(bank.try_for(ms(3_000), 3, &Request::Now)? > Some(said));
     Ok(())
 }
@@ -309,5 +309,20 @@ fn retired_nodes_that_nobody_waits_for_do_not_serve_the_old_line() -> Result<(),
     bank.world.run_for(ms(900))?;
     let said = bank.try_for(ms(50), 0, &Request::Now)?.expect("the others need not wait");
     assert!(bank.insist_across_cut(3, &Request::Now)? > said);
+    Ok(())
+}
+
+/// Node 0 alone still serves, and the other machines make proofs of its readings. They have lost their disks, so they wait
+/// for node 1. That is on node 0's machine, and so gets no vote.
+#[test]
+fn a_node_that_gets_no_vote_is_not_kept_below_its_bar_by_rising_proofs() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 4, on_one_machine: 2, ..Shape::default() }, None)?;
+    let said = bank.insist(0, &Request::Now)?;
+    bank.kill(1..4);
+    bank.start_empty(2..4);
+    bank.world.run_for(ms(6_000))?;
+    bank.start_empty([1]);
+    bank.world.run_for(ms(10))?;
+    assert!(bank.try_for(ms(5_000), 1, &Request::Now)? > Some(said), "the wait never ends");
     Ok(())
 }

@@ -270,25 +270,20 @@ fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Re
     Ok(())
 }
 
-/// Node 0 was replaced and erased long ago. Each node has a replica that waits for it, since half of
-/// its voters are being drained. Each has others too, which recover.
+/// Node 0 is dead, and its successor has yet to take its place in any group. So each lane of the others has a
+/// replica that waits for it. They have others too, which recover.
 #[test]
 fn a_power_cut_during_a_drain_stops_only_the_groups_that_are_held() -> Result<(), Violation> {
     let mut bank = Bank::open(Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() }, None)?;
-    bank.world.inject(Fault::AddNode { region: 0 });
-    bank.world.inject(Fault::Retire { node: 0 });
-    bank.world.run_for(ms(60_000))?;
     bank.kill([0]);
-    for node in [1, 2] {
-        bank.world.inject(Fault::AddNode { region: 0 });
-        bank.part(&[node + 4], &[1, 2, 3, 4], ms(1_001));
-        bank.world.inject(Fault::Retire { node });
-    }
+    bank.world.inject(Fault::AddNode { region: 0 });
+    bank.part(&[4], &[1, 2, 3], ms(1_001));
+    bank.world.inject(Fault::Retire { node: 0 });
     bank.world.run_for(ms(1_000))?;
-    bank.restart(1..5)?;
+    bank.restart(1..4)?;
     assert!(bank.try_for(ms(30_000), 3, &Request::Now)?.is_some(), "all groups stop");
     bank.world.run_for(ms(10_000))?;
-    for node in 1..5 {
+    for node in 1..4 {
         assert!(bank.world.replicas_on(node).iter().any(|it| it.role == Role::Recovering));
     }
     let led = (0..12).filter(|&group| bank.world.leader_of(group).is_some()).count();
@@ -367,4 +362,30 @@ pub fn tells_the_time_after_a_step_beside_a_lost_disk(
 #[test]
 fn nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired() {
     assert_eq!(tells_the_time_after_a_step_beside_a_lost_disk(false), Ok(true));
+}
+
+/// As in `an_old_disk_whose_replicas…`, but node 4 comes back. Its proof is a little below the last answer, and
+/// is heard when the clocks are between the two. So nobody sees a proof ahead, and only node 4 is below its bar.
+#[test]
+fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Result<(), Violation>
+{
+    for early in [300, 500, 700] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        bank.world.inject(Fault::BackUp { node: 0 });
+        bank.part(&[0, 4], &[1, 2, 3], ms(7_500));
+        (1..4).for_each(|node| bank.world.inject(Fault::Pause { node, length: ms(8_000) }));
+        last_time_told(&mut bank, 0, ms(6_000))?;
+        bank.world.inject(Fault::SlowDisk { node: 4, length: ms(900) });
+        bank.world.run_for(ms(800))?;
+        let said = bank.try_for(ms(1), 0, &Request::Now)?;
+        bank.kill([0, 4]);
+        bank.step(ms(-10_000));
+        bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
+        bank.world.run_for(ms(3_000))?;
+        bank.part(&[4], &[0, 1, 2, 3], ms(7_000 - early));
+        bank.world.inject(Fault::Start { node: 4, loss: Loss::Unsynced });
+        let told = bank.try_for(ms(15_000), 1, &Request::Now)?;
+        assert!(said.is_some() && told > said, "time goes back: {told:?} after {said:?}");
+    }
+    Ok(())
 }
