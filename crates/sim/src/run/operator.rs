@@ -32,11 +32,14 @@ fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
     let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group));
-    let is_any_retired = lost.iter().any(|&it| world.topology().nodes[usize::from(it)].retired);
+    // A good disk has no reason to wait for a node that was retired before it last joined.
+    let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
+    let is_any_drained =
+        lost.iter().filter_map(retired_in).any(|it| it > world.epoch_saved_by(node));
     match world.lanes_of(node).map(|it| it.memory).max()? {
         _ if lost.is_empty() => None,
         Memory::Doubted if is_good => Some(Fault::ClockWord { node, lost: vec![] }),
-        Memory::Sound | Memory::Refreshed if !is_any_retired => None,
+        Memory::Sound | Memory::Refreshed if !is_any_drained => None,
         _ => Some(Fault::ClockWord { node, lost }),
     }
 }

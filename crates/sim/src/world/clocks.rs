@@ -314,6 +314,11 @@ impl World {
         self.nodes[usize::from(node)].saved_past.0.time
     }
 
+    /// Of the last cluster file with which it had joined.
+    pub fn epoch_saved_by(&self, node: NodeId) -> u32 {
+        self.nodes[usize::from(node)].saved_past.0.epoch
+    }
+
     pub(super) fn keep_proved_past(&mut self, id: NodeId, proof: Proof) {
         let proved = proof.time;
         if proved > self.now && self.one_clock_at_most_was_wrong(START, self.now) {

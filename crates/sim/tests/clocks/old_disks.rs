@@ -389,3 +389,30 @@ fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Re
     }
     Ok(())
 }
+
+/// The seeds' operator would end such a wait, so here there is none. One node or one region dies, and is replaced.
+#[test]
+fn restarts_around_the_replacement_of_the_dead_need_no_operator() -> Result<(), Violation> {
+    for (regions, nodes, dead) in [(1, 3, &[2][..]), (1, 5, &[2]), (3, 6, &[2, 5])] {
+        for (restarts_first, gap) in [(false, 10), (true, 10), (false, 3_000), (true, 3_000)] {
+            let mut bank = Bank::open(Shape { regions, nodes, ..Shape::default() }, None)?;
+            let live = Vec::from_iter((0..nodes).filter(|it| !dead.contains(it)));
+            bank.kill(dead.iter().copied());
+            bank.restart_processes(live.iter().copied().filter(|_| restarts_first))?;
+            for &node in dead {
+                bank.world.inject(Fault::AddNode { region: node % regions });
+                bank.world.inject(Fault::Retire { node });
+            }
+            bank.world.run_for(ms(gap))?;
+            bank.restart_processes(live)?;
+            // Without a region, the rest may have to outlast its support.
+            let patience = ms(if dead.len() > 1 { 65_000 } else { 5_000 });
+            let paid = bank.try_for(patience, 0, &bank.payment(1, 2))?;
+            assert!(paid.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
+            bank.world.run_for(ms(10_000))?;
+            bank.restart(bank.world.node_ids().filter(|it| !dead.contains(it)))?;
+            assert!(bank.try_for(ms(30_000), 0, &bank.payment(1, 2))? > paid, "after a power cut");
+        }
+    }
+    Ok(())
+}
