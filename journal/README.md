@@ -204,6 +204,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
+- [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
 - [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
@@ -250,6 +251,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
 - [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
+- [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.
 - [seeds-lost-a-safeguard](seeds-lost-a-safeguard.md): the seeds no longer missed a safeguard.
 - [short-step-unsaved](short-step-unsaved.md): a short step forward was served before it was saved.
 - [sick-after-overload](sick-after-overload.md): the last node to recover from an overload fell sick.
@@ -287,6 +289,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [stranger-starves](stranger-starves.md): strangers kept new payers out.
 - [successors-not-started](successors-not-started.md): draining every node before the new ones were started stopped all payments.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
+- [survivor-retired-afterwards](survivor-retired-afterwards.md): retiring a survivor hid it from those that it had taken over from.
 - [tail-between-write-offs](tail-between-write-offs.md): a second write-off lost a tail that the first had dropped.
 - [tail-in-a-checkpoint](tail-in-a-checkpoint.md): a restored leader's entries were compared with an empty log.
 - [tail-on-a-stand-in](tail-on-a-stand-in.md): a restored leader did not compare its tail with a stand-in's.
@@ -304,6 +307,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [two-time-lines](two-time-lines.md): two time lines served at once.
+- [uncounted-entries](uncounted-entries.md): a write-off passed over entries that a former leader had dropped as uncounted.
 - [undated-last-frame](undated-last-frame.md): the last frame of a stream let a restored leader's entry pass.
 - [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.

@@ -5,8 +5,6 @@ The bugs that have been shown, and are not mended, are in [the README](../README
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
-- A restored leader keeps its second entries if no node that it asks has the first. A replica that has those, uncommitted, could turn up later: from a backup newer than the disk that it reported from, or on a node that was removed meanwhile.
-- A former leader whose process has run on drops the entries for which nobody has counted its copy. If the others commit them and are then all written off, it takes over without them.
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
