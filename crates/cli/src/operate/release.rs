@@ -93,7 +93,8 @@ pub fn run(args: Args) -> Result<()> {
     let clocks = clocks_to_tell(&survey, &args, &waiting);
     let by_clocks = survey.awaited_by_clocks();
     let is_given_up = |node: &u32| write_off.is_empty() || write_off.contains(node);
-    let is_for_clocks = !clocks.is_empty() && by_clocks.iter().any(is_given_up);
+    let is_for_clocks =
+        !clocks.is_empty() && !by_clocks.is_empty() && by_clocks.iter().all(is_given_up);
     if groups.is_empty() && !(is_for_clocks && args.groups.is_empty()) {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"
