@@ -247,6 +247,7 @@ impl MarkFile {
         state.mark.log = self.store.log_position();
         let first = || before.moment.is_none().then(|| self.clock.read_unsettled(reading.counter));
         let time = reading.interval.ok().or_else(|| first().flatten());
+        state.mark.date_start(|| self.clock.read_unsettled(reading.counter));
         state.mark.look(reading.counter, time, &state.referees, &mut fresh);
         then(state);
         let mark = &state.mark;
@@ -349,7 +350,7 @@ fn check(mark: Mark, store: &Store, clock: &Clock) -> Result<Mark, &'static str>
     store.keep_log_from(mark.log);
     let (began, slice) = (Instant::now(), Mark::LOOKING.to_duration());
     while clock.wait_until_serving(slice).is_err() && began.elapsed() < CLOCK_WAIT {
-        mark.watch_start(clock.read().counter);
+        mark.date_start(|| clock.read_unsettled(clock.read().counter));
     }
     Ok(mark)
 }

@@ -43,10 +43,13 @@ pub struct Mark {
     pub moment: Option<Moment>,
     /// For [`Standing::absence`].
     pub absence: Option<Interval>,
-    /// The counter at the last look since the start, until there is a time to check it by.
+    /// This process has yet to hear a time.
     #[borsh(skip)]
-    unchecked: Option<Monotonic>,
-    /// The later gaps that the referees have not shown to be pauses. After a jump `moment` may be ahead by as much.
+    is_undated: bool,
+    /// False while `looked_at` is the last process's.
+    #[borsh(skip)]
+    has_looked: bool,
+    /// The gaps that the referees have not shown to be pauses. After a jump `moment` may be ahead by as much.
     open_gaps: Span,
     former: Option<FormerEra>,
     /// For [`Standing::old_line`], with the counter at the last step.
@@ -94,7 +97,8 @@ impl Mark {
             past: Proof::default(),
             moment: None,
             absence: None,
-            unchecked: None,
+            is_undated: false,
+            has_looked: false,
             open_gaps: Span::ZERO,
             former: None,
             old_line: None,
@@ -117,15 +121,17 @@ impl Mark {
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
         let earliest = before.earliest.min(then.time.earliest - self.open_gaps);
         let absence = Some(Interval { earliest, latest: latest.max(before.latest) });
-        Some(Self { absence, unchecked: Some(counter), open_gaps: Span::ZERO, ..self })
+        Some(Self { absence, is_undated: true, has_looked: false, open_gaps: Span::ZERO, ..self })
     }
 
-    /// For a start that has no time yet. A gap may be its counter making up for time that it lost during the
-    /// absence, which no later moment would show.
-    pub fn watch_start(&mut self, now: Monotonic) {
-        if let Some(last) = &mut self.unchecked {
-            let passed = now - std::mem::replace(last, now);
-            self.absence.iter_mut().filter(|_| passed > GAP_MAX).for_each(|it| it.latest += passed);
+    /// An absence lasts until the start hears a time, even one from its clock's pause. Before that, the counter
+    /// could make up for what it has lost, and no later moment would show it.
+    pub fn date_start(&mut self, time: impl FnOnce() -> Option<Interval>) {
+        if self.is_undated
+            && let Some(time) = time()
+        {
+            self.is_undated = false;
+            self.absence.iter_mut().for_each(|it| it.latest = it.latest.max(time.latest));
         }
     }
 
@@ -162,11 +168,11 @@ impl Mark {
     pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
         let passed = now - std::mem::replace(&mut self.looked_at, now);
         let is_gap = passed > GAP_MAX;
-        self.watch_start(now);
+        self.date_start(|| time);
         if !self.is_waiting() && self.comparisons.count(|it| it == Finding::Ahead) < by.fewest {
             self.open_gaps = Span::ZERO;
         }
-        if is_gap && self.unchecked.is_none() {
+        if std::mem::replace(&mut self.has_looked, true) && is_gap {
             self.open_gaps += passed;
         }
         self.has_gap = is_gap || self.has_gap && self.is_waiting();
@@ -175,7 +181,6 @@ impl Mark {
             self.comparisons.ask_anew(now);
         }
         if let Some(time) = time {
-            self.unchecked = None;
             self.observe(Moment { counter: now, time }, by, fresh);
         }
         self.weigh(now, by, fresh);
@@ -239,9 +244,9 @@ impl Mark {
     }
 
     fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let Self { id, stepped_back_at, past, moment, absence, unchecked, .. } = *self;
+        let Self { id, stepped_back_at, past, moment, absence, is_undated, has_looked, .. } = *self;
         let new = Self::new(self.log, now, fresh);
-        *self = Self { id, stepped_back_at, past, moment, absence, unchecked, ..new };
+        *self = Self { id, stepped_back_at, past, moment, absence, is_undated, has_looked, ..new };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.

@@ -208,6 +208,19 @@ fn a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence() -
     written_off_with_a_stalled_counter(|_, _| Ok(()), jump)
 }
 
+/// It has no time until then, and no gap either.
+#[test]
+fn nor_does_one_that_runs_fast_until_it_has_caught_up() -> Ending {
+    let before = |story: &mut Story, node| {
+        story.then(Fault::SlowTime { node, lag: LONG, length: secs(22) });
+        Ok(())
+    };
+    written_off_with_a_stalled_counter(before, |story, node| {
+        story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
+        story.wait(secs(11))
+    })
+}
+
 /// The clock has yet to find the jump, so the mark's last time is as wrong as its counter.
 #[test]
 fn nor_does_one_that_jumped_just_before_the_process_ended() -> Ending {
