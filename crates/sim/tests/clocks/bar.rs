@@ -203,9 +203,20 @@ fn a_sleeper_does_not_take_the_word_of_a_machine_that_was_frozen_for_as_long_as_
 /// Node 3 sees its time step back. Node 4, the payee's leader, stood still for as long and sees nothing.
 #[test]
 fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Violation> {
+    [false, true].into_iter().try_for_each(pay_a_blind_participant)
+}
+
+/// Among so many machines a transfer is hasty only if it does without a third clock.
+fn six_machines(third_clock: bool) -> Result<Bank, Violation> {
     let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
-    // With it no transfer is hasty among so many machines.
-    bank.world.remove_safeguard(meridian_engine::Safeguard::ThirdClock);
+    if !third_clock {
+        bank.world.remove_safeguard(meridian_engine::Safeguard::ThirdClock);
+    }
+    Ok(bank)
+}
+
+fn pay_a_blind_participant(third_clock: bool) -> Result<(), Violation> {
+    let mut bank = six_machines(third_clock)?;
     let payment = bank.payment(bank.wallet_at(3), bank.wallet_at(4));
     let cut = Cut { from: vec![0, 1, 2], to: vec![3, 4, 5], delays: true };
     bank.world.inject(Fault::Cut { cut, length: ms(30) });
@@ -216,7 +227,7 @@ fn a_hasty_stamp_does_not_rest_on_a_blind_participant_alone() -> Result<(), Viol
     bank.world.inject(Fault::Delusion { node: 3, by: ms(-12), length: ms(100) });
     let told = bank.insist(3, &payment)?;
     assert!(told > said, "{} below", said - told);
-    assert_eq!(bank.world.coverage()["hasty"], 1);
+    assert_eq!(bank.world.coverage()["hasty"], u64::from(!third_clock));
     Ok(())
 }
 
@@ -523,8 +534,9 @@ fn a_recent_time_from_before_a_far_step_forward_is_no_bound() {
 #[test]
 fn a_sleeper_stamps_no_hasty_transfer_on_the_word_of_a_frozen_participant() -> Result<(), Violation>
 {
-    for asked_after in (0..200).step_by(20) {
-        let mut bank = Bank::open(Shape { nodes: 6, groups: 6, ..Shape::default() }, WITHOUT)?;
+    for (asked_after, third_clock) in (0..200).step_by(20).flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut bank = six_machines(third_clock)?;
         bank.world.run_for(ms(3_000))?;
         let (payer, payee) = (bank.wallet_at(3), bank.wallet_at(4));
         bank.part(&[0, 1, 2], &[3, 4, 5], ms(60_000));

@@ -177,9 +177,11 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
 /// to the right leader. After a freeze of over 100 ms that would not take it at all, and a third clock would refuse the stamp.
 #[test]
 fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
-    let tell = |without, frozen_for, failure| {
+    let tell = |without, third_clock: bool, frozen_for, failure| {
         let (mut bank, pair, [group, _]) = a_pair_that_is_a_majority(without)?;
-        bank.world.remove_safeguard(ThirdClock);
+        if !third_clock {
+            bank.world.remove_safeguard(ThirdClock);
+        }
         let sharding = bank.world.topology().sharding;
         let payee = (31..).find(|&it| sharding.group_of(it) == group).unwrap();
         let leader = bank.world.leader_of(group).unwrap();
@@ -189,11 +191,15 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
         let payment = bank.payment(bank.wallets_in(group)[0], payee);
         let reply = bank.ask(pair[0], payment.clone())?;
         bank.world.judge_timing()?;
-        assert_eq!(reply, Reply::Failed(failure));
+        match failure {
+            Some(failure) => assert_eq!(reply, Reply::Failed(failure)),
+            None => assert!(matches!(reply, Reply::Failed(Failure::Refused(_))), "{reply:?}"),
+        }
         end(bank, pair[0], &payment, Timestamp::ZERO)
     };
-    needs_the_round(|without| tell(without, ms(90), Refusal::Unavailable.into()));
-    assert_eq!(tell(None, ms(200), Failure::Unknown), Ok(()));
+    needs_the_round(|without| tell(without, false, ms(90), Some(Refusal::Unavailable.into())));
+    assert_eq!(tell(None, false, ms(200), Some(Failure::Unknown)), Ok(()));
+    assert_eq!([90, 200].map(|it| tell(None, true, ms(it), None)), [Ok(()), Ok(())]);
 }
 
 /// The last of eight nodes holds no replica. It is frozen with its witness, and they may wake `deaf` to the
@@ -276,7 +282,14 @@ fn two_transfers_across_a_cut(
     bank.world.run_for(frozen_for.min(ms(1_000))).unwrap();
     let node = bank.world.leader_of(other).unwrap();
     let first = bank.insist(node, &bank.payment_in(other)).unwrap();
-    (first, bank.try_for(ms(1), pair[0], &bank.payment_in(0)).unwrap())
+    let payment = bank.payment_in(0);
+    let second = bank.try_for(ms(1), pair[0], &payment).unwrap();
+    // If they have only waited, that ends with the cut.
+    assert!(
+        frozen_for > Span::ZERO
+            || bank.try_for(ms(2_000), pair[0], &payment).unwrap() > Some(first)
+    );
+    (first, second)
 }
 
 /// They could have been frozen, so they must not commit on their two clocks alone.
@@ -381,4 +394,27 @@ fn known_bug_three_frozen_machines_misorder_a_transfer() {
     let first = bank.insist(bank.world.leader_of(1).unwrap(), &bank.payment_in(1)).unwrap();
     let second = bank.try_for(ms(1), frozen[0], &bank.payment_in(0)).unwrap();
     assert!(second.is_none_or(|it| it > first), "a later transfer has a lower timestamp");
+}
+
+/// The other three are all needed then, whichever of them the front had been asking.
+#[test]
+fn a_third_clock_costs_no_longer_wait_when_one_of_four_machines_dies_and_the_masters_are_silent() {
+    for victim in 0..4 {
+        let shape = Shape { nodes: 4, groups: 3, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        let rest = Vec::from_iter(bank.world.node_ids().filter(|&it| it != victim));
+        let pay_all_round = |bank: &mut Bank| {
+            for (&node, group) in rest.iter().flat_map(|it| (0..3).map(move |group| (it, group))) {
+                let began = bank.world.now();
+                bank.insist(node, &bank.payment_in(group)).unwrap();
+                assert!(bank.world.now() - began < ms(250), "{node} without {victim}");
+            }
+        };
+        pay_all_round(&mut bank);
+        for &node in &rest {
+            bank.world.inject(Fault::SlowTime { node, lag: ms(-5_000), length: ms(5_000) });
+        }
+        bank.kill([victim]);
+        (0..3).for_each(|_| pay_all_round(&mut bank));
+    }
 }

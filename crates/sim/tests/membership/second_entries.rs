@@ -468,7 +468,7 @@ fn a_restored_leader_is_not_released_while_its_masters_remember_more_than_its_di
 #[test]
 #[should_panic(expected = "OneLog")]
 fn known_bug_a_release_of_a_restored_leader_that_no_master_remembers_keeps_its_second_entry() {
-    release_a_restored_leader(true, 1).unwrap();
+    release_a_restored_leader(true, 0).unwrap();
 }
 
 /// The way out, if the voter that has the transfer is gone for good, is to say so.
@@ -516,14 +516,31 @@ fn under_stock_servers_slow_links_still_carry_transfers() -> Ending {
     story.end(&[])
 }
 
+/// The leader is one of the transfer's witnesses, so the link is held only once that question has left.
+fn pay_late(story: &mut Story, sender: NodeId, leader: NodeId, delay: Span) -> Ending {
+    let rounds = story.world.coverage()["witness_rounds"];
+    story.pay(sender, 3, Span::ZERO)?;
+    while story.world.coverage()["witness_rounds"] == rounds {
+        story.wait(Span::from_micros(10))?;
+    }
+    story.delay(sender, leader, delay);
+    story.wait(ms(30))
+}
+
+/// As the front, the leader would ask the late sender to witness, which would then know of the undone time.
+fn pay_at_a_learner(story: &mut Story, learner: NodeId, limit: Span) -> Ending {
+    let before = story.replica(learner).unwrap().last_index;
+    story.pay(learner, 2, limit)?;
+    assert!(story.replica(learner).unwrap().last_index > before, "it has the first entry");
+    Ok(())
+}
+
 /// The first entry reached only a learner, which is down while the leader compares its tail with the voters'.
 #[test]
 fn a_restored_leader_waits_to_compare_its_tail_with_a_learner() -> Ending {
     let undone = ms(400);
     let tell = || {
         let mut story = Story::begin_in(Shape { nodes: 6, ..one_group() }, Options::default())?;
-        // It would keep the second entry from being logged at all.
-        story.world.remove_safeguard(Safeguard::ThirdClock);
         let nodes @ [leader, second, third] = story.nodes();
         story.then(Fault::Retire { node: third });
         let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
@@ -534,14 +551,13 @@ fn a_restored_leader_waits_to_compare_its_tail_with_a_learner() -> Ending {
         let sender = *others.iter().find(|&&it| it != learner).unwrap();
         story.read(sender);
         story.wait(ms(20))?;
-        story.delay(sender, leader, undone + ms(40));
-        story.pay(sender, 3, ms(30))?;
+        pay_late(&mut story, sender, leader, undone + ms(40))?;
         Ok((story, nodes, learner))
     };
     let ((mut story, [leader, second, third], learner), copy) = (tell()?, tell()?.0);
     let revert_at = story.world.now() + undone;
     story.world.take_snapshot_from(leader, copy.world);
-    story.pay(leader, 2, undone)?;
+    pay_at_a_learner(&mut story, learner, undone)?;
     story.wait(revert_at - story.world.now())?;
     story.stop(learner);
     deafen(&mut story, leader);
@@ -861,8 +877,6 @@ fn a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared() -> 
         let limits = Limits { heal_after: Some(secs(5)), ..Limits::default() };
         let shape = Shape { nodes: 6, limits, ..one_group() };
         let mut story = Story::begin_in(shape, Options::default())?;
-        // It would keep the second entry from being logged at all.
-        story.world.remove_safeguard(Safeguard::ThirdClock);
         let nodes @ [leader, second, third] = story.nodes();
         story.part(&[third], &Vec::from_iter(story.world.node_ids().filter(|&it| it != third)));
         let others = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
@@ -873,14 +887,13 @@ fn a_restored_leader_does_not_keep_a_tail_that_a_stand_in_has_not_compared() -> 
         let sender = *others.iter().find(|&&it| it != learner).unwrap();
         story.read(sender);
         story.wait(ms(20))?;
-        story.delay(sender, leader, undone + ms(40));
-        story.pay(sender, 3, ms(30))?;
+        pay_late(&mut story, sender, leader, undone + ms(40))?;
         Ok((story, nodes, learner))
     };
     let ((mut story, [leader, second, third], learner), copy) = (tell()?, tell()?.0);
     let revert_at = story.world.now() + undone;
     story.world.take_snapshot_from(leader, copy.world);
-    story.pay(leader, 2, undone)?;
+    pay_at_a_learner(&mut story, learner, undone)?;
     story.wait(revert_at - story.world.now())?;
     story.then(Fault::Pause { node: learner, length: secs(5) });
     deafen(&mut story, leader);

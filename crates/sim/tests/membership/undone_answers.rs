@@ -18,10 +18,20 @@ fn with_a_snapshot(
     shape: Shape,
     choose: impl Fn(&Story) -> NodeId,
 ) -> Result<(Story, NodeId), Violation> {
+    with_a_snapshot_and(true, shape, choose)
+}
+
+/// Without a third clock the cluster stamps as one of small regions does.
+fn with_a_snapshot_and(
+    third_clock: bool,
+    shape: Shape,
+    choose: impl Fn(&Story) -> NodeId,
+) -> Result<(Story, NodeId), Violation> {
     let tell = || {
         let mut story = Story::begin_in(shape, Options::default())?;
-        // It would keep a restored leader from logging a transfer at all.
-        story.world.remove_safeguard(Safeguard::ThirdClock);
+        if !third_clock {
+            story.world.remove_safeguard(Safeguard::ThirdClock);
+        }
         for wallet in 4..20 {
             let currency = Currency(*b"EUR");
             let terms = Terms { currency, opening_balance: wallet as i64, overdraft_limit: 0 };
@@ -119,7 +129,12 @@ fn freeze_alongside(story: &mut Story, node: NodeId) {
 /// Here the second entry would confirm a read, whose witness has no replica and is as far behind as the leader.
 #[test]
 fn an_acknowledgement_from_the_undone_time_confirms_no_read() -> Ending {
-    let (mut story, leader) = with_a_snapshot(one_group(4), |it| it.nodes::<3>()[0])?;
+    [false, true].into_iter().try_for_each(read_beside_a_frozen_witness)
+}
+
+fn read_beside_a_frozen_witness(third_clock: bool) -> Ending {
+    let (mut story, leader) =
+        with_a_snapshot_and(third_clock, one_group(4), |it| it.nodes::<3>()[0])?;
     let [_, second, third] = story.nodes();
     let witness = (0..4).find(|it| ![leader, second, third].contains(it)).unwrap();
     let revert_at = story.world.now() + UNDONE;
@@ -154,13 +169,14 @@ fn known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry
 }
 
 /// In the undone time only the participant heard of the attempt. The second one of that name has other legs.
-fn with_two_attempts_of_one_name(restarts: bool) -> Ending {
+/// It is hasty, so the need of a third clock keeps it out of the log.
+fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool) -> Ending {
     let leader_of = |story: &Story, wallet| {
         let topology = story.world.topology();
         topology.placement[topology.sharding.group_of(wallet) as usize].wanted.clone()
     };
     let shape = Shape { nodes: 6, groups: 2, ..Shape::default() };
-    let (mut story, owner) = with_a_snapshot(shape, |it| leader_of(it, 1)[0])?;
+    let (mut story, owner) = with_a_snapshot_and(third_clock, shape, |it| leader_of(it, 1)[0])?;
     let (own, sharding) = (leader_of(&story, 1), story.world.topology().sharding);
     let payees =
         Vec::from_iter((4..20).filter(|&it| sharding.group_of(it) != sharding.group_of(1)));
@@ -175,7 +191,8 @@ fn with_two_attempts_of_one_name(restarts: bool) -> Ending {
     put_back(&mut story, owner);
     let before = story.replica(owner).unwrap().last_index;
     story.pay(owner, payees[1], ms(50))?;
-    assert!(story.replica(owner).unwrap().last_index > before, "it has logged a second Begin");
+    let has_logged = story.replica(owner).unwrap().last_index > before;
+    assert_eq!(has_logged, !third_clock, "whether it has logged a second Begin");
     if restarts {
         story.restart(owner, Loss::Unsynced);
     }
@@ -190,12 +207,12 @@ fn with_two_attempts_of_one_name(restarts: bool) -> Ending {
 
 #[test]
 fn a_restored_leader_drops_entries_that_nobody_can_have_counted() -> Ending {
-    with_two_attempts_of_one_name(false)
+    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(false, it))
 }
 
 #[test]
 fn a_prepare_from_the_undone_time_is_no_vote_for_another_transfer() -> Ending {
-    with_two_attempts_of_one_name(true)
+    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(true, it))
 }
 
 /// Its frames are held until its masters have borne it out, which must not stop the group.
