@@ -23,7 +23,7 @@ Any other node counts towards a new line only if nobody is missing (`lacking` in
 
 - **Every node has told it their proof** since its era began, and a replica has recovered. A leader's vouch speaks for up to four voters. Without this, a cluster of three stopped if one node died just after another had rebooted.
 - **Two machines have seen no step** since their line last had support. Nothing was then told above the present time. Without this, retired nodes waited for the last of their successors, and not for the second.
-- **`release`** says that the disk is no old one. It goes to the clocks too, with or without replicas, and holds only in the era that the command has read. It is refused for a disk that is plainly empty.
+- **`release`** says that the disk is no old one. It goes to the clocks too, with or without replicas, and holds only in the era that the command has read. It is refused for a disk that is plainly empty, or that [the masters know to be old](release-of-an-old-clock.md).
 - **A write-off** gives up what the missing remember.
 
 One node that agrees must also be a *sponsor*: it is trusted, or any one of its replicas has recovered. Without one, the retired must agree too.
@@ -38,7 +38,7 @@ To establish a file only with a node to spare was weighed. It mends only the sec
 `status` names the silent nodes, the disks in doubt, and the commands.
 
 ## What is suspected
-Neither has a test. If both machines that told a time come back on old disks, and nobody is missing, that looks like a power cut. And `release` trusts a node that has its replicas, but whose `proved-past` is damaged.
+Neither has a test. If both machines that told a time come back on old disks, and nobody is missing, that looks like a power cut. And where no master remembers the node, `release` trusts one that has its replicas, but whose `proved-past` is damaged.
 
 ## The tests
 They are in `sim/tests/clocks/old_disks.rs`, and the command's in `cli/tests/cluster/write_off.rs`. `models/memory.pml` finds the bug with `OLD_DISK_COUNTS` and `REPLICAS_CLEAR_A_DISK`, and `models/sponsor.pml` with `OLD_DISK_SPONSORS`.

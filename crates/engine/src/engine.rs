@@ -290,6 +290,7 @@ impl<D: Disk> Engine<D> {
             load: self.lane.load.wanted,
             sickness: self.lane.health.sickness,
             clock_waits_for: self.lane.clock_waits_for(),
+            may_be_rewound: self.lane.referees.may_be_rewound,
             memory: self.lane.memory(),
             era: self.lane.config.era,
             leaders: self.lane.routes.announced.clone(),

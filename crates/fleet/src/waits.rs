@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use meridian_api::pb::GroupStatus;
 use meridian_api::pb::group_status::Role;
-use meridian_model::NodeId;
+use meridian_model::{GroupId, NodeId};
 
 use crate::Survey;
 
@@ -13,13 +13,14 @@ const NAMES_SHOWN: usize = 10;
 impl Survey<'_> {
     /// In words: whom the clocks and the replicas of leaderless groups wait for, and what ends that.
     pub fn waits(&self) -> Option<String> {
-        let groups = self.old_files().or_else(|| self.holds()).or_else(|| self.lost_majorities());
+        let old_files = self.old_files(0..self.cluster.groups);
+        let groups = old_files.or_else(|| self.holds()).or_else(|| self.lost_majorities());
         [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
     }
 
-    /// A replica names its own node for that.
-    fn old_files(&self) -> Option<String> {
-        let leaderless = (0..self.cluster.groups).filter(|&it| self.leader(it).is_none());
+    /// The wait of those groups for a file that only the masters know of. A replica names its own node for that.
+    pub fn old_files(&self, groups: impl Iterator<Item = GroupId>) -> Option<String> {
+        let leaderless = groups.filter(|&it| self.leader(it).is_none());
         let replicas = leaderless.flat_map(|group| self.replicas(group));
         let held = replicas.filter(|it| it.1.waiting_for.contains(&it.0.into()));
         let holders = self.names(held.map(|it| it.0.into()).collect());
@@ -28,7 +29,8 @@ impl Survey<'_> {
                 "Groups are held on {holders}, whose time masters have heard of a newer cluster file, or \
                  do not answer. Start the masters, and give those nodes the newest file: that is always \
                  safe. If that file is lost, and no held disk was restored from an older copy, `meridian \
-                 release` ends the wait. If one was, see the runbook, under \"Shards have no leader\"."
+                 release` ends the wait. If one was, or if that is refused, see the runbook, under \
+                 \"Shards have no leader\"."
             )
         })
     }

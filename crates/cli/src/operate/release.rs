@@ -305,6 +305,10 @@ fn still_waiting(
 }
 
 fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> String {
+    // Those wait for their own nodes, which no write-off can name.
+    if let Some(advice) = survey.old_files(groups.iter().copied()) {
+        return format!("the time masters do not bear the disks out.\n{advice}");
+    }
     let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
     let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();
     let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();

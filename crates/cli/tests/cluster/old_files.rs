@@ -140,6 +140,10 @@ fn restored_hosts_that_no_newer_node_reaches_learn_from_their_masters_that_they_
         String::from_utf8_lossy(&[output.stdout, output.stderr].concat())
             .contains("newer cluster file")
     });
+    let refusal = hosts.run("node0", "release --accept-data-loss").0;
+    let words = String::from_utf8_lossy(&refusal.stderr);
+    assert!(!refusal.status.success() && words.contains("newer cluster file"), "{words}");
+    assert!(!words.contains("--write-off"), "it would name nodes that are up: {words}");
 
     ["node3", "node4"].into_iter().for_each(|node| hosts.boot(node));
     assert_eq!(hosts.balances(OPERATOR), [90, 110]);

@@ -25,7 +25,7 @@
 //!   that has heard a group's, since a replica has recovered. A [newcomer](super::newcomers) is none.
 //!
 //! The first two are waived if two machines have seen no step since their line last had support.
-//! An operator's release makes a memory sound, and a write-off gives up what the lost remember.
+//! An operator's release makes a memory sound, unless the masters know better. A write-off gives up what the lost remember.
 //!
 //! Soon after a run begins the sources may still be apart, by a step that hides in a slow answer. A lane
 //! that joins on such answers has a *doubt*, which is how far the other lines may be from its own. It waits
@@ -344,7 +344,7 @@ impl Lane {
         if era != self.config.era {
             return;
         }
-        if lost.is_empty() {
+        if lost.is_empty() && !self.referees.may_be_rewound {
             self.joining.joined_in = era;
         }
         self.joining.written_off.extend(lost);

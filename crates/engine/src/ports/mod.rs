@@ -273,7 +273,7 @@ pub enum Input<B> {
         word: Word,
     },
     /// An operator's [`Word`] to the node's clock, for each lane. It holds only in the era that the operator had read.
-    /// A release is not for a node of which any lane is [blank](Memory::Blank).
+    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the disk [may be rewound](Standing::may_be_rewound).
     ClockWord {
         era: u32,
         lost: Vec<NodeId>,

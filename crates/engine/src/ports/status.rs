@@ -164,6 +164,9 @@ pub struct Status {
     pub clock_waits_for: Option<Vec<NodeId>>,
     #[serde(skip)]
     pub memory: super::Memory,
+    /// No release is taken meanwhile: see [`Standing`](super::Standing).
+    #[serde(skip)]
+    pub may_be_rewound: bool,
     /// For [`Input::ClockWord`](super::Input::ClockWord).
     pub era: u32,
     /// By group: the last leader that announced itself, and its term.

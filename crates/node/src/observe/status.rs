@@ -117,6 +117,10 @@ impl Survey {
         self.lanes().map(|lane| lane.status.memory).max()
     }
 
+    pub fn may_be_rewound(&self) -> bool {
+        self.lanes().any(|lane| lane.status.may_be_rewound)
+    }
+
     pub fn era(&self) -> u32 {
         self.lanes().next().map_or(0, |lane| lane.status.era)
     }

@@ -121,7 +121,12 @@ impl pb::admin_server::Admin for Admin {
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         let survey = self.0.survey().await;
         let tell_clock = |era| {
-            if !lost.is_empty() || survey.memory() == Some(Memory::Doubted) {
+            let is_doubted = survey.memory() == Some(Memory::Doubted);
+            if lost.is_empty() && is_doubted && survey.may_be_rewound() {
+                tracing::warn!(
+                    "the clock is not released: the time masters have heard from a later state of this disk, or do not answer"
+                );
+            } else if !lost.is_empty() || is_doubted {
                 tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
                 for lane in 0..self.0.lanes.count() {
                     self.0.lanes.tell(lane, Input::ClockWord { era, lost: lost.clone() });

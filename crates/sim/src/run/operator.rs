@@ -31,7 +31,9 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
 fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
-    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group));
+    // A node without replicas may have an old disk too, and its log then says that the release was refused.
+    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
+        && world.lanes_of(node).all(|it| !it.may_be_rewound);
     let is_any_retired = lost.iter().any(|&it| world.topology().nodes[usize::from(it)].retired);
     match world.lanes_of(node).map(|it| it.memory).max()? {
         _ if lost.is_empty() => None,

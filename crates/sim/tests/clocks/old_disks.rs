@@ -45,6 +45,33 @@ fn a_node_on_an_old_or_empty_disk_begins_no_line_beside_a_missing_one() -> Resul
     Ok(())
 }
 
+/// The same, but an operator vouches for node 0. Its masters have heard from a later state of its disk.
+#[test]
+fn a_release_does_not_let_a_clock_trust_a_disk_that_its_masters_know_to_be_old()
+-> Result<(), Violation> {
+    for writes_off in [false, true] {
+        let mut bank = Bank::open(Shape { groups: 1, lanes: 2, ..Shape::default() }, None)?;
+        bank.world.inject(Fault::BackUp { node: 0 });
+        bank.end_processes([2]);
+        let said = last_time_told(&mut bank, 0, ms(80_000))?;
+        bank.kill([0, 1]);
+        bank.step(ms(-70_000));
+        bank.world.inject(Fault::Start { node: 0, loss: Loss::SinceBackup });
+        bank.world.inject(Fault::Start { node: 2, loss: Loss::Unsynced });
+        bank.world.run_for(ms(3_000))?;
+        bank.world.inject(Fault::ClockWord { node: 0, lost: vec![] });
+        if writes_off {
+            [0, 2]
+                .into_iter()
+                .for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![1] }));
+            assert!(bank.try_for(ms(5_000), 2, &Request::Now)?.is_some());
+        } else {
+            waits_for(bank, 2, &[1], said)?;
+        }
+    }
+    Ok(())
+}
+
 /// Node 0 establishes the file by which nodes 2 and 3 are support, and is then restored with the one before.
 #[test]
 fn a_node_that_is_restored_with_its_old_file_completes_no_quorum_that_missed_the_new()
