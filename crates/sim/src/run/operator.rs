@@ -31,7 +31,9 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
 fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
-    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group));
+    // A node without replicas may have an old disk too, and its log then says that the release was refused.
+    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
+        && world.lanes_of(node).all(|it| !it.may_be_rewound);
     // A good disk has no reason to wait for a node that was retired before it last joined.
     let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
     let is_any_drained =
