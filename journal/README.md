@@ -247,6 +247,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-beside-a-reboot](second-entry-beside-a-reboot.md): a restored leader that rebooted with a peer kept its second entry.
 - [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.

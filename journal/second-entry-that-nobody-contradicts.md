@@ -15,13 +15,8 @@
 
 **The tests** are `a_restored_leader_commits_nothing_below_a_read_of_the_undone_time` and `a_first_entry_that_is_only_in_a_backup_meets_no_second_one` in `sim/tests/membership/second_entries.rs`.
 `a_former_leader_keeps_a_tail_that_only_a_recovering_peer_can_have_had` shows why the voters must have rejoined. `models/tail.pml` has both sides, as `KEEPS_THE_UNSHARED` and `TRUSTS_A_RECOVERING_PEER`.
+`a_former_leader_keeps_a_confirmed_tail_however_a_minority_comes_back` and `a_former_leader_drops_nothing_on_the_word_of_a_restored_process` try to make it drop a confirmed transfer.
 
 ## What is left
 
-Both stories still end badly if the voters that have rejoined are no majority, as when one peer of three restarts along with the leader. A first entry on a learner that is being removed, and so is not asked, should do the same harm as one in a backup.
-
-Take another run, in which nothing was restored. The leader confirmed that transfer with the peer and rebooted, and the peer came back on an old disk. If both lost power, all nodes read the same in both runs.
-To drop the entry loses a confirmed transfer in this one, and no wait brings news. The leader's disk would have to show that a peer took the entry before the transfer is confirmed, which puts a second sync behind every commit. That was not built.
-If only the peer's process restarted, its [proof](restart-proofs.md) could tell the runs apart. The rule does not use that.
-
-The tests are `known_bug_a_restored_leader_that_reboots_with_a_peer_commits_below_a_read` and `known_bug_a_restored_leader_that_reboots_with_a_peer_differs_from_a_backup`.
+Both stories can still end badly if the voters that have rejoined are no majority, as when one peer of three restarts along with the leader. The leader then [waits if its masters know that it was put back](second-entry-beside-a-reboot.md).

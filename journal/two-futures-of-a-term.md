@@ -44,7 +44,7 @@ So can a follower that was frozen, with its counter, for just the time that was 
 The two read the same bytes as if nothing had happened but the death of the third replica. Neither sees a gap or a break, and the entry can arrive before either next asks a master.
 So there is no sign on which to begin a wait. Only a master's word before *every* entry could help. That costs each commit a round trip, and all commits while the masters are silent.
 Stock servers would do, since both clocks are then behind them. It [was tried](waits-for-a-referee.md), and broke the promise for one crash (`known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry`).
-A leader that reboots together with a peer can keep a second entry that [nobody contradicts](second-entry-that-nobody-contradicts.md#what-is-left).
+A leader that reboots together with a peer can keep a second entry that [nobody contradicts](second-entry-beside-a-reboot.md#what-is-left).
 An operator who [releases the restored replica](release-of-a-restored-leader.md) excuses the comparison with the voters that are away, unless its masters know that its disk is old.
 
 ## Tests

@@ -45,8 +45,11 @@ bool committed_second;
 
 #define most_have_rejoined (had_rejoined[1] && had_rejoined[2])
 
-#ifdef ASKS_ONLY_VOTERS
+#if defined(ASKS_ONLY_VOTERS)
 #define has_asked_enough true
+#elif defined(REMEMBERED)
+/* Node 3 is a backup, which nobody can ask. But node 0's masters know if it was restored. */
+#define has_asked_enough (most_have_rejoined || !is_second[0] || length[0] <= max(reported[1], reported[2]))
 #else
 #define has_asked_enough (most_have_rejoined || heard[LEARNER])
 #endif

@@ -178,7 +178,10 @@ impl Replica {
             return;
         }
         self.forget_uncounted(lane);
-        let can_report = self.fence.is_saved() && self.knows_its_members();
+        // Our report would raise the bar of the very voters that we wait for, and no release would lower it.
+        let can_report = self.fence.is_saved()
+            && self.knows_its_members()
+            && self.awaited_for_tail(lane).is_empty();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
         let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };

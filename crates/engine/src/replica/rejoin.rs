@@ -68,6 +68,7 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
+        nodes.extend(self.awaited_for_tail(lane));
         if self.is_searching(lane) {
             nodes.extend(self.unsearched(lane));
         }
@@ -99,6 +100,21 @@ impl Replica {
             |it: &&Report| self.allows_two_bad_disks(lane) && !rounds.contains(&it.round);
         let early = rejoin.binding(&self.members).filter(is_early);
         early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
+    }
+
+    /// Our masters say that we were put back, so entries that only we have may be second ones, and we would be elected
+    /// with them. Or they are confirmed, and these voters have lost them. Only the voters' rejoining without us can tell.
+    /// If none has rejoined, all may have been restored from backups, and the best of those is to be kept.
+    pub(super) fn awaited_for_tail(&self, lane: &Lane) -> Vec<NodeId> {
+        let Some(rejoin) = &self.rejoin else { return vec![] };
+        let reports = || rejoin.binding(&self.members);
+        let waits = lane.referees.may_be_rewound
+            && self.has_unshared_tail(lane)
+            && self.unreported(lane, rejoin).is_empty()
+            && reports().all(|it| it.log < self.log_end())
+            && reports().any(|it| it.has_rejoined)
+            && !self.most_have_rejoined();
+        reports().filter(|it| waits && !it.has_rejoined).map(|it| it.from.node()).collect()
     }
 
     /// Otherwise either ours is good, and any bar will do, or all the others are.

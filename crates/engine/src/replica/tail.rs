@@ -11,7 +11,8 @@
 //!   One that has some only in its checkpoint compares by a checksum of all that it has applied in that term.
 //! - It commits none on the word of a node that has not compared them.
 //! - If most voters have rejoined, it forgets those that no peer has, since they were never committed. Otherwise its
-//!   search asks the learners and spares too, which may have the first ones.
+//!   search asks the learners and spares too, which may have the first ones. And if its masters know that its disk is
+//!   old, it waits for an operator to release the voters that have not rejoined.
 //! - When a leader vouches for it, or a node that cannot compare has applied an entry that we lack, it forgets them
 //!   unseen. That entry was committed without us, so a majority of the others has all that was committed before.
 //! - It takes back what may be the first ones if an operator would have it go on with less.
@@ -215,11 +216,15 @@ impl Replica {
         members.written_off.iter().any(|it| it.1.gave_up(self.log_end()))
     }
 
+    pub(super) fn has_unshared_tail(&self, lane: &Lane) -> bool {
+        self.doubted_tail(lane).is_some_and(|it| self.tail.shared + 1 < it.end)
+    }
+
     /// For when every voter has reported. One that has rejoined has all that it helped to commit, so if most have, an
     /// entry that none has was never committed. It may be a second one that nothing is left to contradict, such as a
     /// transfer below a read that we served in the undone time. Returns whether we may go on.
     pub(super) fn forget_unshared(&mut self, lane: &Lane) -> bool {
-        let is_due = self.doubted_tail(lane).is_some_and(|it| self.tail.shared + 1 < it.end)
+        let is_due = self.has_unshared_tail(lane)
             && self.most_have_rejoined()
             && !self.is_tail_given_up(self.known_members());
         if is_due && self.forget_tail(lane, self.tail.shared) {

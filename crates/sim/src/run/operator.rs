@@ -77,10 +77,13 @@ pub fn words_for(
         let is_empty = world.last_commit_on(node, group) == 0 && !has_all || is_in_quarantine;
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
-    let is_due =
-        |it: &GroupStatus| patience == Patience::None || it.waiting_for.iter().all(is_lost);
     let mut waiting = replicas(world, group);
-    waiting.retain(|(node, it)| !it.waiting_for.is_empty() && !is_lost(node) && is_due(it));
+    let restored = restored_with_the_longest_log(&waiting, |node| is_damaged(node, group));
+    let is_due = |node: &NodeId, it: &GroupStatus| {
+        let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
+        patience == Patience::None || it.waiting_for.iter().all(|it| is_lost(it) || awaits_us(*it))
+    };
+    waiting.retain(|(node, it)| !it.waiting_for.is_empty() && !is_lost(node) && is_due(node, it));
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
     let mut words: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
@@ -91,6 +94,17 @@ pub fn words_for(
         words.extend(waiting.iter().map(write_off));
     }
     words
+}
+
+/// With the nodes that it waits for. It may be waiting for their release, and then it does not answer them.
+fn restored_with_the_longest_log(
+    replicas: &[(NodeId, GroupStatus)],
+    is_restored: impl Fn(NodeId) -> bool,
+) -> Option<(NodeId, Vec<NodeId>)> {
+    let (node, it) = replicas.iter().max_by_key(|it| it.1.last_index)?;
+    let is_longest =
+        replicas.iter().filter(|other| other.1.last_index == it.last_index).count() == 1;
+    (is_longest && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

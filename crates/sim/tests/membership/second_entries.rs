@@ -975,9 +975,10 @@ fn a_write_off_brings_back_a_tail_that_was_set_aside() -> Ending {
 
 /// In the undone time the leader logs nothing, and serves a read under its lease. Once it has been put back it stamps
 /// a transfer below that read, and reboots. Its peers cannot elect a leader without it.
-fn with_an_entry_below_a_read(is_peer_rebooted: bool) -> Ending {
+fn with_an_entry_below_a_read(stock_masters: bool, rebooted_peers: usize) -> Ending {
     let tell = || {
-        let mut story = Story::begin_in(one_group(), Options::default())?;
+        let shape = Shape { stock_masters, ..one_group() };
+        let mut story = Story::begin_in(shape, Options::default())?;
         let [leader, _, third] = story.nodes();
         story.read(leader);
         story.wait(ms(5))?;
@@ -1000,32 +1001,45 @@ fn with_an_entry_below_a_read(is_peer_rebooted: bool) -> Ending {
     revert(&mut story, leader)?;
     story.wait(ms(20))?;
     story.restart(leader, Loss::Unsynced);
-    if is_peer_rebooted {
-        story.restart(second, Loss::Unsynced);
-    }
+    [second, third][..rebooted_peers].iter().for_each(|&it| story.restart(it, Loss::Unsynced));
     story.then(Fault::Mend);
-    if !is_peer_rebooted {
+    if rebooted_peers == 0 {
         story.part(&[second], &[third]);
     }
-    assert!(story.wait_until(secs(10), |it| leads(it, leader))?);
+    if !story.wait_until(secs(10), |it| leads(it, leader))? {
+        assert_eq!(rebooted_peers, 1);
+        assert_eq!(story.replica(second).unwrap().waiting_for, [leader]);
+        return story.end(&[leader]);
+    }
     story.end(&[])
 }
 
 #[test]
 fn a_restored_leader_commits_nothing_below_a_read_of_the_undone_time() -> Ending {
-    with_an_entry_below_a_read(false)
+    with_an_entry_below_a_read(false, 0)
+}
+
+#[test]
+fn a_restored_leader_that_reboots_with_a_peer_commits_nothing_below_a_read() -> Ending {
+    with_an_entry_below_a_read(false, 1)
 }
 
 /// The peer may be on an old disk, and then the leader has the last copy of a confirmed transfer.
 #[test]
 #[should_panic(expected = "Whole")]
-fn known_bug_a_restored_leader_that_reboots_with_a_peer_commits_below_a_read() {
-    with_an_entry_below_a_read(true).unwrap();
+fn known_bug_a_restored_leader_that_no_master_remembers_commits_below_a_read() {
+    with_an_entry_below_a_read(true, 1).unwrap();
+}
+
+#[test]
+#[should_panic(expected = "Whole")]
+fn known_bug_a_restored_leader_that_reboots_with_all_its_peers_commits_below_a_read() {
+    with_an_entry_below_a_read(false, 2).unwrap();
 }
 
 /// Of five, only the second node gets the first entry. It is put back to a backup from before that, and later to one from after.
-fn with_the_first_entry_in_a_backup(is_peer_rebooted: bool) -> Ending {
-    let shape = Shape { nodes: 6, replicas: 5, ..one_group() };
+fn with_the_first_entry_in_a_backup(stock_masters: bool, is_peer_rebooted: bool) -> Ending {
+    let shape = Shape { nodes: 6, replicas: 5, stock_masters, ..one_group() };
     let mut story = with_second_entries(shape, |story| {
         let [leader, second, third, fourth, fifth] = story.nodes();
         story.part(&[third], &[leader, second, fourth, fifth]);
@@ -1046,19 +1060,29 @@ fn with_the_first_entry_in_a_backup(is_peer_rebooted: bool) -> Ending {
         story.part(&[third], &[fourth, fifth]);
     }
     story.wait(secs(15))?;
+    if is_peer_rebooted && !stock_masters {
+        assert!(story.replica(leader).unwrap().waiting_for.contains(&third));
+        [leader, third].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        story.wait(secs(15))?;
+    }
     story.restart(second, Loss::SinceBackup);
     story.end(&[])
 }
 
 #[test]
 fn a_first_entry_that_is_only_in_a_backup_meets_no_second_one() -> Ending {
-    with_the_first_entry_in_a_backup(false)
+    with_the_first_entry_in_a_backup(false, false)
+}
+
+#[test]
+fn a_restored_leader_that_reboots_with_a_peer_does_not_differ_from_a_backup() -> Ending {
+    with_the_first_entry_in_a_backup(false, true)
 }
 
 #[test]
 #[should_panic(expected = "OneLog")]
-fn known_bug_a_restored_leader_that_reboots_with_a_peer_differs_from_a_backup() {
-    with_the_first_entry_in_a_backup(true).unwrap();
+fn known_bug_a_restored_leader_that_no_master_remembers_differs_from_a_backup() {
+    with_the_first_entry_in_a_backup(true, true).unwrap();
 }
 
 /// Both peers lack the transfer when they report, one because it is on an old disk.
@@ -1073,6 +1097,119 @@ fn a_former_leader_keeps_a_tail_that_only_a_recovering_peer_can_have_had() -> En
     assert!(story.pay(leader, 2, secs(1))?);
     story.restart(leader, Loss::Unsynced);
     story.restart(second, Loss::SinceBackup);
+    story.end(&[])
+}
+
+/// Only the leader and the first few of its peers have a confirmed transfer, and the leader reboots. Those peers then
+/// come back from before it, one after the other, while the leader may reboot again.
+#[test]
+fn a_former_leader_keeps_a_confirmed_tail_however_a_minority_comes_back() -> Ending {
+    let losses = [Loss::SinceBackup, Loss::Everything];
+    let cases = [3, 5].into_iter().flat_map(|replicas| losses.map(|loss| (replicas, loss)));
+    for ((replicas, loss), gap) in cases.flat_map(|it| [0, 150, 2_500].map(|gap| (it, ms(gap)))) {
+        let mut story = Story::begin(replicas as u16, replicas, Options::default())?;
+        let nodes = story.world.topology().placement[0].wanted.clone();
+        let (holders, rest) = nodes.split_at(nodes.len() / 2 + 1);
+        story.read(nodes[0]);
+        story.wait(ms(20))?;
+        holders[1..].iter().for_each(|&node| story.then(Fault::BackUp { node }));
+        story.part(holders, rest);
+        assert!(story.pay(nodes[0], 2, secs(1))?);
+        holders.iter().for_each(|&node| story.stop(node));
+        story.then(Fault::Mend);
+        for &node in &holders[1..] {
+            story.restart(nodes[0], Loss::Unsynced);
+            story.then(Fault::Start { node, loss });
+            story.wait(gap)?;
+        }
+        story.restart(nodes[0], Loss::Unsynced);
+        let gone = if matches!(loss, Loss::Everything) { &holders[1..] } else { &[] };
+        story.end(gone)?;
+    }
+    Ok(())
+}
+
+/// The one peer that had the transfer is put back with its process, and so believes that it has rejoined.
+#[test]
+fn a_former_leader_drops_nothing_on_the_word_of_a_restored_process() -> Ending {
+    let cases = [false, true].into_iter().flat_map(|it| [(it, false), (it, true)]);
+    for ((stock_masters, is_deaf), undone) in cases.flat_map(|it| [(it, ms(150)), (it, UNDONE)]) {
+        let tell = || {
+            let shape = Shape { stock_masters, ..one_group() };
+            let mut story = Story::begin_in(shape, Options::default())?;
+            story.read(story.nodes::<3>()[0]);
+            story.wait(ms(20)).map(|()| story)
+        };
+        let (mut story, copy) = (tell()?, tell()?);
+        let [leader, second, third] = story.nodes();
+        story.world.take_snapshot_from(second, copy.world);
+        story.part(&[third], &[leader, second]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        story.stop(leader);
+        story.wait(undone)?;
+        story.then(Fault::Mend);
+        story.part(&[second], &[third]);
+        deafen(&mut story, second);
+        if is_deaf {
+            deafen(&mut story, leader);
+        }
+        story.then(Fault::Revert { node: second });
+        story.start(leader);
+        story.wait(secs(5))?;
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// Both that had the transfer are put back, and only the leader's backup has it. That is the copy to go on with.
+#[test]
+fn a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::BackUp { node: second });
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(second);
+    story.then(Fault::BackUp { node: leader });
+    story.wait(secs(3))?;
+    [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    [leader, second].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    story.stop(second);
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
+    assert!(story.write_off(&[leader], &[second])?);
+    story.start(second);
+    story.end(&[])
+}
+
+/// Its masters know nothing against its disk, so no operator is needed.
+#[test]
+fn a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(secs(3))?;
+    story.read(leader);
+    story.wait(ms(20))?;
+    let end = story.replica(leader).unwrap().last_index;
+    story.part(&[third], &[leader, second]);
+    story.pay(leader, 2, Span::ZERO)?;
+    while story.replica(leader).unwrap().last_index == end {
+        story.wait(Span::from_micros(5))?;
+    }
+    story.stop(second);
+    story.wait(ms(20))?;
+    story.restart(leader, Loss::Unsynced);
+    story.start(second);
+    story.wait(ms(100))?;
+    let last_index = |node| story.replica(node).unwrap().last_index;
+    assert!(last_index(leader) > last_index(second).max(last_index(third)));
+    story.then(Fault::Mend);
+    assert!(story.wait_until(secs(5), |it| leads(it, leader))?);
     story.end(&[])
 }
 
