@@ -158,6 +158,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
+- [freeze-in-an-absence](freeze-in-an-absence.md): a release let written-off nodes form a second group.
 - [gaps-in-joining](gaps-in-joining.md): a way past joining that is open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
@@ -267,6 +268,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
 - [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
 - [small-step-after-a-restart](small-step-after-a-restart.md): nodes that restarted did not see a small step.
+- [small-steps](small-steps.md): steps that were too small to be a break hid a restore.
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
@@ -310,6 +312,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [vague-dates](vague-dates.md): a machine that had long had no time hid a restore.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
 - [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.

@@ -16,7 +16,8 @@ So if the meeting is itself undone, the node's frames show that by naming a fram
 **What it costs.** After a step back, as after one forward, replicas take nothing from each other until the referees have answered, and not at all while those are silent. Frames have two new messages.
 A counter that jumps forward looks like such a step, and the meetings made its node's recovery miss its limit. So under our own masters, a step that they have not borne out changes the id a second later.
 
-**What is left,** by argument. A node whose counter jumps as the sources step back can rejoin within that second, and is not guarded until it is over.
+At first that left a node unguarded for the second if its counter jumped just as the sources stepped back. So the id changes at once if a master's time has lately parted from that master's own counter.
+`a_jump_does_not_delay_the_news_of_a_step_back` in `store/src/mark.rs` checks that. No story has lost a transfer there.
 
 **The tests** are `nor_if_the_follower_has_rebooted_since_an_earlier_step` and `nor_if_it_has_rebooted_and_then_restarted` in `crates/sim/tests/membership/second_entries.rs`,
 and `a_peer_whose_old_line_has_expired_gets_no_vote_from_a_restored_machine` and `nor_does_a_peer_that_has_lost_its_old_line_and_kept_its_mark` in `meetings.rs`. `models/era.pml` finds such a vote with `IGNORES_PEERS_STEPS`. No model has the hold.

@@ -4,7 +4,7 @@
 
 **The cause.** A release stands for the proof, and not for the [backers](written-off-restart.md). One restarted voter backs another if they were down together for under 5 s. But the mark forgot when its node had been down as soon as its era ended.
 
-**The fix.** The mark keeps that, and a replica that gives up its proof keeps it for a release. It can be wrong only after a restore, which the operator denies. It backs no other replica by it.
+**The fix.** The mark keeps that, and a replica that gives up its proof keeps it for a release. It can be wrong after a restore, which the operator denies, or after [a hidden freeze](freeze-in-an-absence.md), which the referees must rule out. It backs no other replica by it.
 
 **What it costs.** Nothing. A further restart before the release forgets it again, and so does a jump of the node's counter.
 

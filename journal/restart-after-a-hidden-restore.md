@@ -8,6 +8,6 @@
 
 **What it costs.** If a peer's counter jumps forward during a node's pause or restart, and no other referee answers, that node waits for one, for every voter or for a release.
 
-**What is left.** A peer whose answers have all taken over 250 ms for 500 s has no lead, and still vouches.
+**What is left.** A peer whose answers have all taken over 250 ms for 500 s has no lead, and still vouches, as [any slow peer can](new-referees.md#what-is-left).
 
 **The test** is `a_restart_out_of_reach_of_all_referees_hides_no_restore` in `sim/tests/membership/meetings.rs`. No model has this rule.

@@ -113,6 +113,8 @@ pub const NEWER_FILE: Span = ms(2_000);
 /// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
 /// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
 pub const LOST_TIME_MAX: Span = ms(100);
+/// A restore takes longer than that by this much. So small steps, or the errors of dates, may add up to no more.
+pub const CREEP_MAX: Span = ms(50);
 /// For so long after a late frame, a lane asks its sender to follow each frame with one that bears it out.
 pub const DOUBTING: Span = ms(5_000);
 /// The longest that the sender then waits for a frame that would leave anyway.

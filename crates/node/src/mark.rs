@@ -24,7 +24,7 @@ const CLOCK_WAIT: Duration = Duration::from_secs(1);
 /// A file that changed so long after its record was made has been put back by someone else.
 const WRITE_DELAY_MAX: Duration = Duration::from_millis(100);
 /// A record is padded to this, so that a shorter one leaves nothing of the last.
-const BODY_BYTES: usize = 1_788;
+const BODY_BYTES: usize = 2_044;
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3_600);
 /// A reading whose offset is this near to the mark's cannot end the era, however wide the two are.
 const OFFSET_SLACK: u64 = (LOST_TIME_MAX.as_nanos() - 4 * ERROR_BOUND_MAX.as_nanos()) as u64;

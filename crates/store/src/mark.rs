@@ -14,7 +14,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_engine::{
-    FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing, VERDICT_WAIT, WRITE_OFF_NOTICE,
+    CREEP_MAX, FormerEra, LOST_TIME_MAX, OnNewReferees, Proof, Standing, VERDICT_WAIT,
+    WRITE_OFF_NOTICE,
 };
 use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
 
@@ -36,6 +37,10 @@ pub struct Mark {
     id: u32,
     /// When the clock stepped back and in which era, while that is yet to change the id.
     stepped_back_at: Option<(Monotonic, u32)>,
+    /// When a referee's time last parted from its own counter, as in a step of the sources.
+    line_moved_at: Option<Monotonic>,
+    /// The earliest that the time can be at the last moment, unless it has moved back since the id last changed.
+    floor: Timestamp,
     pub log: LogPosition,
     /// The last that the node has saved. A backup may have all of an idle log, and yet an older proof.
     pub past: Proof,
@@ -85,6 +90,8 @@ impl Mark {
             era,
             id: era,
             stepped_back_at: None,
+            line_moved_at: None,
+            floor: Timestamp::ZERO,
             log,
             past: Proof::default(),
             moment: None,
@@ -128,7 +135,7 @@ impl Mark {
             may_be_rewound: remembered.may_be_rewound(self.era, referees),
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
-            absence: self.absence,
+            absence: self.absence.filter(|_| !self.may_have_stood_still(referees)),
         })
     }
 
@@ -143,7 +150,10 @@ impl Mark {
 
     /// Takes a new reading, with its time if it has one. The first time may be from a clock's pause.
     pub fn look(&mut self, now: Monotonic, time: Option<Interval>, by: &Referees, fresh: Fresh) {
-        let is_gap = now - std::mem::replace(&mut self.looked_at, now) > GAP_MAX;
+        let unseen = now - std::mem::replace(&mut self.looked_at, now);
+        let is_gap = unseen > GAP_MAX;
+        let slept = if self.is_waiting() { self.comparisons.slept } else { Span::ZERO };
+        self.comparisons.slept = if is_gap { slept + unseen } else { slept };
         self.has_gap = is_gap || self.has_gap && self.is_waiting();
         if is_gap && self.comparisons.has_been_heard() {
             self.awaits_referees = true;
@@ -157,11 +167,14 @@ impl Mark {
     }
 
     /// A counter that jumps forward looks like a step back, and its replicas recover. Meetings would delay that,
-    /// so they come later. Peers that are referees are slow, and their verdict is not waited for.
+    /// so they come later, unless the masters' own time has moved. Peers that are referees are slow, and their
+    /// verdict is not waited for.
     fn renew_id(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let Some((at, era)) = self.stepped_back_at else { return };
-        let may_be_a_jump =
-            by.are_masters && era != self.era && !self.former.is_some_and(|it| it.is_borne_out);
+        let may_be_a_jump = by.are_masters
+            && self.line_moved_at.is_none_or(|it| now - it > Self::LIFE)
+            && era != self.era
+            && !self.former.is_some_and(|it| it.is_borne_out);
         if !may_be_a_jump || !(Span::ZERO..VERDICT_WAIT).contains(&(now - at)) {
             (self.id, self.stepped_back_at) = (fresh() as u32, None);
         }
@@ -169,16 +182,23 @@ impl Mark {
 
     fn observe(&mut self, now: Moment, by: &Referees, fresh: Fresh) {
         // With no moment to compare it with, the first may come after a restore.
-        let Some(then) = self.moment.replace(now) else { return self.end_era(now.counter, fresh) };
+        let Some(then) = self.moment.replace(now) else {
+            return self.end_era(now.counter, by, fresh);
+        };
         let (counted, era) = (now.counter - then.counter, self.era);
         let most = now.time.latest - then.time.earliest - counted;
         let least = now.time.earliest - then.time.latest - counted;
+        // Steps that are each too small to be a break add up, and could hide a restore from a peer.
+        let floor = self.floor.max(then.time.earliest) + counted
+            - Span::from_nanos(counted.as_nanos().abs() / DRIFT_ONE_IN);
+        self.floor = floor;
+        if least < LOST_TIME_MAX * -1 || now.time.latest + CREEP_MAX < floor {
+            self.stepped_back_at.get_or_insert((now.counter, era));
+            self.floor = now.time.earliest;
+        }
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
                 self.doubt_era(true, now.counter, fresh);
-            }
-            if least < LOST_TIME_MAX * -1 {
-                self.stepped_back_at.get_or_insert((now.counter, era));
             }
             // The highest of the lines that it has left, while that is above the present one.
             let lines = self.old_line.map(|it| it.0).into_iter().chain([then]);
@@ -203,6 +223,11 @@ impl Mark {
         self.awaits_referees || self.open_doubt().is_some()
     }
 
+    /// A step back can hide a freeze, and the absence was then longer than we know.
+    fn may_have_stood_still(&self, by: &Referees) -> bool {
+        self.open_doubt().is_some() && !self.comparisons.vouch_for_counter(by)
+    }
+
     /// What is already in doubt stays so, and one verdict settles both.
     fn doubt_era(&mut self, has_stepped: bool, now: Monotonic, fresh: Fresh) {
         let open = self.open_doubt();
@@ -212,10 +237,11 @@ impl Mark {
         self.comparisons.ask_anew(now);
     }
 
-    fn end_era(&mut self, now: Monotonic, fresh: Fresh) {
-        let Self { id, stepped_back_at, past, moment, absence, .. } = *self;
-        *self =
-            Self { id, stepped_back_at, past, moment, absence, ..Self::new(self.log, now, fresh) };
+    fn end_era(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
+        let Self { id, stepped_back_at, line_moved_at, floor, past, moment, .. } = *self;
+        let absence = self.absence.filter(|_| self.comparisons.vouch_for_counter(by));
+        let new = Self::new(self.log, now, fresh);
+        *self = Self { id, stepped_back_at, line_moved_at, floor, past, moment, absence, ..new };
     }
 
     /// The next question for the referees, if one is due. The mark must be saved before it leaves.
@@ -235,6 +261,9 @@ impl Mark {
                 self.moment.is_some_and(|it| it.holds(answer.time, answer.question.asked_at, at));
             let keeps_leads = self.is_waiting();
             self.comparisons.hear(by, Arrival { referee, at, is_on_our_line, keeps_leads }, answer);
+            if self.comparisons.has_line_moved(referee, answer) {
+                self.line_moved_at = Some(at);
+            }
             self.weigh(at, by, fresh);
             self.renew_id(at, by, fresh);
         }
@@ -244,7 +273,7 @@ impl Mark {
         match verdict {
             OnNewReferees::AcceptedAt(at) => self.comparisons.accept_those_known_at(at),
             OnNewReferees::InVain if self.comparisons.are_new(by) => {
-                self.end_era(self.looked_at, fresh)
+                self.end_era(self.looked_at, by, fresh)
             }
             // Another lane was first.
             OnNewReferees::InVain => {}
@@ -268,7 +297,7 @@ impl Mark {
         // Unlike a master, a peer does not lie.
         let is_undone = against >= by.needed || undone > 0 && !by.are_masters;
         if is_undone || hidden >= by.needed && !has_stepped {
-            return self.end_era(now, fresh);
+            return self.end_era(now, by, fresh);
         }
         let has_waited = |span| !(Span::ZERO..span).contains(&(now - found.since()));
         let (for_more, for_any) = by.patience();
@@ -288,7 +317,7 @@ impl Mark {
             self.comparisons = Comparisons::new(fresh(), now);
         } else if is_nothing_undone && open.is_some() && found.are_new(by) {
             // The lanes have met their peers on the strength of this verdict.
-            self.end_era(now, fresh);
+            self.end_era(now, by, fresh);
         } else if is_nothing_undone {
             self.awaits_referees = false;
             if let Some(former) = &mut self.former {
@@ -296,7 +325,7 @@ impl Mark {
             }
         } else if is_waiting && is_opposed && !by.are_masters && has_waited(for_any) {
             // There may be too few other peers ever to settle a doubt, which would spoil every later one.
-            self.end_era(now, fresh);
+            self.end_era(now, by, fresh);
         } else if self.awaits_referees && has_waited(for_any) {
             self.doubt_era(false, now, fresh);
         }
@@ -331,5 +360,32 @@ mod tests {
         mark.moment = Some(after(Span::ZERO));
         assert!(mark.clone().taken_over(after(Span::from_secs(8 * 60)).counter).is_some());
         assert!(mark.taken_over(after(Mark::LIFE + Span::from_secs(1)).counter).is_none());
+    }
+
+    /// The counter jumps forward by 2 s. Unless the sources have stepped back too, no peer need hear of that at once.
+    #[test]
+    fn a_jump_does_not_delay_the_news_of_a_step_back() {
+        let by = Referees { ids: vec![1, 2], are_masters: true, needed: 2, fewest: 2 };
+        for step in [Span::ZERO, Span::from_secs(3)] {
+            let mut draws = 1..;
+            let fresh = &mut || draws.next().unwrap();
+            let (mut mark, mut id) = (Mark::new(LogPosition::default(), Monotonic::ZERO, fresh), 0);
+            for tenth in 100..110 {
+                let passed = Span::from_millis(100 * tenth);
+                let (jump, step) =
+                    if tenth < 107 { Default::default() } else { (Span::from_secs(2), step) };
+                let (now, time) =
+                    (Monotonic::ZERO + passed + jump, Timestamp::ZERO + passed - step);
+                id = if tenth < 107 { mark.id } else { id };
+                mark.look(now, Some(Interval { earliest: time, latest: time }), &by, fresh);
+                let question = mark.question(now, &by).unwrap();
+                let counter = Monotonic::ZERO + passed;
+                for &master in &by.ids {
+                    let answer = CounterAnswer { question, first_count: 0, counter, time };
+                    mark.hear((master, answer, now), &by, fresh);
+                }
+            }
+            assert_eq!(mark.id != id, step > Span::ZERO);
+        }
     }
 }

@@ -5,7 +5,7 @@
 //! referees then remember more than the node does.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use meridian_engine::{LOST_TIME_MAX, VERDICT_WAIT};
+use meridian_engine::{CREEP_MAX, LOST_TIME_MAX, VERDICT_WAIT};
 use meridian_model::{NodeId, Topology};
 use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally, Timestamp};
 
@@ -19,6 +19,8 @@ const PEERS_MAX: usize = 8;
 pub(crate) const SLACK: Span = Span::from_nanos(LOST_TIME_MAX.as_nanos() / 2);
 /// More than any two healthy counters drift apart.
 pub(crate) const DRIFT_ONE_IN: i64 = 1_000;
+/// The most that they do.
+const PARTING_ONE_IN: i64 = 2_500;
 
 /// Whom a node asks. Each is on a machine of its own, which is not the node's.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -135,17 +137,24 @@ struct Record {
     last_lead: Option<Lead>,
     /// Its counter can be traced back only to then. None once a peer has shown that nothing was lost before.
     known_since: Option<Monotonic>,
+    /// How far its time was ahead of its own counter, in its last answer.
+    line: Option<Span>,
 }
 
 impl Record {
-    fn trace(&mut self, lead: Lead, now: Monotonic, is_master: bool) {
+    fn trace(&mut self, lead: Lead, now: Monotonic, is_master: bool, slept: Span) {
         let follows = |then: &Lead| {
             let apart = lead.by.saturating_sub(then.by).saturating_abs();
             let unexplained = apart - then.error - lead.error - LOST_TIME_MAX.as_nanos();
             match is_master {
                 // No silence of the masters may stop a group, and most of them must agree.
                 true => unexplained <= drift(*then, lead),
-                false => unexplained <= 0 && lead.at - then.at <= Mark::LIFE,
+                // Drift in a silence could make up for a restore. While we slept, there was nothing to undo.
+                false => {
+                    let silence = lead.at - then.at;
+                    let hidden = (silence - slept).as_nanos() / PARTING_ONE_IN;
+                    silence <= Mark::LIFE && unexplained <= (CREEP_MAX.as_nanos() - hidden).min(0)
+                }
             }
         };
         match self.last_lead.filter(follows) {
@@ -177,13 +186,15 @@ pub(crate) struct Comparisons {
     asked_at: Option<Monotonic>,
     /// Earlier questions count for nothing.
     since: Monotonic,
+    /// The length of the gaps that the referees are yet to explain.
+    pub slept: Span,
     records: Vec<Record>,
 }
 
 impl Comparisons {
     pub fn new(id: u64, since: Monotonic) -> Self {
         let tally = Tally { id, count: 0 };
-        Self { tally, raised_at: since, asked_at: None, since, records: vec![] }
+        Self { tally, raised_at: since, asked_at: None, since, slept: Span::ZERO, records: vec![] }
     }
 
     /// Whatever the referees have said so far, something may have happened since.
@@ -279,6 +290,20 @@ impl Comparisons {
         self.records.iter_mut().for_each(|it| _ = it.known_since.take_if(|it| *it <= then));
     }
 
+    /// Whether enough that we can trace have found that our counter lost no time.
+    pub fn vouch_for_counter(&self, referees: &Referees) -> bool {
+        let traced = self.records.iter().filter(|it| it.known_since.is_none());
+        traced.filter(|it| it.finding.is_some() && !it.shows_lost_time).count() >= referees.fewest
+    }
+
+    /// Whether that referee's time has parted from its own counter since its last answer.
+    pub fn has_line_moved(&mut self, referee: u32, answer: CounterAnswer) -> bool {
+        let line = (answer.time - Timestamp::ZERO) - (answer.counter - Monotonic::ZERO);
+        let record = self.records.iter_mut().find(|it| it.referee == referee);
+        let last = record.and_then(|it| it.line.replace(line));
+        last.is_some_and(|last| !(SLACK * -1..=SLACK).contains(&(line - last)))
+    }
+
     /// Whether enough referees have moved their time to this line, while their counters ran on like ours.
     pub fn show_a_step_to(&self, line: Moment, referees: &Referees) -> bool {
         let shows = |it: &&Record| match it.finding {
@@ -301,6 +326,7 @@ impl Comparisons {
         let is_undone = tally.count > self.tally.count;
         let is_new_to_us = arrival.keeps_leads && answer.first_count >= self.tally.short_count();
         let alike_for_fewest_at = self.found_alike_at(referees.fewest);
+        let slept = self.slept;
         let record = self.record_of(arrival.referee);
         let last = record.finding;
         if last.is_some_and(|it| it.1 >= asked_at) {
@@ -310,7 +336,7 @@ impl Comparisons {
         if tally.count == 0 {
             record.last_lead.get_or_insert(lead);
         }
-        record.trace(lead, arrival.at, referees.are_masters);
+        record.trace(lead, arrival.at, referees.are_masters, slept);
         let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
             Some(Finding::Ahead) if is_new_to_us => Finding::Rebooted,
@@ -363,6 +389,7 @@ impl Comparisons {
                 jumped_by: 0,
                 last_lead: None,
                 known_since: None,
+                line: None,
             }),
         }
     }

@@ -9,7 +9,8 @@
 //! doubted if its two lines are further apart than ours.
 //!
 //! A peer may have no old line to tell, or too low a one. So a lane also doubts the frames of any that it has not *met*
-//! since its own last step forward, and since that peer's last step back or reboot.
+//! since its own last step forward, and since that peer's last step back or reboot. While either end has long had no
+//! time, a restore fits within the dates' errors. The referees must then answer after each leap of that peer's dates.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -60,10 +61,8 @@ pub struct Referees {
     larger_steps: BTreeMap<NodeId, (Monotonic, Span)>,
     /// Whether the driver has told of any.
     pub are_known: bool,
-    /// The peers that have sent a frame since our start or the last step forward, with about how late the
-    /// promptest was. Each is with our counter at that one, until the referees have answered a later question.
-    /// The last is our counter at the first.
-    met: FxHashMap<NodeId, (Span, Option<Monotonic>, Monotonic)>,
+    /// The peers that have sent a frame since our start or the last step forward.
+    met: FxHashMap<NodeId, Meeting>,
     /// As each peer last told it.
     mark_ids: BTreeMap<NodeId, u32>,
     /// From when until when the masters have lately checked the clock without a break.
@@ -76,6 +75,31 @@ pub struct Referees {
     pub tallies: BTreeMap<NodeId, HeardTally>,
     /// Those that have changed, until the driver takes them.
     pub unsaved: BTreeMap<NodeId, HeardTally>,
+}
+
+struct Meeting {
+    /// About how late the promptest frame was.
+    least: Span,
+    /// Our counter at that one, until the referees have answered a later question.
+    open_since: Option<Monotonic>,
+    /// Our counter at the first.
+    began_at: Monotonic,
+    /// The least by which its frames' dates are ahead of our counter if they are prompt, as of that reading.
+    lead: (Span, Monotonic),
+    /// When they last leapt beyond that, until the referees have answered a later question.
+    leapt_at: Option<Monotonic>,
+}
+
+impl Meeting {
+    fn follow(&mut self, lead: Span, now: Monotonic) {
+        // A reckoning's earliest falls behind, and both counters drift.
+        let drift = Span::from_nanos((now - self.lead.1).as_nanos().abs() / DRIFT_ONE_IN * 2);
+        let expected = self.lead.0 - drift;
+        if lead > expected + timing::LOST_TIME_MAX {
+            self.leapt_at = Some(now);
+        }
+        self.lead = (lead.max(expected), now);
+    }
 }
 
 impl Referees {
@@ -124,6 +148,8 @@ impl Lane {
     pub fn take_mark_id(&mut self, id: u32) {
         if self.referees.are_known && self.referees.mark_id != id {
             self.links.step_back(id);
+            // It may be the counter that has jumped, and then every lead is less than it was.
+            self.referees.met.values_mut().for_each(|it| it.lead.0 = Span::MAX * -1);
         }
         (self.referees.mark_id, self.referees.are_known) = (id, true);
     }
@@ -240,7 +266,9 @@ impl Lane {
         let at = if are_new { at.min(it.unopposed_at) } else { at };
         let earlier = std::mem::replace(&mut it.unopposed_at, at);
         if at < earlier {
-            it.met.values_mut().filter(|met| met.1 <= earlier).for_each(|met| met.1 = None);
+            for met in it.met.values_mut() {
+                met.open_since.take_if(|it| Some(*it) <= earlier);
+            }
         }
     }
 
@@ -253,7 +281,9 @@ impl Lane {
         if !it.heard_from_the_met_at.is_some_and(is_lately)
             // A lane that has recovered meets any peer, and the node's other lanes may not have.
             && it.recovered_at.is_none()
-            && Some(self.links.boot_heard_at(from)) <= it.unopposed_at
+            // A later boot is the same peer only if its greeting has named the same mark.
+            && (Some(self.links.boot_heard_at(from)) <= it.unopposed_at
+                || self.links.boot_of(from) == header.from_boot)
             && self.links.has_sent(from, header.heard)
             && self.is_other_machine(from.node)
             && !self.is_frame_ahead()
@@ -283,8 +313,8 @@ impl Lane {
         let it = &mut self.referees;
         if let Entry::Vacant(unknown) = it.mark_ids.entry(from.node) {
             unknown.insert(id);
-            if let Some(met) = it.met.get_mut(&from.node).filter(|met| met.2 < heard_at) {
-                met.1 = met.1.max(Some(since));
+            if let Some(met) = it.met.get_mut(&from.node).filter(|met| met.began_at < heard_at) {
+                met.open_since = met.open_since.max(Some(since));
             }
         }
         self.hear_of_step(from.node, id);
@@ -304,19 +334,29 @@ impl Lane {
     #[inline]
     pub fn is_stranger(&mut self, from: NodeId, late: Span) -> bool {
         let is_kept = self.referees.are_known && self.keeps(Safeguard::Meeting);
-        if !is_kept || self.reckoning.frame_left.is_none() {
-            return false;
-        }
-        let (now, it) = (self.counter(), &mut self.referees);
-        let (least, met_at, _) = it.met.entry(from).or_insert((late, Some(now), now));
+        let Some(left) = self.reckoning.frame_left.filter(|_| is_kept) else { return false };
+        let (is_vague, now, it) = (self.is_frame_vague(), self.counter(), &mut self.referees);
+        let lead = (left.earliest - Timestamp::ZERO) - (now - Monotonic::ZERO);
+        let met = it.met.entry(from).or_insert(Meeting {
+            least: late,
+            open_since: Some(now),
+            began_at: now,
+            lead: (lead, now),
+            leapt_at: None,
+        });
+        met.follow(lead, now);
+        let Meeting { least, open_since: met_at, leapt_at, .. } = met;
         if *least - late > timing::LOST_TIME_MAX {
             (*least, *met_at) = (late, Some(now));
         }
         // The replicas are then waiting for the referees anyway, and must keep their proofs.
         let is_in_doubt =
             self.config.former.is_some_and(|it| !it.is_borne_out) || !self.reckoning.has_told_time;
-        met_at.take_if(|at| is_in_doubt || Some(*at) <= it.unopposed_at.max(it.recovered_at));
-        let Some(at) = *met_at else { return false };
+        let cleared_at = it.unopposed_at.max(it.recovered_at);
+        met_at.take_if(|at| is_in_doubt || Some(*at) <= cleared_at);
+        leapt_at.take_if(|at| is_in_doubt || Some(*at) <= cleared_at);
+        // This wait ends when both clocks tell the time again, so nothing is given up for it.
+        let Some(at) = *met_at else { return is_vague && leapt_at.is_some() };
         // The counter may have jumped back.
         *met_at = Some(at.min(now));
         it.must_recover |= it.have_had_their_chance(at);

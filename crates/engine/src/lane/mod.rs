@@ -201,6 +201,9 @@ impl Lane {
             self.links.break_after(lost);
             self.meet_peers_anew();
         }
+        if self.reckoning.has_crept_forward(reading) {
+            self.meet_peers_anew();
+        }
         self.watch_masters(reading);
         self.links.begin_turn(reading.counter, passed);
         if reading.interval.is_ok() {

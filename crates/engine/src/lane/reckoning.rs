@@ -21,6 +21,8 @@ pub(super) const DRIFT_ONE_IN: i64 = 1_000;
 pub struct Reckoning {
     /// The last reading that had a time. It may be an earlier process's.
     last: Option<(Monotonic, Interval)>,
+    /// The latest that the time can be at that reading of the counter, unless it has moved forward.
+    ceiling: Option<(Monotonic, Timestamp)>,
     pub(super) has_told_time: bool,
     /// Of the frame that is being taken in, as its sender has it.
     pub frame_left: Option<Interval>,
@@ -49,6 +51,19 @@ impl Reckoning {
         }
         let lost = time.latest - then.earliest - counted;
         (lost > timing::LOST_TIME_MAX).then_some(lost)
+    }
+
+    /// Once, when moves forward that were each too small to be a break have added up.
+    #[inline]
+    pub fn has_crept_forward(&mut self, reading: Reading) -> bool {
+        let Ok(time) = reading.interval else { return false };
+        let ceiling = self.ceiling.map_or(time.latest, |(then, latest)| {
+            reckon((then, Interval { earliest: latest, latest }), reading.counter).latest
+        });
+        let has_crept = time.earliest > ceiling + timing::CREEP_MAX;
+        let ceiling = if has_crept { time.latest } else { ceiling.min(time.latest) };
+        self.ceiling = Some((reading.counter, ceiling));
+        has_crept
     }
 
     #[inline]
@@ -93,6 +108,14 @@ impl Lane {
         let is_ahead =
             times.is_some_and(|(left, now)| left.earliest > now.latest + timing::LOST_TIME_MAX);
         (is_ahead || self.reckoning.is_old_line_ahead) && self.keeps(Safeguard::FutureFrames)
+    }
+
+    /// Whether its date and our reckoning are so wide that it could be from our future unnoticed.
+    #[inline]
+    pub fn is_frame_vague(&self) -> bool {
+        let times = self.reckoning.frame_left.zip(self.reckoning.at(self.counter()));
+        let width = |it: Interval| it.latest - it.earliest;
+        times.is_some_and(|(left, now)| width(left) + width(now) > timing::CREEP_MAX)
     }
 
     /// At most, if both ends have a time.

@@ -80,7 +80,7 @@ impl Replica {
         self.absence(lane).filter(|_| self.proof.is_held && self.is_judged(lane))
     }
 
-    /// The mark can be wrong about it only after a restore, which a release denies.
+    /// The mark tells none that a freeze could have cut short, and a release denies a restore.
     pub(super) fn absence_if_released(&self, lane: &Lane) -> Option<Interval> {
         match self.proof.is_held {
             true => self.absence(lane).filter(|_| lane.has_told_time()),

@@ -3,6 +3,7 @@
 //! A story goes on when a step that it waits for does not come, since a sound design may refuse that
 //! step. The world judges every turn of it, and the books and replies at its end.
 
+mod blurred;
 mod filling;
 mod ghosts;
 mod healing;

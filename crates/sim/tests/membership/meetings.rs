@@ -225,3 +225,62 @@ fn under_stock_servers_a_peer_that_was_long_cut_off_may_need_a_release() -> Endi
     }
     Ok(())
 }
+
+/// Its masters reboot while its one peer restarts. That peer has kept its mark, so it is still one that was met.
+#[test]
+fn a_peer_that_has_restarted_speaks_for_masters_that_have_rebooted() -> Ending {
+    let mut story = begin(3, 3, false)?;
+    let [restarted, absent, node] = story.nodes();
+    story.stop(absent);
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: millis(500) });
+    let region = story.world.topology().nodes[usize::from(node)].region.into();
+    story.wait(millis(200))?;
+    (0..5).for_each(|master| story.then(Fault::RestartMaster { region, master, reboots: true }));
+    story.wait(secs(10))?;
+    restart_process(&mut story, node);
+    goes_on_without(story, &[absent])
+}
+
+/// It must meet the machine that has rebooted, which is its only referee in reach.
+fn with_a_reboot_during_a_cut() -> Result<Story, Violation> {
+    let mut story = begin(4, 1, true)?;
+    let group @ [node, cut_off, absent] = story.nodes();
+    let outsider = story.world.node_ids().find(|it| !group.contains(it)).unwrap();
+    story.stop(absent);
+    story.part(&[cut_off], &[node, outsider]);
+    story.wait(millis(300))?;
+    reboot(&mut story, outsider);
+    story.wait(secs(3))?;
+    story.then(Fault::Mend);
+    story.wait(secs(20)).map(|()| story)
+}
+
+#[test]
+#[should_panic(expected = "a reboot has stopped the group")]
+fn known_bug_a_referee_that_reboots_during_a_cut_stops_a_group_beside_a_dead_node() {
+    let mut story = with_a_reboot_during_a_cut().unwrap();
+    let [node, _, _] = story.nodes();
+    assert!(story.pay(node, 2, secs(5)).unwrap(), "a reboot has stopped the group");
+}
+
+#[test]
+fn a_release_ends_the_stop_after_a_referees_reboot() -> Ending {
+    let mut story = with_a_reboot_during_a_cut()?;
+    let [node, cut_off, absent] = story.nodes();
+    assert_eq!(story.replica(node).unwrap().waiting_for, [absent]);
+    [node, cut_off].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    goes_on_without(story, &[absent])
+}
+
+/// Its peer's counter is compared across the whole absence, in which there was nothing to undo.
+#[test]
+fn under_stock_servers_a_process_may_be_down_for_eight_minutes_beside_a_dead_node() -> Ending {
+    let mut story = begin(3, 1, true)?;
+    let [other, restarted, absent] = story.nodes();
+    story.then(Fault::Wander { node: other, ppb: -90_000 });
+    story.then(Fault::Wander { node: restarted, ppb: 90_000 });
+    story.stop(absent);
+    story.then(Fault::Kill { node: restarted, loss: Loss::Unsynced, length: secs(480) });
+    story.wait(secs(480))?;
+    goes_on_without(story, &[absent])
+}

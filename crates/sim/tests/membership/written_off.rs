@@ -271,6 +271,35 @@ fn a_release_does_not_let_the_written_off_form_a_second_group() -> Ending {
     story.end(&[])
 }
 
+/// One's machine stands still while they are written off, and the sources step back by as much. So by its mark
+/// it was down only for a moment.
+#[test]
+fn nor_if_a_step_back_has_hidden_a_freeze() -> Ending {
+    for (stock_masters, have_masters_rebooted) in [(false, false), (false, true), (true, false)] {
+        let shape = Shape { groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [survivor, frozen, third] = story.nodes();
+        let (gone, killed_at) = ([frozen, third], story.world.now());
+        kill(&mut story, &gone);
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.part(&gone, &[survivor]);
+        let lost = killed_at - story.world.now();
+        story.then(Fault::Jump { node: frozen, by: lost });
+        story.then(Fault::StepSources { offset: lost, within: Span::ZERO });
+        if have_masters_rebooted {
+            crate::steps_or_restores::restart_masters(&mut story, 5, true);
+        }
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(10))?;
+        gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        story.wait(secs(5))?;
+        let has_acted = |it| story.replica(it).unwrap().ruling.unwrap().has_acted;
+        assert!(!gone.into_iter().any(has_acted), "{stock_masters} {have_masters_rebooted}");
+    }
+    Ok(())
+}
+
 /// Its own log says that the two count for nothing, so it would lead alone, and its mark may prove its disk.
 #[test]
 fn a_survivor_that_is_written_off_in_turn_does_not_go_on_when_it_is_started() -> Ending {
