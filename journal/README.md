@@ -200,6 +200,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
 - [old-line-after-a-reboot](old-line-after-a-reboot.md): a follower that had rebooted told too low an old line.
 - [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
+- [old-line-heard-long-ago](old-line-heard-long-ago.md): a node gave up its proof just before it was borne out.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.

@@ -53,6 +53,8 @@ impl<D: Disk> Engine<D> {
         }
         if is_peer && lane.reckoning.frame_left_on_old_line.is_some() {
             lane.compare_steps(from.node);
+        } else {
+            lane.hear_no_old_line(from.node);
         }
         // To name the frame would tell its sender that we have lost no time on its old line.
         let may_name = !lane.reckoning.is_old_line_ahead || !lane.keeps(Safeguard::FutureFrames);

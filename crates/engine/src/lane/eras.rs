@@ -246,6 +246,16 @@ impl Lane {
         self.reckoning.is_old_line_ahead = true;
     }
 
+    /// A peer tells no old line while its era is in doubt. When it tells one again, our referees get their time anew.
+    #[inline]
+    pub fn hear_no_old_line(&mut self, from: NodeId) {
+        let it = &mut self.referees;
+        let cleared_at = it.borne_out_at.max(it.recovered_at);
+        if it.lines_ahead.get(&from).is_some_and(|line| Some(line.0) > cleared_at) {
+            it.lines_ahead.remove(&from);
+        }
+    }
+
     pub(super) fn meet_peers_anew(&mut self) {
         self.referees.met.clear();
     }

@@ -284,3 +284,25 @@ fn under_stock_servers_a_process_may_be_down_for_eight_minutes_beside_a_dead_nod
     story.wait(secs(480))?;
     goes_on_without(story, &[absent])
 }
+
+/// The one that takes the step first hears the other's earlier old line, while its own is in doubt. Both then wait
+/// for their second referee. Whichever is borne out last must not give up for having heard that line so long ago.
+#[test]
+fn a_peer_that_is_borne_out_a_moment_sooner_costs_no_proof() -> Ending {
+    for phase in 0..8 {
+        let mut story = begin(4, 1, true)?;
+        let [_, peer, absent] = story.nodes();
+        step(&mut story, secs(-1));
+        story.wait(secs(5))?;
+        story.stop(absent);
+        story.wait(secs(2) + millis(30) * phase)?;
+        story.then(Fault::Kill {
+            node: peer,
+            loss: Loss::Unsynced,
+            length: millis(1_500 + 40 * phase),
+        });
+        story.then(Fault::StepSources { offset: millis(-1_500), within: millis(150) });
+        goes_on_without(story, &[absent])?;
+    }
+    Ok(())
+}
