@@ -226,6 +226,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
 - [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
+- [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
@@ -251,6 +252,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-beside-a-reboot](second-entry-beside-a-reboot.md): a restored leader that rebooted with a peer kept its second entry.
 - [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.
