@@ -159,6 +159,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [forgotten-streams](forgotten-streams.md): a caller that left could abort a development build, and HTTP/2 kept its cancelled calls.
 - [forgotten-tail](forgotten-tail.md): a former leader forgot a confirmed transfer.
+- [freeze-in-an-absence](freeze-in-an-absence.md): a release let written-off nodes form a second group.
 - [gaps-in-joining](gaps-in-joining.md): a way past joining that is open.
 - [given-up-under-a-new-id](given-up-under-a-new-id.md): a learner took commits that were given up along to a higher id.
 - [greeting-floods](greeting-floods.md): a flood of greetings kept out a payer that the node had never seen.
@@ -200,6 +201,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-files-wider](old-files-wider.md): restored hosts formed a second group where waiting would have helped.
 - [old-line-after-a-reboot](old-line-after-a-reboot.md): a follower that had rebooted told too low an old line.
 - [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
+- [old-line-heard-long-ago](old-line-heard-long-ago.md): a node gave up its proof just before it was borne out.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
@@ -225,6 +227,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
 - [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
+- [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [removed-stand-in](removed-stand-in.md): a stand-in that had been removed voted again.
@@ -250,6 +253,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [ring-across-regions](ring-across-regions.md): a ring across regions cost more than promised.
 - [same-address](same-address.md): a successor answered for the node that it had replaced.
 - [second-entry-after-a-step](second-entry-after-a-step.md): an equal step back let a restored leader's entry pass.
+- [second-entry-beside-a-reboot](second-entry-beside-a-reboot.md): a restored leader that rebooted with a peer kept its second entry.
 - [second-entry-committed-by-a-report](second-entry-committed-by-a-report.md): a report could commit a restored leader's second entries.
 - [second-entry-on-time](second-entry-on-time.md): a leader whose counter was set forward sent its second entry on time.
 - [second-entry-that-nobody-contradicts](second-entry-that-nobody-contradicts.md): a restored leader kept a second entry that no peer contradicted.
@@ -271,6 +275,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
 - [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
 - [small-step-after-a-restart](small-step-after-a-restart.md): nodes that restarted did not see a small step.
+- [small-steps](small-steps.md): steps that were too small to be a break hid a restore.
 - [snapshot-then-restart](snapshot-then-restart.md): a restored snapshot of a running node.
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
@@ -315,6 +320,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [unknown-is-not-unfit](unknown-is-not-unfit.md): a leader without a clock kept its group from nodes that a parted file lacks.
 - [unsaved-proof](unsaved-proof.md): a node forgot how far time had come.
 - [unseen-drift-added-up](unseen-drift-added-up.md): a drift that was not seen added up beyond its limit.
+- [vague-dates](vague-dates.md): a machine that had long had no time hid a restore.
 - [votes-dropped-after-a-step](votes-dropped-after-a-step.md): a step forward paused callers for over a second.
 - [waits-for-a-referee](waits-for-a-referee.md): two waits that stop a second entry, and a group with it.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.

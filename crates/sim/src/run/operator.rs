@@ -31,7 +31,9 @@ pub fn play_the_operator(world: &mut World, is_damaged: IsDamaged) {
 fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<Fault> {
     let lost = world.lanes_of(node).find_map(|it| it.clock_waits_for);
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
-    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group));
+    // A node without replicas may have an old disk too, and its log then says that the release was refused.
+    let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
+        && world.lanes_of(node).all(|it| !it.may_be_rewound);
     // A good disk has no reason to wait for a node that was retired before it last joined.
     let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
     let is_any_drained =
@@ -80,10 +82,13 @@ pub fn words_for(
         let is_empty = world.last_commit_on(node, group) == 0 && !has_all || is_in_quarantine;
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
-    let is_due =
-        |it: &GroupStatus| patience == Patience::None || it.waiting_for.iter().all(is_lost);
     let mut waiting = replicas(world, group);
-    waiting.retain(|(node, it)| !it.waiting_for.is_empty() && !is_lost(node) && is_due(it));
+    let restored = restored_with_the_longest_log(&waiting, |node| is_damaged(node, group));
+    let is_due = |node: &NodeId, it: &GroupStatus| {
+        let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
+        patience == Patience::None || it.waiting_for.iter().all(|it| is_lost(it) || awaits_us(*it))
+    };
+    waiting.retain(|(node, it)| !it.waiting_for.is_empty() && !is_lost(node) && is_due(node, it));
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
     let mut words: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();
@@ -94,6 +99,17 @@ pub fn words_for(
         words.extend(waiting.iter().map(write_off));
     }
     words
+}
+
+/// With the nodes that it waits for. It may be waiting for their release, and then it does not answer them.
+fn restored_with_the_longest_log(
+    replicas: &[(NodeId, GroupStatus)],
+    is_restored: impl Fn(NodeId) -> bool,
+) -> Option<(NodeId, Vec<NodeId>)> {
+    let (node, it) = replicas.iter().max_by_key(|it| it.1.last_index)?;
+    let is_longest =
+        replicas.iter().filter(|other| other.1.last_index == it.last_index).count() == 1;
+    (is_longest && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

@@ -237,18 +237,6 @@ fn nor_if_the_masters_have_answered_after_that_jump() -> Ending {
     written_off_with_a_stalled_counter(jump, |_, _| Ok(()))
 }
 
-/// Only the masters' counters show the lost time. That ends the proof, which a release replaces.
-#[test]
-fn nor_does_a_step_back_by_as_much_as_the_counter_has_lost() -> Ending {
-    written_off_with_a_stalled_counter(
-        |_, _| Ok(()),
-        |story, _| {
-            story.then(Fault::StepSources { offset: secs(-10), within: Span::ZERO });
-            story.wait(secs(5))
-        },
-    )
-}
-
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
@@ -378,6 +366,35 @@ fn a_release_does_not_let_the_written_off_form_a_second_group() -> Ending {
     story.wait(secs(5))?;
     assert!(gone.iter().all(|&it| !story.replica(it).unwrap().ruling.unwrap().has_acted));
     story.end(&[])
+}
+
+/// One's machine stands still while they are written off, and the sources step back by as much. So by its mark
+/// it was down only for a moment.
+#[test]
+fn nor_if_a_step_back_has_hidden_a_freeze() -> Ending {
+    for (stock_masters, have_masters_rebooted) in [(false, false), (false, true), (true, false)] {
+        let shape = Shape { groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [survivor, frozen, third] = story.nodes();
+        let (gone, killed_at) = ([frozen, third], story.world.now());
+        kill(&mut story, &gone);
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.part(&gone, &[survivor]);
+        let lost = killed_at - story.world.now();
+        story.then(Fault::Jump { node: frozen, by: lost });
+        story.then(Fault::StepSources { offset: lost, within: Span::ZERO });
+        if have_masters_rebooted {
+            crate::steps_or_restores::restart_masters(&mut story, 5, true);
+        }
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(10))?;
+        gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        story.wait(secs(5))?;
+        let has_acted = |it| story.replica(it).unwrap().ruling.unwrap().has_acted;
+        assert!(!gone.into_iter().any(has_acted), "{stock_masters} {have_masters_rebooted}");
+    }
+    Ok(())
 }
 
 /// Its own log says that the two count for nothing, so it would lead alone, and its mark may prove its disk.
