@@ -21,5 +21,9 @@ Two leaders still cannot talk if the new one reaches no voter that both files ha
 
 To end that wait a node would have to talk to one that its file lacks. It would have to save whom it had taken for that number, and refuse any later file with another, or the twins would be back. That is a change of file, which is the operator's choice.
 
+**What was tried.** A node took a parted file by itself if that had all of its own nodes and more, as the runbook's first step would choose. The transfer of the known bug then went through.
+But one node with a forced epoch then overruled the two that had agreed on another: within 8 s both had dropped the agreed change, and had retired a node that only the forced file drained.
+To ask for a majority first was not built. It would still undo the other side's forced change unasked, and that may hold the [mark of a survivor](power-cut-during-a-drain.md), without which written-off voters do not wait for it. Nor would it help where both files added nodes.
+
 **The tests** are in `crates/cli/tests/cluster/spreading.rs`: `a_node_that_a_parted_file_lacks_leaves_the_lead_to_others_so_that_transfers_go_on`, `status_names_two_leaders_that_parted_files_keep_apart`,
 and `known_bug_a_group_that_only_a_new_node_can_lead_is_cut_off_by_a_parted_file`.
