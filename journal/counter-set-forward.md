@@ -35,7 +35,8 @@ If no machine that B can ask has heard from it in the undone time, all that are 
 That wait would help, but a stall of 300 ms on either survivor would then stop a group that has lost one node. So the restore is missed:
 
 - if the referees that answer heard it until the snapshot, and no more. They must be most of its masters, or under stock servers all the peers that answer within 250 ms;
-- if less than about 300 ms was undone.
+- if less than about 300 ms was undone;
+- if the counter is set forward [in parts too small for a gap](counter-that-catches-up.md#what-is-left), and no referee that remembers answers in time.
 
 A referee that [lost touch earlier](stale-tallies.md) does not count, unless the node had then lost touch with all.
 One more wait is possible: for a referee that was answering until the gap, and is silent after it. A would then have to be away at the snapshot, return, and die again.

@@ -6,7 +6,7 @@
 But it had [missed counts](stale-tallies.md) of the node's tally, and so counted against the node, which gave up its proof.
 
 **The fix.** A tally shows a restore whose [counter was set forward](counter-set-forward.md), and the node sees that as a gap in its own running. So missed counts now matter only in a doubt that includes such a gap.
-Without one, the counters decide. A referee that has rebooted, or that remembers a higher count, still counts against the node. And the tally still rises only on the word of those that have kept hearing it.
+Without one, the counters decide, unless the node's [has been catching up](counter-that-catches-up.md). A referee that has rebooted, or that remembers a higher count, still counts against the node. And the tally still rises only on the word of those that have kept hearing it.
 
 **The cost.** The mark's record is a byte longer.
 

@@ -31,7 +31,8 @@ short sources, highest;  /* The line of the sources, and the highest that they h
 short lost;              /* By our counter. */
 bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files, are_new;
 bool were_down;          /* The referees' processes were, and have missed counts. */
-bool doubts_gap;
+bool doubts_gap;         /* Or a second break. */
+bool has_seen_loss;
 byte steps;
 
 short line, old_line;    /* Ours, as of our last reading. */
@@ -62,6 +63,9 @@ inline hear(r) {
     finding[r] = (r >= WRONG && were_down && in_doubt -> NEW_TO_US : finding[r]);
 #else
     finding[r] = (r >= WRONG && were_down && doubts_gap -> NEW_TO_US : finding[r]);
+#endif
+#ifndef ANY_TIME_WILL_DO
+    finding[r] = (r >= WRONG && were_down && finding[r] == ALIKE && line != sources + lost -> NONE : finding[r]);
 #endif
 #ifdef REBOOTED_REFEREES_COUNT
     finding[r] = (r >= WRONG && have_rebooted -> ALIKE : finding[r]);
@@ -108,6 +112,8 @@ end:
     :: d_step { steps < STEPS && line == sources + lost -> steps++; sources++; highest = (sources > highest -> sources : highest) }
     :: d_step { steps < STEPS && line == sources + lost -> steps++; sources-- }
     :: were_down = true
+    /* The host makes up the lost time with no gap. Left out: it does so before our clock has shown the loss. */
+    :: d_step { lost && in_doubt && has_seen_loss && line == sources + lost -> lost = 0 }
     /* The snapshot may be from before any of the steps, and has the findings of its time. */
     :: d_step { !is_restored -> is_restored = true; lost = 1 }
     :: d_step { !is_restored -> is_restored = true; has_gap = true }
@@ -128,6 +134,10 @@ end:
 #endif
             }
     :: d_step { !has_gap && line != sources + lost ->
+            has_seen_loss = lost;
+#ifndef ANY_BREAKS_WILL_DO
+            doubts_gap = doubts_gap || in_doubt;
+#endif
             if
 #ifdef ANY_BREAK_IS_A_STEP
             :: true
@@ -170,7 +180,7 @@ end:
 #endif
             :: else -> assert(false)
             fi }
-    /* A step alone never ends an era. */
-    :: d_step { has_ended -> assert(is_restored) }
+    /* A step alone never ends an era. Two can, if the referees have missed counts. */
+    :: d_step { has_ended -> assert(is_restored || were_down && steps > 1) }
     od
 }

@@ -903,3 +903,48 @@ fn a_peer_whose_process_was_down_during_a_step_bears_it_out() -> Ending {
     }
     Ok(())
 }
+
+/// From `after` the restore on, the host makes up the lost time in 60 jumps, each too small for a gap or a break.
+/// Neither peer that is left has heard the machine for a while, and both then find its counter right.
+fn with_a_counter_that_catches_up(
+    after: Span,
+    period: Span,
+    is_deaf: bool,
+) -> Result<bool, Violation> {
+    let mut story = begin(4, 1, true)?;
+    let group @ [_, reverted, laggard] = story.nodes();
+    let fourth = story.world.node_ids().find(|it| !group.contains(it)).unwrap();
+    story.wait(secs(5))?;
+    story.part(&[laggard, fourth], &[reverted]);
+    story.wait(secs(3))?;
+    put_at_stake(story, |story, node| {
+        let counter = story.world.counter(node);
+        story.then(Fault::Revert { node });
+        let lost = counter - story.world.counter(node);
+        story.wait(after)?;
+        if is_deaf {
+            story.then(Fault::SlowTime { node, lag: secs(100), length: period * 60 + secs(5) });
+        }
+        for _ in 0..60 {
+            story.then(Fault::Jump { node, by: Span::from_nanos(lost.as_nanos() / 60) });
+            story.wait(period)?;
+        }
+        story.wait(secs(3))
+    })
+}
+
+#[test]
+fn a_counter_that_catches_up_does_not_pass_a_restore_off_as_a_step() {
+    for (period, is_deaf) in [(millis(110), false), (millis(110), true), (secs(2), false)] {
+        let has_waited = with_a_counter_that_catches_up(secs(5), period, is_deaf);
+        assert_eq!(has_waited, Ok(true), "a jump every {period}, {is_deaf}");
+    }
+}
+
+/// Its clock never follows the counter's loss, so the machine reads what it would after a cut.
+#[test]
+#[should_panic(expected = "a counter that catches up at once hides the restore")]
+fn known_bug_a_counter_that_catches_up_at_once_hides_a_restore() {
+    let has_waited = with_a_counter_that_catches_up(Span::ZERO, millis(110), true);
+    assert_eq!(has_waited, Ok(true), "a counter that catches up at once hides the restore");
+}
