@@ -128,6 +128,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [corrected-references-old-answer](corrected-references-old-answer.md): a corrected reference's old answer outvoted a right one.
 - [counter-set-forward](counter-set-forward.md): a restore whose host sets the counter forward.
+- [counter-that-catches-up](counter-that-catches-up.md): a counter that catches up passed a restore off as a step.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
 - [deaf-leader](deaf-leader.md): lanes went on asking a leader that heard nothing.
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
@@ -205,6 +206,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [pause-on-a-long-link](pause-on-a-long-link.md): one pause made a distant node sick.
+- [peaks-that-added-up](peaks-that-added-up.md): three tokens cost a node more than 2.5 GiB.
 - [peer-down-during-a-step](peer-down-during-a-step.md): a peer that was down during a step could not bear it out.
 - [peer-with-no-old-line](peer-with-no-old-line.md): a peer that knew of no old line got a restored machine's vote.
 - [pinned-frames](pinned-frames.md): one connection could make a node keep any amount of memory.

@@ -27,6 +27,6 @@ We did not patch the library, which would have been exact, because a copy of it 
 One that once had a burst of calls stays charged about 1 KiB for each.
 
 **What is left.** The sizes of the library's entries are constants here. The tests compare the charges with resident memory, so they should notice if an upgrade changes them much.
-The allocator keeps what has been freed, so attacks of different kinds, one after another, can leave a node somewhat larger than any one of them.
+What the allocator keeps of freed memory is [another matter](peaks-that-added-up.md).
 
 **The tests** are in `crates/cli/tests/cluster/memory.rs`. The first is `a_byte_that_waits_does_not_keep_the_buffer_that_it_came_in`.

@@ -1,5 +1,10 @@
 //! The allocator, set up so that it never does slow work on a thread that a request is waiting for.
 
+use std::ffi::c_long;
+use std::time::Duration;
+
+use meridian_node::resident_bytes;
+use mimalloc::sys;
 use rustix::mm::{Advice, madvise};
 
 /// About what a busy lane keeps on the heap.
@@ -7,17 +12,40 @@ const BYTES_PER_LANE: usize = 32 << 20;
 const WARM_BYTES_MAX: usize = 512 << 20;
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// How far a node may grow beyond the most that it has needed, before its freed memory is given back.
+const SPARE_BYTES: u64 = 64 << 20;
+const WATCH_PERIOD: Duration = Duration::from_millis(20);
 
 /// Nodes allocate on one thread and free on another, which the system allocator does slowly.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// By default, whichever thread happens to free something also hands seconds' worth of freed
-/// memory back to the kernel, which can take it 30 ms. Every queue is bounded, so the heap may as
-/// well stay at its high-water mark.
+/// memory back to the kernel, which can take it 30 ms. Now only [`watch_growth`] does.
 pub fn keep_freed_memory() {
-    // SAFETY: options are not thread-safe, and this is called before any other thread starts.
-    unsafe { mimalloc::sys::mi_option_set(mimalloc::sys::mi_option_purge_delay, -1) };
+    // A delay of -1 would forbid a purge that is asked for too.
+    for option in [sys::mi_option_purge_delay, sys::mi_option_arena_purge_immediate_size] {
+        // SAFETY: options are not thread-safe, and this is called before any other thread starts.
+        unsafe { sys::mi_option_set(option, c_long::MAX) };
+    }
+}
+
+/// The allocator does not use what blocks of one size have freed for those of another, so the peaks of
+/// different kinds of call would add up. A thread of its own gives that memory back, but only when the
+/// node reaches a new height. So a steady load never pays for touching its pages again.
+pub fn watch_growth() -> std::io::Result<()> {
+    let mut ceiling = resident_bytes() + SPARE_BYTES;
+    let watch = move || {
+        loop {
+            std::thread::sleep(WATCH_PERIOD);
+            if resident_bytes() > ceiling {
+                // SAFETY: any thread may call it, and it touches only memory that is free.
+                unsafe { sys::mi_arenas_purge() };
+                ceiling = ceiling.max(resident_bytes() + SPARE_BYTES);
+            }
+        }
+    };
+    std::thread::Builder::new().name("heap".into()).spawn(watch).map(drop)
 }
 
 /// Gives the heap its first memory in huge pages, which spare a lane many walks of the page tables.

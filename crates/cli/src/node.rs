@@ -48,6 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         filter_bytes: u64::from(args.filter_mib) << 20,
     };
     crate::heap::warm_up(cluster.node(&args.name)?.1.lanes);
+    crate::heap::watch_growth()?;
     LogOutput::start_queue()?;
     let Err(error) = meridian_node::run(cluster, &args.name, options);
     LogOutput::drain();

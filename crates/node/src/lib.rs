@@ -52,6 +52,7 @@ pub mod policy {
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
 pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
+pub use observe::resident_bytes;
 pub use start::{create, run};
 
 /// How one process runs. Nodes of a cluster may differ in all of it.

@@ -7,7 +7,7 @@ use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, MESSAGE_BYTES_MAX, OPEN_WALLETS_PER_CALL_MAX, failure_of, pb};
 use meridian_cluster::{LocalLayout, Role};
 use meridian_fleet::block_on;
-use meridian_model::limits::{CONNECTION_BYTES, FRAME_BYTES, Limit};
+use meridian_model::limits::{CALL_BYTES, CONNECTION_BYTES, FRAME_BYTES, Limit, TOKEN_BYTES};
 use meridian_model::{Invalid, ReadAt, Refusal};
 use prost::Message;
 use tonic::Code;
@@ -290,4 +290,112 @@ fn an_opening_is_charged_for_the_wallets_that_it_names() {
         assert_eq!(refused.err().as_ref().and_then(failure_of), Some(over));
         assert_eq!(ledger.open_wallets(opening(1)).await.unwrap().into_inner().created, 1_024);
     });
+}
+
+/// The small calls that stay lie so close that no large message fits between them.
+#[test]
+fn what_one_kind_of_call_has_freed_does_not_add_to_the_next_kind() {
+    /// What a node may keep beyond the most that it has needed, which here is under `TOKEN_BYTES`.
+    const SPARE: usize = 64 << 20;
+    let cluster = start();
+    let before = resident(&cluster);
+    let connect = |role| (Raw::connect(&cluster, 0), head(&cluster, role, EXCHANGE));
+    // Each stream keeps a buffer of the size of its longest message.
+    let call_in_turns = |crowd: &mut [(Raw, Vec<u8>)], count, at_once, bytes| {
+        let batch = message(&field(15, &vec![0; bytes]));
+        for turn in Vec::from_iter(streams(count)).chunks(at_once) {
+            for (raw, head) in &mut *crowd {
+                for &stream in turn {
+                    raw.begin(stream, head).and_then(|()| raw.data(stream, &batch)).unwrap();
+                }
+                raw.settle().unwrap();
+            }
+        }
+    };
+    let mut small = Vec::from([Role::Payer; 4].map(connect));
+    call_in_turns(&mut small, 4_000, 25, 7_000);
+    small.truncate(1);
+    let charged = || metric(&cluster, "token_bytes{token=\"payer\"}");
+    eventually("the others have ended", || charged() < CONNECTION_BYTES);
+
+    let mut large = Vec::from([Role::Operator; 5].map(connect));
+    large.extend([Role::Payer; 2].map(connect));
+    call_in_turns(&mut large, 12, 1, MESSAGE_BYTES_MAX - 16);
+    eventually("what they freed has been given back", || {
+        // They must answer the node's pings.
+        small.iter_mut().chain(&mut large).for_each(|(raw, _)| raw.settle().unwrap());
+        resident(&cluster) < before + TOKEN_BYTES + SPARE
+    });
+    assert_pays(&cluster);
+}
+
+#[test]
+fn openings_whose_connections_have_closed_do_not_pile_up() {
+    let cluster = start();
+    let head = head(&cluster, Role::Operator, "/meridian.v1.Ledger/OpenWallets");
+    // Out of order, so that they take long to sort.
+    let firsts = (0..1_000).map(|at| 3 + at * 397 % 1_000 * 1_000);
+    let ranges = firsts.map(|first| pb::WalletRange { first, last: first + 999 }).collect();
+    let call = pb::OpenWalletsRequest { currency: "EUR".into(), ranges, ..Default::default() };
+    let (call, before) = (message(&call.encode_to_vec()), resident(&cluster));
+    for _ in 0..200 {
+        let mut raw = Raw::connect(&cluster, 0);
+        for stream in streams(4) {
+            raw.begin(stream, &head).and_then(|()| raw.data(stream, &call)).unwrap();
+            raw.send(&frame(DATA, END_STREAM, stream, &[])).unwrap();
+        }
+        raw.settle().unwrap();
+    }
+    let grown = most_resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "one connection at a time took {} MiB", grown >> 20);
+    assert_pays(&cluster);
+}
+
+fn most_resident(cluster: &Cluster) -> usize {
+    let pid = cluster.fleet.process("node0").unwrap().pid;
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let line = status.lines().find_map(|it| it.strip_prefix("VmHWM:")).unwrap();
+    line.trim_end_matches("kB").trim().parse::<usize>().unwrap() << 10
+}
+
+/// A page of the allocator has blocks of one size, and is free only when all of them are.
+#[test]
+#[should_panic(expected = "one token's calls took")]
+fn known_bug_a_few_calls_of_each_size_keep_the_pages_of_many() {
+    const PAGE: usize = 512 << 10;
+    let cluster = start();
+    let (before, mut crowd) = (resident(&cluster), Vec::<Raw>::new());
+    let head = head(&cluster, Role::Auditor, EXCHANGE);
+    for bytes in [64, 56, 48, 40, 32, 28, 24, 20, 16].map(|it| it * 1_000) {
+        // Each stream keeps a buffer of the size of its longest message.
+        let batch = message(&field(15, &vec![0; bytes]));
+        let (count, first) = (((64 << 20) / (2 * bytes + CALL_BYTES)) as u32, crowd.len());
+        for _ in 0..4 {
+            let mut raw = Raw::connect(&cluster, 0);
+            for stream in streams(count) {
+                raw.begin(stream, &head).and_then(|()| raw.data(stream, &batch)).unwrap();
+                raw.settle().unwrap();
+            }
+            crowd.push(raw);
+        }
+        for raw in &mut crowd[first..] {
+            for (_, stream) in streams(count).enumerate().filter(|it| it.0 % (PAGE / bytes) > 0) {
+                raw.send(&frame(RST_STREAM, 0, stream, &CANCEL)).unwrap();
+            }
+        }
+        crowd.iter_mut().for_each(|raw| raw.settle().unwrap());
+    }
+    // The token has room left for more.
+    for _ in 0..3 {
+        let mut raw = Raw::connect(&cluster, 0);
+        let large = message(&field(15, &vec![0; MESSAGE_BYTES_MAX - 16]));
+        for stream in streams(12) {
+            raw.begin(stream, &head).and_then(|()| raw.data(stream, &large)).unwrap();
+            raw.settle().unwrap();
+        }
+        crowd.push(raw);
+        crowd.iter_mut().for_each(|raw| raw.settle().unwrap());
+    }
+    let grown = resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "one token's calls took {} MiB", grown >> 20);
 }

@@ -7,4 +7,4 @@ mod metrics;
 mod status;
 
 pub use disk::DiskWatch;
-pub use status::{Latest, Survey};
+pub use status::{Latest, Survey, resident_bytes};

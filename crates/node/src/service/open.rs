@@ -6,6 +6,7 @@ use futures_util::{StreamExt, stream};
 use meridian_api::{BadRequest, OPEN_WALLETS_PER_CALL_MAX, pb, status_of};
 use meridian_model::limits::Limit;
 use meridian_model::{Failure, OPEN_WALLETS_MAX, Refusal, Reply, Request, Sharding};
+use tokio::sync::Mutex;
 use tonic::Status;
 
 use super::ledger::failure;
@@ -18,6 +19,10 @@ const WALLETS_UNDER_WAY: usize = 128 << 10;
 const REQUESTS_UNDER_WAY_MAX: usize = 256;
 /// A wallet is in the sorted list, in its request, and in the copy of that which is under way.
 const WALLET_BYTES: usize = 24;
+
+/// Sorting cannot be cancelled, and once its connection has closed it is charged to nobody. So only
+/// one call sorts at a time.
+static SORTING: Mutex<()> = Mutex::const_new(());
 
 pub async fn open_wallets(
     lanes: &Lanes,
@@ -35,8 +40,10 @@ pub async fn open_wallets(
     // Sorting a million wallets here would hold up this thread's transfers. It goes on if the call
     // is cancelled, and so must the charge.
     let charge = place.charge(bytes);
-    let split = tokio::task::spawn_blocking(move || (split(sharding, call), charge));
-    let (split, _charge) = split.await.expect("splitting does not panic");
+    let turn = SORTING.lock().await;
+    let split = tokio::task::spawn_blocking(move || (split(sharding, call), charge, turn));
+    let (split, _charge, turn) = split.await.expect("splitting does not panic");
+    drop(turn);
     let (wallets, requests) = split?;
     if requests.is_empty() {
         // It has read nothing, so no group need confirm its timestamp.
