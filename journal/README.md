@@ -113,6 +113,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [active-reference-with-one-link](active-reference-with-one-link.md): an active reference with one good link stopped all payments.
 - [altered-log-name](altered-log-name.md): a start deleted a log file whose name had been altered.
 - [backing-a-useless-reference](backing-a-useless-reference.md): two sound references went on backing a useless one.
+- [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
 - [blamed-for-a-common-pause](blamed-for-a-common-pause.md): one node was blamed when their host paused them all.
 - [breach-that-the-leader-missed](breach-that-the-leader-missed.md): a breach that only the followers had found did not stop the group.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
@@ -215,6 +216,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [private-files](private-files.md): every local user could read the ledger.
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
+- [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
 - [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
@@ -264,6 +266,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
+- [slow-handshakes-in-the-simulator](slow-handshakes-in-the-simulator.md): simulated nodes hung up on their own slow handshakes.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [slow-referees](slow-referees.md): peers that are far away bear out no step.
 - [slow-return-beside-a-hung-disk](slow-return-beside-a-hung-disk.md): a group stayed down after its majority was back.
@@ -273,6 +276,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [sole-stand-in](sole-stand-in.md): no search asked a stand-in that was the only voter.
 - [sole-voter-released](sole-voter-released.md): a sole voter was its own backer.
 - [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
+- [split-vote-far-apart](split-vote-far-apart.md): far-apart voters on slow disks split their vote.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [stale-tallies](stale-tallies.md): a stale file of tallies passed for a full memory.
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
