@@ -11,10 +11,10 @@ Meanwhile it answers no poll, so the peer names it as absent and can be released
 **What was tried.** To drop the entry on the masters' word needs no operator, and mended the first story. But a leader that was restored from a backup, beside a peer on an older one, then dropped the last copy of a confirmed transfer.
 The masters also speak of the node and not of one replica, and one of them is believed. That is good enough for a wait only.
 
-**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
+**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. If only one of five has not rebooted, too few back a release: stop the leader and write that off. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
 
 **The tests** are `a_restored_leader_that_reboots_with_a_peer_commits_nothing_below_a_read` and `…_does_not_differ_from_a_backup` in `sim/tests/membership/second_entries.rs`.
-The costs are in `a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail` and `a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has`. `models/tail.pml` has the wait as `REMEMBERED`.
+The costs are in `a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail`, `beside_three_it_takes_a_write_off_of_that_leader` and `a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has`. `models/tail.pml` has the wait as `REMEMBERED`.
 
 ## What is left
 

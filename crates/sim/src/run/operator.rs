@@ -83,7 +83,9 @@ pub fn words_for(
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
     let mut waiting = replicas(world, group);
-    let restored = restored_with_the_longest_log(&waiting, |node| is_damaged(node, group));
+    let is_known_old =
+        |node| is_damaged(node, group) && world.lanes_of(node).any(|it| it.may_be_rewound);
+    let restored = restored_with_the_longest_log(&waiting, is_known_old);
     let is_due = |node: &NodeId, it: &GroupStatus| {
         let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
         patience == Patience::None || it.waiting_for.iter().all(|it| is_lost(it) || awaits_us(*it))
@@ -109,7 +111,8 @@ fn restored_with_the_longest_log(
     let (node, it) = replicas.iter().max_by_key(|it| it.1.last_index)?;
     let is_longest =
         replicas.iter().filter(|other| other.1.last_index == it.last_index).count() == 1;
-    (is_longest && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
+    let may_have_a_tail = is_longest && it.role == Role::Recovering;
+    (may_have_a_tail && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

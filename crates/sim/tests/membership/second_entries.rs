@@ -1,7 +1,7 @@
 //! The ways round the rules that keep a restored leader's second entry from passing for the first:
 //! restores that no clock shows, frames with no date, and peers that cannot compare.
 
-use meridian_engine::{Limits, Role, Safeguard};
+use meridian_engine::{GroupStatus, Limits, Role, Safeguard};
 use meridian_model::{Currency, Endpoint, NodeId, ReadAt, Request, Terms};
 use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation, World};
 use meridian_time::Span;
@@ -608,7 +608,8 @@ fn a_former_leader_keeps_its_tail_until_the_others_have_saved_it() -> Ending {
     let (end, its) = (story.replica(leader).unwrap().last_index, story.replica(third).unwrap());
     assert!(its.saved_index < end && end < its.last_index);
     story.then(Fault::Mend);
-    assert!(!story.wait_until(secs(2), |it| it.replica(leader).unwrap().saved_index < end)?);
+    let has_dropped = |it: GroupStatus| it.saved_index.min(it.last_index) < end;
+    assert!(!story.wait_until(secs(2), |it| has_dropped(it.replica(leader).unwrap()))?);
     story.restart(second, Loss::SinceBackup);
     story.restart(third, Loss::Unsynced);
     story.end(&[])
@@ -732,6 +733,19 @@ fn so_it_does_when_one_of_five_is_written_off() -> Ending {
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.wait(secs(15))?;
     assert!(story.write_off(&[leader], &[third])?);
+    story.restart(second, Loss::SinceBackup);
+    story.end(&[third])
+}
+
+/// The leader has had that node's report, so it may have no need of the write-off.
+#[test]
+fn and_when_that_one_is_emptied_after_it_has_reported() -> Ending {
+    let mut story = with_a_tail_in_a_checkpoint_of_five(true)?;
+    let [leader, second, third, _, _] = story.nodes();
+    story.restart(third, Loss::Everything);
+    story.wait(secs(15))?;
+    story.then(Fault::WriteOff { node: leader, group: 0, lost: vec![third] });
+    story.wait(secs(3))?;
     story.restart(second, Loss::SinceBackup);
     story.end(&[third])
 }
@@ -1202,6 +1216,16 @@ fn a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail() -> Ending
 /// Its masters know nothing against its disk, so no operator is needed.
 #[test]
 fn a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has() -> Ending {
+    lose_power_with_a_peer(Span::ZERO)
+}
+
+/// While they are silent it cannot rule out that its disk is old.
+#[test]
+fn so_it_does_once_its_silent_masters_are_back() -> Ending {
+    [secs(1), secs(8), secs(30)].into_iter().try_for_each(lose_power_with_a_peer)
+}
+
+fn lose_power_with_a_peer(masters_silent_for: Span) -> Ending {
     let mut story = Story::begin_in(one_group(), Options::default())?;
     let [leader, second, third] = story.nodes();
     story.read(leader);
@@ -1216,12 +1240,16 @@ fn a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has() -> Endi
     }
     story.stop(second);
     story.wait(ms(20))?;
+    for master in (0..3).filter(|_| masters_silent_for > Span::ZERO) {
+        story.then(Fault::Master { region: 0, master, fault: None, length: masters_silent_for });
+    }
     story.restart(leader, Loss::Unsynced);
     story.start(second);
     story.wait(ms(100))?;
     let last_index = |node| story.replica(node).unwrap().last_index;
     assert!(last_index(leader) > last_index(second).max(last_index(third)));
     story.then(Fault::Mend);
+    story.wait(masters_silent_for)?;
     assert!(story.wait_until(secs(5), |it| leads(it, leader))?);
     story.end(&[])
 }
@@ -1247,4 +1275,38 @@ fn a_write_off_brings_back_entries_that_nobody_had_counted() -> Ending {
     assert!(story.replica(leader).unwrap().last_index < end);
     [second, third].into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.end(&[second, third])
+}
+
+/// The leader of five is put back, logs a second entry, and reboots along with some of its peers.
+fn with_rebooted_peers_of_five(count: usize) -> Result<Story, Violation> {
+    let shape = Shape { nodes: 6, replicas: 5, ..one_group() };
+    let mut story = with_second_entries(shape, |_| Ok(()))?;
+    story.nodes::<5>()[..=count].iter().for_each(|&node| story.restart(node, Loss::Unsynced));
+    story.then(Fault::Mend);
+    story.wait(secs(15)).map(|()| story)
+}
+
+#[test]
+fn of_five_a_release_of_two_rebooted_peers_ends_the_wait_of_a_restored_leader() -> Ending {
+    let mut story = with_rebooted_peers_of_five(2)?;
+    let [leader, second, third, _, _] = story.nodes();
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [second, third]);
+    [second, third].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.end(&[])
+}
+
+/// One peer that has rejoined is too few to back a release.
+#[test]
+fn beside_three_it_takes_a_write_off_of_that_leader() -> Ending {
+    let mut story = with_rebooted_peers_of_five(3)?;
+    let [leader, peers @ ..] = story.nodes::<5>();
+    peers.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+    assert!(!story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.stop(leader);
+    story.wait(secs(10))?;
+    assert!(story.write_off(&peers[..3], &[leader])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(leader);
+    story.end(&[])
 }
