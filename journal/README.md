@@ -216,6 +216,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [proof-beside-a-hung-disk](proof-beside-a-hung-disk.md): a restart beside a hung disk gave up its proof.
 - [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [proof-thrown-away](proof-thrown-away.md): a good proof that was thrown away.
+- [question-lost-at-a-step](question-lost-at-a-step.md): a step forward lost the first question to the referees.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
 - [quiet-window](quiet-window.md): one quiet window made a lane with a hot group lend its others.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.

@@ -106,6 +106,7 @@ impl<D: Disk> Engine<D> {
                 true
             });
         }
+        self.lane.ask_referees();
         if !self.is_caught_up() {
             self.watch_memory();
         }
@@ -224,7 +225,7 @@ impl<D: Disk> Engine<D> {
 
     /// Before a turn, which sends the question to that node.
     pub fn ask_referee(&mut self, node: NodeId, question: CounterQuestion) {
-        self.lane.send(Endpoint { node, lane: 0 }, Message::CounterQuestion(question));
+        self.lane.referees.questions.push((node, question));
     }
 
     /// After a turn: the answers that came in it.

@@ -70,6 +70,8 @@ pub struct Referees {
     masters_heard: Option<(Monotonic, Monotonic)>,
     must_recover: bool,
     pub(super) recovered_at: Option<Monotonic>,
+    /// From the driver, until the turn sends them.
+    pub questions: Vec<(NodeId, CounterQuestion)>,
     /// To our own questions, until the driver takes them.
     pub answers: Vec<(NodeId, CounterAnswer)>,
     /// Of each peer, under its newest id.
@@ -335,6 +337,15 @@ impl Lane {
             self.links.break_after(UNDONE_AT_A_GUESS);
             EraChange { is_new: true, carried: [None; 2] }
         })
+    }
+
+    /// After the breaks with which a turn may begin. They drop what has yet to leave, and the step that
+    /// causes one also makes the mark ask at once.
+    #[inline]
+    pub fn ask_referees(&mut self) {
+        for (node, question) in std::mem::take(&mut self.referees.questions) {
+            self.send(Endpoint { node, lane: 0 }, Message::CounterQuestion(question));
+        }
     }
 
     pub fn tell_counter(&mut self, from: Endpoint, question: CounterQuestion) {

@@ -51,3 +51,27 @@ fn a_step_forward_costs_a_second() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// With a retired node silent, no clock is a sponsor until its referees have borne the step out.
+/// So the pause includes their verdict, and has no room for a question that is lost.
+#[test]
+fn a_step_forward_costs_a_second_although_the_clocks_wait_for_their_referees()
+-> Result<(), Violation> {
+    let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(30), ..Shape::default() };
+    let mut bank = Bank::open(shape, None)?;
+    bank.world.inject(Fault::AddNode { region: 1 });
+    bank.world.inject(Fault::Retire { node: 1 });
+    bank.world.run_for(ms(20_000))?;
+    bank.kill([1]);
+    for round in 1..=12 {
+        bank.world.run_for(ms(8_000 + 13 * round))?;
+        bank.world.inject(Fault::StepSources { offset: ms(1_800) * round, within: ms(275) });
+        bank.world.run_for(ms(1_000))?;
+        for call in [0, 2, 3].map(|node| bank.send(node, Request::Now)) {
+            bank.world.run_for(ms(200))?;
+            let reply = bank.world.calls()[call].reply();
+            assert!(reply.and_then(timestamp_of).is_some(), "step {round}: {reply:?}");
+        }
+    }
+    bank.world.judge_timing()
+}
