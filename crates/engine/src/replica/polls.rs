@@ -178,10 +178,12 @@ impl Replica {
             return;
         }
         self.forget_uncounted(lane);
-        // Our report would raise the bar of the very voters that we wait for, and no release would lower it.
-        let can_report = self.fence.is_saved()
-            && self.knows_its_members()
-            && self.awaited_for_tail(lane).is_empty();
+        // Our report raises the bar of the very voters that we wait for, and a release lowers it only once we are quiet.
+        // But until they have a bar, our silence would look as if the group had moved here, and a release is refused.
+        if !self.awaited_for_tail(lane).is_empty() {
+            self.pollers.retain(|it| it.1.is_recovering);
+        }
+        let can_report = self.fence.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
         let can_answer = if is_unreadable { self.has_withdrawn } else { can_report };

@@ -1310,3 +1310,19 @@ fn beside_three_it_takes_a_write_off_of_that_leader() -> Ending {
     story.start(leader);
     story.end(&[])
 }
+
+/// Both its peers are being drained, so a silent leader would be the node that the group is likely to have moved to.
+#[test]
+fn a_release_ends_the_wait_of_a_restored_leader_during_a_move() -> Ending {
+    let mut story = with_second_entries(Shape { nodes: 4, ..one_group() }, |_| Ok(()))?;
+    let [leader, second, third] = story.nodes();
+    story.part(&[second], &[third]);
+    [leader, second].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    [second, third].into_iter().for_each(|node| _ = story.replace(node));
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
+    story.then(Fault::Release { node: second, group: 0 });
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?, "it is refused");
+    story.end(&[])
+}
