@@ -83,8 +83,8 @@ pub fn words_for(
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
     let mut waiting = replicas(world, group);
-    let is_known_old =
-        |node| is_damaged(node, group) && world.lanes_of(node).any(|it| it.may_be_rewound);
+    // The masters speak of the whole disk, until its last replica has caught up.
+    let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
     let restored = restored_with_the_longest_log(&waiting, is_known_old);
     let is_due = |node: &NodeId, it: &GroupStatus| {
         let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
@@ -108,9 +108,9 @@ fn restored_with_the_longest_log(
     replicas: &[(NodeId, GroupStatus)],
     is_restored: impl Fn(NodeId) -> bool,
 ) -> Option<(NodeId, Vec<NodeId>)> {
-    let (node, it) = replicas.iter().max_by_key(|it| it.1.last_index)?;
-    let is_longest =
-        replicas.iter().filter(|other| other.1.last_index == it.last_index).count() == 1;
+    let end = |it: &GroupStatus| (it.last_term, it.last_index);
+    let (node, it) = replicas.iter().max_by_key(|it| end(&it.1))?;
+    let is_longest = replicas.iter().filter(|other| end(&other.1) == end(it)).count() == 1;
     let may_have_a_tail = is_longest && it.role == Role::Recovering;
     (may_have_a_tail && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
 }
