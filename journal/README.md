@@ -206,6 +206,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
+- [own-write-off](own-write-off.md): a replica that had applied its own write-off ignored its group for good.
 - [parted-leaders](parted-leaders.md): parted cluster files kept two leaders apart.
 - [parted-twins](parted-twins.md): two hosts were given one node number.
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.

@@ -692,3 +692,35 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
     story.replace(gone[0]);
     story.end(&gone)
 }
+
+/// Both survivors skip terms, so the one that takes over is elected far above the term of its takeover. It is cut
+/// off as it commits the last removal. The other is elected with the vote of that very replica, and sends it the log.
+#[test]
+fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [survivor, second, gone @ ..] = story.nodes::<5>();
+    let back = gone[2];
+    gone[..2].iter().for_each(|&node| story.stop(node));
+    // Its mark stays, so it may vote without the survivor's report.
+    story.then(Fault::Kill { node: back, loss: Loss::Unsynced, length: Span::MAX });
+    story.restart(second, Loss::Unsynced);
+    story.wait(secs(8))?;
+    let term = |it: &Story, node| it.replica(node).unwrap().term;
+    let before = term(&story, survivor);
+    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
+    let takeover = term(&story, survivor);
+    assert!(story.write_off(&[second], &gone)?);
+    story.delay(second, survivor, secs(3));
+    story.start(back);
+
+    assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
+    assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
+    story.mute(&[survivor], &[second, back]);
+    let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
+    assert!(story.wait_until(secs(5), knows)?);
+    assert!(term(&story, back) > takeover + 1_000);
+
+    gone[..2].iter().for_each(|&node| story.start(node));
+    story.end(&[])
+}
