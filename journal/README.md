@@ -175,6 +175,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
 - [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [large-run-of-lookups](large-run-of-lookups.md): the simulation of 600 nodes did not end.
+- [last-known-node](last-known-node.md): a client with an old cluster file depends on the last node that it knows.
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [learner-beside-a-voter](learner-beside-a-voter.md): a second group beside a learner that had taken over.
@@ -227,6 +228,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
+- [rejection-of-an-older-try](rejection-of-an-older-try.md): on slow disks the client never passes a rejection on.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
 - [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.
