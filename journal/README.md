@@ -146,6 +146,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [edited-shards](edited-shards.md): a node started on an edited `shards`.
 - [election-across-a-healing-cut](election-across-a-healing-cut.md): a ring across regions still cost more than promised.
 - [election-after-a-restart](election-after-a-restart.md): after a restart beside a dead node, elections waited for timers.
+- [elections-after-a-step](elections-after-a-step.md): under stock servers, payments wait for elections after a step.
 - [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
 - [erasure-of-a-tail](erasure-of-a-tail.md): the check of erasures objected to a dropped tail.
 - [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.

@@ -6,6 +6,8 @@ This is open.
 `Now` is then refused until an operator releases the other two, or the retired nodes are started. Seeds 13002108 and 13004380 showed that at the next step, as a pause of over a second.
 The first now passes, since a peer whose counter has run on [bears a step out](peer-down-during-a-step.md) although it has lost its tallies. In the second another node had rebooted too, and the third was paused.
 So it is under any servers after a power cut from which one of the three comes back empty, as in seed 14100068.
+Seed 15418452 is like the second: during a step back of 3.3 s one node lost its disk, one rebooted and the third was paused. Nine seconds later the sources stepped again, and a second after that no node had joined.
+That step was not the cause. The three agreed on the time, but none had been a sponsor since the first.
 
 **The cause.** The other two have [too few referees](proof-thrown-away.md#what-is-left) to tell the step from a restore, so their replicas wait for that release in any case.
 All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.
@@ -15,4 +17,7 @@ But a good disk is not enough when two missing machines have just been [drained]
 A disk now says by which cluster file it had joined, which would tell those two runs apart. But two that were [drained while cut off](drained-tellers.md#what-is-left) would then be forgotten after a power cut too.
 That would trade a wait for a wrong answer, while payments need the operator anyway. So it was not built.
 
-**The tests** are `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired`, and `doubted_nodes_are_no_sponsor_although_they_are_a_quorum` against that attempt. Both are in `sim/tests/clocks`.
+**What to try.** A retired node that has handed over its groups could say, before it stops, that it will tell no more time. Once the active nodes had saved that, a line could begin without it or a sponsor.
+One that was drained while cut off never says so, and would still be waited for. This needs a change to `models/memory.pml` first, and has not been tried.
+
+**The tests** are `known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired`, `known_bug_a_step_beside_a_lost_disk_and_a_pause_outlasts_the_next_step`, and `doubted_nodes_are_no_sponsor_although_they_are_a_quorum` against that attempt. All are in `sim/tests/clocks`.

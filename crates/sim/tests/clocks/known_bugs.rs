@@ -1,7 +1,7 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Loss};
+use meridian_sim::{Fault, Loss, Shape};
 
 use crate::bank::{Bank, ms};
 use crate::support::last_time_told;
@@ -32,4 +32,26 @@ fn known_bug_two_machines_that_are_drained_while_cut_off_tell_a_time_that_is_for
 fn known_bug_a_step_beside_a_lost_disk_stops_the_clocks_once_a_node_has_been_retired() {
     let tells = crate::old_disks::tells_the_time_after_a_step_beside_a_lost_disk(true).unwrap();
     assert!(tells, "the clocks wait for a retired node");
+}
+
+/// The same wait, from a step back that no node sees. All three run, and the next step does not end it.
+#[test]
+#[should_panic(expected = "the pause after a step is too long")]
+fn known_bug_a_step_beside_a_lost_disk_and_a_pause_outlasts_the_next_step() {
+    let tells = crate::pauses::tells_the_time_after_a_step_that_all_missed(true).unwrap();
+    assert!(tells, "the pause after a step is too long");
+}
+
+/// The clocks serve again within their second, but the groups have yet to elect.
+#[test]
+#[should_panic(expected = "payments wait for over a second")]
+fn known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second() {
+    let shape = Shape { regions: 3, nodes: 6, groups: 6, wan_delay: ms(30), ..Shape::default() };
+    let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None).unwrap();
+    bank.kill([5]);
+    bank.world.run_for(ms(9_000)).unwrap();
+    bank.step(ms(2_000));
+    let wait = crate::pauses::longest_wait(&mut bank, ms(4_000)).unwrap();
+    assert!(wait <= ms(3_000), "they have stopped");
+    assert!(wait <= ms(1_000), "payments wait for over a second: {wait}");
 }

@@ -1,13 +1,13 @@
 //! How long a step of all sources keeps callers waiting.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Shape, Violation};
+use meridian_sim::{Fault, Loss, Shape, Violation};
 use meridian_time::Span;
 
 use crate::bank::{Bank, ms, read, timestamp_of};
 
-/// Each node has callers that ask only it, one request after another, and send again what is refused.
-fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
+/// Each running node has callers that ask only it, one request after another, and send again what is refused.
+pub fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
     let (start, mut longest) = (bank.world.now(), Span::ZERO);
     let next = |bank: &Bank, caller: usize| {
         let n = bank.world.calls().len() as u64;
@@ -15,7 +15,8 @@ fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
         if caller.is_multiple_of(3) { read(from) } else { bank.payment(from, to) }
     };
     let mut callers: Vec<(_, Request, _, _)> = vec![];
-    for (caller, node) in bank.world.node_ids().flat_map(|it| [it; 3]).enumerate() {
+    let nodes: Vec<_> = bank.world.node_ids().filter(|&it| bank.world.is_up(it)).collect();
+    for (caller, node) in nodes.into_iter().flat_map(|it| [it; 3]).enumerate() {
         let request = next(bank, caller);
         callers.push((node, request.clone(), start, bank.send(node, request)));
     }
@@ -74,4 +75,40 @@ fn a_step_forward_costs_a_second_although_the_clocks_wait_for_their_referees()
         }
     }
     bank.world.judge_timing()
+}
+
+/// During a step back one node loses its disk, one reboots and the third is paused, so all are doubted.
+/// Returns whether the time is told a second after the next step, and checks that a release ends the wait.
+pub fn tells_the_time_after_a_step_that_all_missed(has_retired: bool) -> Result<bool, Violation> {
+    let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(2), ..Shape::default() };
+    let mut bank = Bank::open(shape, None)?;
+    let paused = if has_retired { 3 } else { 1 };
+    if has_retired {
+        bank.world.inject(Fault::AddNode { region: 1 });
+        bank.world.inject(Fault::Retire { node: 1 });
+        bank.world.run_for(ms(20_000))?;
+        bank.kill([1]);
+    }
+    bank.world.inject(Fault::Crash { node: 2, loss: Loss::Everything, length: ms(3_850) });
+    bank.world.run_for(ms(1_900))?;
+    bank.world.inject(Fault::Crash { node: 0, loss: Loss::Unsynced, length: ms(2_150) });
+    bank.world.inject(Fault::Pause { node: paused, length: ms(2_300) });
+    bank.world.run_for(ms(100))?;
+    bank.step(ms(-3_300));
+    bank.world.run_for(ms(9_300))?;
+    bank.step(Span::ZERO);
+    bank.world.run_for(ms(1_000))?;
+    let tells = bank.tells_the_time(0)?;
+    assert_eq!(bank.try_for(ms(70_000), 0, &Request::Now)?.is_some(), tells);
+    for node in [0, paused] {
+        (0..Shape::default().groups)
+            .for_each(|group| bank.world.inject(Fault::Release { node, group }));
+    }
+    bank.insist(0, &Request::Now)?;
+    Ok(tells)
+}
+
+#[test]
+fn a_step_that_all_missed_does_not_lengthen_the_next_pause_if_no_node_was_ever_retired() {
+    assert_eq!(tells_the_time_after_a_step_that_all_missed(false), Ok(true));
 }
