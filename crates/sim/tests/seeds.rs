@@ -67,6 +67,14 @@ fn seeds_come_to_the_rare_paths_and_keep_every_promise() {
     }
 }
 
+/// No release ends these waits. In the last the peers' disks are old too, and it is they that are written off.
+#[test]
+fn a_write_off_ends_the_waits_of_restored_leaders() {
+    for seed in [15411256, 15414763, 15415363, 15417393, 15417715, 15411537] {
+        assert_eq!(run_seed(seed, Options::default()).violation, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {

@@ -103,6 +103,42 @@ pub fn words_for(
     words
 }
 
+/// Whom to stop and write off where releases have not ended a restored leader's wait: the peers that it waits for, if
+/// their disks are old too. Or else that leader, if half the voters are others with good disks, and so have each commit.
+pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<NodeId> {
+    let replicas = replicas(world, group);
+    let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
+    let restored = restored_with_the_longest_log(&replicas, is_known_old);
+    let Some((leader, awaited)) = restored.filter(|_| world.leader_of(group).is_none()) else {
+        return vec![];
+    };
+    let status = |node| replicas.iter().find(|it| it.0 == node).map(|it| &it.1);
+    let waits_too = |node| {
+        status(node)
+            .is_some_and(|it| it.role == Role::CatchingUp && it.waiting_for.contains(&leader))
+    };
+    if awaited.iter().all(|&it| waits_too(it) && is_damaged(it, group)) {
+        return awaited;
+    }
+    let is_good = |node| node != leader && status(node).is_some() && !is_damaged(node, group);
+    let has_refused = |node| status(node).and_then(|it| it.ruling).is_some_and(|it| !it.has_acted);
+    let voters = &status(leader).expect("it is one of them").voters;
+    let is_due = awaited.iter().any(|&it| waits_too(it) && is_good(it) && has_refused(it))
+        && 2 * voters.iter().filter(|&&it| is_good(it)).count() >= voters.len();
+    if is_due { vec![leader] } else { vec![] }
+}
+
+/// `release --write-off` of the nodes that were stopped for it, and of any others that are gone.
+pub fn write_off_stopped(world: &mut World, group: GroupId, stopped: &[NodeId]) {
+    for (node, it) in replicas(world, group) {
+        if it.waiting_for.iter().any(|it| stopped.contains(it)) {
+            let is_lost = |&it: &NodeId| stopped.contains(&it) || world.is_gone(it);
+            let lost = it.waiting_for.iter().copied().filter(is_lost).collect();
+            world.inject(Fault::WriteOff { node, group, lost });
+        }
+    }
+}
+
 /// With the nodes that it waits for. It may be waiting for their release, and then it does not answer them.
 fn restored_with_the_longest_log(
     replicas: &[(NodeId, GroupStatus)],
