@@ -11,3 +11,4 @@ One report is not enough, since that replica's log may be wrong, and damage must
 **What it costs.** The digests' message is a byte longer. The leader stops within 4 s and not at once, and with one of its two followers down not until that one is back.
 
 **The tests** are `a_breach_that_only_the_followers_have_found_stops_the_leader_too` and `a_breach_in_one_replicas_log_stops_no_other`, in `sim/tests/digests.rs`.
+The seconds that are left are `known_bug_a_leader_that_missed_a_breach_goes_on_until_the_next_digests`.

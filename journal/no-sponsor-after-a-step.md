@@ -13,7 +13,7 @@ That step was not the cause. The three agreed on the time, but none had been a s
 All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.
 
 **What was tried.** Doubted nodes that have a saved time were taken for a sponsor, if they were a quorum and no active node was missing. One of their disks must be good.
-But a good disk is not enough when two missing machines have just been [drained](gaps-in-joining.md#draining-two-missing-machines-forgets-a-time), and `Now` then went back by 70 s.
+But a good disk is not enough when two missing machines have just been [drained](drained-tellers.md), and `Now` then went back by 70 s.
 A disk now says by which cluster file it had joined, which would tell those two runs apart. But two that were [drained while cut off](drained-tellers.md#what-is-left) would then be forgotten after a power cut too.
 That would trade a wait for a wrong answer, while payments need the operator anyway. So it was not built.
 

@@ -264,6 +264,19 @@ fn a_breach_that_only_the_followers_have_found_stops_the_leader_too() -> Result<
 }
 
 #[test]
+#[should_panic(expected = "it goes on after an overdraft")]
+fn known_bug_a_leader_that_missed_a_breach_goes_on_until_the_next_digests() {
+    let mut scene = Scene::new(1, Limits::default()).unwrap();
+    let leader = scene.nodes[0];
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    assert_eq!(scene.pay(8, 500, ""), Ok(Some(Verdict::Confirmed)));
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.world.run_for(Span::from_millis(100)).unwrap();
+    assert!(scene.status(scene.nodes[1]).breach.is_some());
+    assert_eq!(scene.pay(9, -500, ""), Ok(None), "it goes on after an overdraft");
+}
+
+#[test]
 fn a_breach_in_one_replicas_log_stops_no_other() -> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;
     let [leader, _, wrong] = scene.nodes;
