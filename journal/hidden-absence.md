@@ -16,6 +16,6 @@ To count only gaps after a start was tried first. It missed the counter that run
 **What it costs.** A start that reaches no masters counts as down, and so does a pause just before the end. So two voters that restart beside a dead third, and both hear no time for 5 s, wait for it or for its write-off.
 The mark has one more field.
 
-**What it does not catch.** A counter that runs ahead before the end with no gap of 300 ms, unnoticed by its clock, and then loses just as much. It would have to hide all but 5 s of the absence, and the command waits 10 s. That was not tried.
+**What it does not catch.** A counter that runs ahead before the end with no gap of 300 ms, unnoticed by its clock, and then loses just as much. It would have to hide all but 5 s of the absence, and the command waits 10 s. The written-off then form a second group. This is open, and no fix has been tried: `known_bug_a_counter_that_ran_ahead_before_the_end_hides_an_absence`.
 
 **The tests** are `a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence` and the three after it, in `sim/tests/membership/written_off.rs`. The models have no lengths of time, and are unchanged.

@@ -4,7 +4,7 @@ This is open.
 
 **How it shows.** Under stock servers three nodes are active, and others were retired and stopped long before. One of the three reboots on an empty disk while all sources step.
 `Now` is then refused until an operator releases the other two, or the retired nodes are started. Seeds 13002108 and 13004380 showed that at the next step, as a pause of over a second.
-The first now passes, since a peer whose counter has run on [bears a step out](peer-down-during-a-step.md) although it has lost its tallies. In the second another node had rebooted too, and the third was paused.
+In the first a peer had lost its tallies, and so [could not bear the step out](peer-down-during-a-step.md). In the second another node had rebooted too, and the third was paused.
 So it is under any servers after a power cut from which one of the three comes back empty, as in seed 14100068.
 Seed 15418452 is like the second: during a step back of 3.3 s one node lost its disk, one rebooted and the third was paused. Nine seconds later the sources stepped again, and a second after that no node had joined.
 That step was not the cause. The three agreed on the time, but none had been a sponsor since the first.

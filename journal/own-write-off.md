@@ -13,3 +13,6 @@ It then has no history of its own to defend. How the others judge its reports is
 **What it costs.** Nothing.
 
 **The test** is `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner` in `sim/tests/membership/written_off.rs`. No model has two write-offs that part.
+
+**What is left.** If the second survivor reboots just then, it and the written-off replica wait for each other, with or without this fix. A release does not help. To stop that replica and write it off again does.
+The test is `known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_own_write_off`.

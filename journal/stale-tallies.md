@@ -6,7 +6,7 @@ A process that cannot open the file leaves a stale one too. So, in effect, does 
 
 **The cause.** A referee told the first count that it had heard, and not whether it had kept hearing.
 
-**The fix.** A referee that finds that it has missed over three counts in a row begins anew, and tells the present count as its first. After a gap it then counts against the node, like one that has rebooted. After a [mere step](peer-down-during-a-step.md) it does not.
+**The fix.** A referee that finds that it has missed over three counts in a row begins anew, and tells the present count as its first. After a gap it then counts against the node, like one that has rebooted. So it does after a [mere step](peer-down-during-a-step.md).
 A file of another cluster does no harm. The name has the cluster's id, and a tally's id is 64 random bits.
 
 **The cost.** A referee that was out of touch just before a node's pause, for 400 ms or as a peer for a second, does not help to end it. A master's place is taken by the others. A peer's has the [cost of one that has rebooted](forgetful-peers.md).

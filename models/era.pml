@@ -31,7 +31,7 @@ short sources, highest;  /* The line of the sources, and the highest that they h
 short lost;              /* By our counter. */
 bool is_restored, has_gap, have_rebooted, have_restarted, have_stale_files, are_new;
 bool were_down;          /* The referees' processes were, and have missed counts. */
-bool doubts_gap;         /* Or a second break. */
+bool doubts_gap;
 bool has_seen_loss;
 byte steps;
 
@@ -57,15 +57,12 @@ inline hear(r) {
 #ifndef NO_TALLY
     finding[r] = (r >= WRONG && is_restored && !lost -> UNDONE : finding[r]);
 #endif
-    /* With no gap, it is their counters that count. */
+    /* Those that have missed counts see nothing of a counter that has caught up. */
     finding[r] = (r >= WRONG && were_down && is_restored && !lost -> ALIKE : finding[r]);
-#ifdef MISSED_COUNTS_ALWAYS_OPPOSE
-    finding[r] = (r >= WRONG && were_down && in_doubt -> NEW_TO_US : finding[r]);
-#else
+#ifdef MISSED_COUNTS_NEED_A_GAP
     finding[r] = (r >= WRONG && were_down && doubts_gap -> NEW_TO_US : finding[r]);
-#endif
-#ifndef ANY_TIME_WILL_DO
-    finding[r] = (r >= WRONG && were_down && finding[r] == ALIKE && line != sources + lost -> NONE : finding[r]);
+#else
+    finding[r] = (r >= WRONG && were_down && (in_doubt || doubts_gap) -> NEW_TO_US : finding[r]);
 #endif
 #ifdef REBOOTED_REFEREES_COUNT
     finding[r] = (r >= WRONG && have_rebooted -> ALIKE : finding[r]);
@@ -135,9 +132,6 @@ end:
             }
     :: d_step { !has_gap && line != sources + lost ->
             has_seen_loss = lost;
-#ifndef ANY_BREAKS_WILL_DO
-            doubts_gap = doubts_gap || in_doubt;
-#endif
             if
 #ifdef ANY_BREAK_IS_A_STEP
             :: true
@@ -180,7 +174,7 @@ end:
 #endif
             :: else -> assert(false)
             fi }
-    /* A step alone never ends an era. Two can, if the referees have missed counts. */
-    :: d_step { has_ended -> assert(is_restored || were_down && steps > 1) }
+    /* A step alone never ends an era. It can if the referees have missed counts. */
+    :: d_step { has_ended -> assert(is_restored || were_down) }
     od
 }

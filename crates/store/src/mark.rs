@@ -63,8 +63,6 @@ pub struct Mark {
     looked_at: Monotonic,
     /// There was a gap, and the referees are yet to say whether they heard from us in it.
     awaits_referees: bool,
-    /// The line that a break led to, while nothing shows that the counter may have been set forward since.
-    only_step: Option<Moment>,
 }
 
 /// The machine's counter and the time, read together.
@@ -112,7 +110,6 @@ impl Mark {
             comparisons: Comparisons::new(fresh(), counter),
             looked_at: counter,
             awaits_referees: false,
-            only_step: None,
         }
     }
 
@@ -184,7 +181,6 @@ impl Mark {
         if std::mem::replace(&mut self.has_looked, true) && is_gap {
             self.open_gaps += unseen;
         }
-        self.only_step.take_if(|_| is_gap);
         if is_gap && self.comparisons.has_been_heard() {
             self.awaits_referees = true;
             self.comparisons.ask_anew(now);
@@ -226,10 +222,7 @@ impl Mark {
             self.stepped_back_at.get_or_insert((now.counter, era));
             self.floor = now.time.earliest;
         }
-        // A host may make up the lost time in parts that are too small for a gap or a break.
-        self.only_step.take_if(|line| !line.holds(now.time.earliest, now.counter, now.counter));
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
-            self.only_step = (!self.is_waiting()).then_some(now);
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
                 self.doubt_era(true, now.counter, fresh);
             }
@@ -325,9 +318,8 @@ impl Mark {
         let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
-        // A referee that has forgotten us cannot vouch for a counter that may have been set forward.
-        let may_be_set_forward = self.only_step.is_none();
-        let newcomers = if may_be_set_forward { found.newcomers() } else { 0 };
+        // A referee that has forgotten us cannot vouch for a counter that may have been set forward, or have crept there.
+        let newcomers = found.newcomers();
         let against = found.count(|it| !it.misses_nothing()) + newcomers;
         // Unlike a master, a peer does not lie.
         let is_undone = against >= by.needed || undone > 0 && !by.are_masters;
@@ -339,7 +331,7 @@ impl Mark {
         // After a gap fewer answers must do, or a pause beside a machine that is down could stop a group.
         // A peer that has forgotten may have been the only one to hear us, and those few cannot outvote it.
         let is_opposed = if by.are_masters { undone > 0 } else { against > 0 };
-        let vouching = found.vouchers(may_be_set_forward);
+        let vouching = found.vouchers();
         let is_nothing_undone =
             vouching >= by.needed || has_waited(for_more) && vouching >= by.fewest && !is_opposed;
         let differ = found
@@ -368,7 +360,7 @@ impl Mark {
 
     /// For the simulator, to which this is the same as to set the machine's counter back.
     pub fn move_forward(&mut self, by: Span) {
-        self.moment.iter_mut().chain(&mut self.only_step).for_each(|it| it.counter += by);
+        self.moment.iter_mut().for_each(|it| it.counter += by);
         self.looked_at += by;
         self.past.counter += by;
         if let Some((line, stepped_at)) = &mut self.old_line {

@@ -240,11 +240,8 @@ impl Comparisons {
     }
 
     /// Those that show by both tally and counter that nothing was undone.
-    pub fn vouchers(&self, may_be_set_forward: bool) -> usize {
-        let records = self
-            .records
-            .iter()
-            .filter(|it| !(it.shows_lost_time || may_be_set_forward && it.is_new_to_us));
+    pub fn vouchers(&self) -> usize {
+        let records = self.records.iter().filter(|it| !(it.shows_lost_time || it.is_new_to_us));
         records.filter_map(|it| it.finding).filter(|it| it.0.misses_nothing()).count()
     }
 
@@ -342,8 +339,6 @@ impl Comparisons {
         let finding = match record.lead.map(|then| compare(then, lead, arrival.is_on_our_line)) {
             _ if is_undone => Finding::Undone,
             Some(Finding::Ahead) if is_new_to_us => Finding::Rebooted,
-            // Our counter may have been set forward since our clock last heard the time.
-            Some(Finding::Alike) if is_new_to_us && !arrival.is_on_our_line => Finding::Unsure,
             Some(finding) if is_prompt => finding,
             _ => Finding::Unsure,
         };

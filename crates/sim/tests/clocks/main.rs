@@ -39,10 +39,9 @@ fn a_reading_from_an_earlier_fault_is_no_second_clock_in_the_next() {
         let mut bank = Bank::open(Shape::default(), without)?;
         bank.go_wrong_in_turn()?;
         bank.world.run_for(ms(3_000))?;
-        // So large a move would make the node meet its peers anew, and the transfer would wait for that.
-        bank.world.remove_safeguard(meridian_engine::Safeguard::Meeting);
         let payment = bank.payment(bank.wallet_at(1), bank.wallet_at(2));
-        bank.world.inject(Fault::Delusion { node: 1, by: ms(60), length: ms(100) });
+        // From 50 ms the node would meet its peers anew, and the transfer would wait for that.
+        bank.world.inject(Fault::Delusion { node: 1, by: ms(45), length: ms(100) });
         bank.ask(1, payment)?;
         bank.world.judge_timing()
     };

@@ -888,9 +888,14 @@ fn with_far_referees(wan_delay: Span) -> Ending {
     Ok(())
 }
 
-/// The peer has missed counts of the others' tallies. That matters only after a gap, and they have had none.
+/// The peer has missed counts of the others' tallies, and so cannot show that their counters have not caught up.
 #[test]
-fn a_peer_whose_process_was_down_during_a_step_bears_it_out() -> Ending {
+#[should_panic(expected = "a step of the sources has stopped the group")]
+fn known_bug_a_peer_whose_process_was_down_during_a_step_cannot_bear_it_out() {
+    with_a_peer_down_during_a_step().unwrap();
+}
+
+fn with_a_peer_down_during_a_step() -> Ending {
     for (offset, before) in [(millis(-557), millis(900)), (secs(3), secs(5))] {
         let mut story = begin(4, 1, true)?;
         let [_, peer, absent] = story.nodes();
@@ -947,4 +952,57 @@ fn a_counter_that_catches_up_does_not_pass_a_restore_off_as_a_step() {
 fn known_bug_a_counter_that_catches_up_at_once_hides_a_restore() {
     let has_waited = with_a_counter_that_catches_up(Span::ZERO, millis(110), true);
     assert_eq!(has_waited, Ok(true), "a counter that catches up at once hides the restore");
+}
+
+/// The restore is brief, and the machine is then cut off until the line's allowance for drift has grown as large.
+fn with_a_gain_that_passes_for_drift(
+    lost: Span,
+    alone: Span,
+    gain: Span,
+) -> Result<bool, Violation> {
+    let tell = || {
+        let mut story = begin(4, 1, true)?;
+        let group @ [_, reverted, laggard] = story.nodes();
+        let fourth = story.world.node_ids().find(|it| !group.contains(it)).unwrap();
+        story.wait(secs(5))?;
+        story.part(&[laggard, fourth], &[reverted]);
+        story.wait(secs(3)).map(|()| story)
+    };
+    let (mut story, copy) = (tell()?, tell()?);
+    let [leader, reverted, laggard] = story.nodes();
+    let then = story.world.counter(reverted);
+    story.world.take_snapshot_from(reverted, copy.world);
+    story.part(&[laggard], &[leader, reverted]);
+    assert!(story.pay(leader, 2, secs(3))?);
+    story.stop(leader);
+    story.wait((lost - (story.world.counter(reverted) - then)).max(Span::ZERO))?;
+    story.then(Fault::Revert { node: reverted });
+    // A negative gain stands for a parting of the counters by so many ppm, within the assumptions.
+    if gain < Span::ZERO {
+        let half = -gain.as_nanos() / 2_000;
+        for node in Vec::from_iter(story.world.node_ids()) {
+            story.then(Fault::Wander { node, ppb: if node == reverted { half } else { -half } });
+        }
+    }
+    story.wait(alone)?;
+    for _ in 0..gain.as_nanos() / 5_000_000 {
+        story.then(Fault::Jump { node: reverted, by: millis(5) });
+        story.wait(secs(1))?;
+    }
+    story.wait(secs(10))?;
+    story.then(Fault::Mend);
+    story.wait(secs(10))?;
+    let has_waited = story.world.leader_of(0).is_none();
+    story.read(laggard);
+    story.wait(secs(1))?;
+    story.start(leader);
+    story.end(&[]).map(|()| has_waited)
+}
+
+#[test]
+fn a_gain_that_passes_for_drift_does_not_pass_a_restore_off_as_a_step() {
+    for (alone, gain) in [(50, 105), (70, 115), (300, -400)] {
+        let has_waited = with_a_gain_that_passes_for_drift(millis(150), secs(alone), millis(gain));
+        assert_eq!(has_waited, Ok(true), "alone for {alone} s, with a gain of {gain}");
+    }
 }

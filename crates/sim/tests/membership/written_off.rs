@@ -724,3 +724,64 @@ fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending
     gone[..2].iter().for_each(|&node| story.start(node));
     story.end(&[])
 }
+
+/// The counter gains 10 s with no gap while its clock hears no masters, and then loses as much.
+#[test]
+#[should_panic(expected = "check: WriteOff")]
+fn known_bug_a_counter_that_ran_ahead_before_the_end_hides_an_absence() {
+    let before = |story: &mut Story, node| {
+        story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
+        story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
+        story.wait(secs(10))
+    };
+    written_off_with_a_stalled_counter(before, |_, _| Ok(())).unwrap();
+}
+
+/// As in `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner`, and the second survivor then reboots.
+fn with_a_reboot_after_an_own_write_off(
+    then: impl Fn(&mut Story, NodeId, NodeId) -> Ending,
+) -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [survivor, second, gone @ ..] = story.nodes::<5>();
+    let back = gone[2];
+    gone[..2].iter().for_each(|&node| story.stop(node));
+    kill(&mut story, &[back]);
+    story.restart(second, Loss::Unsynced);
+    story.wait(secs(8))?;
+    let term = |it: &Story, node| it.replica(node).unwrap().term;
+    let before = term(&story, survivor);
+    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
+    assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
+    assert!(story.write_off(&[second], &gone)?);
+    story.delay(second, survivor, secs(3));
+    story.start(back);
+    assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
+    assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
+    story.mute(&[survivor], &[second, back]);
+    let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
+    assert!(story.wait_until(secs(5), knows)?);
+    story.restart(second, Loss::Unsynced);
+    gone[..2].iter().for_each(|&node| story.start(node));
+    story.then(Fault::Mend);
+    story.wait(secs(20))?;
+    then(&mut story, second, back)?;
+    story.end(&[])
+}
+
+#[test]
+#[should_panic(expected = "group 0 is wanted on")]
+fn known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_own_write_off() {
+    with_a_reboot_after_an_own_write_off(|_, _, _| Ok(())).unwrap();
+}
+
+#[test]
+fn to_stop_that_replica_and_write_it_off_again_ends_the_wait() -> Ending {
+    with_a_reboot_after_an_own_write_off(|story, second, back| {
+        story.stop(back);
+        story.wait(secs(10))?;
+        story.write_off(&[second], &[back])?;
+        story.wait(secs(10))?;
+        story.start(back);
+        Ok(())
+    })
+}
