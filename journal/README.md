@@ -230,7 +230,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [references-wrong-in-turn](references-wrong-in-turn.md): two references that were wrong in turn made two time lines.
 - [rejected-too-late](rejected-too-late.md): a transfer that was sent again and again was always rejected too late.
-- [rejection-of-an-older-try](rejection-of-an-older-try.md): on slow disks the client never passes a rejection on.
+- [rejection-of-an-older-try](rejection-of-an-older-try.md): on slow disks the clients never passed a rejection on.
 - [relays-behind](relays-behind.md): relays that lacked a new epoch joined nodes whose files had parted.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
 - [release-of-a-restored-leader](release-of-a-restored-leader.md): a release of a restored leader kept its second entry.

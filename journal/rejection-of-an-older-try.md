@@ -1,16 +1,20 @@
-# On slow disks the client never passes a rejection on
-
-This is not mended.
+# On slow disks the clients never passed a rejection on
 
 **How it showed.** In seed 15417802 every sync took 715 ms, and a transfer to a wallet that did not exist had no final answer for 30 s. The nodes rejected it again and again, and the client said `unknown`. No answer was wrong.
 
 **The cause.** The pipeline gives a live node about 1 s, and then sends another copy. A rejection took 1.5 s or more, so it came for a try that was no longer the newest.
-`retry` in `crates/client/src/pipeline/dispatch/retries.rs` does nothing with such a failure, and the copies go on until the deadline. The newest is then still open, so the client rightly says `unknown`.
-The seed's deadline was about 2 s, but the default of 10 s ends the same way. A valid transfer is confirmed, since any copy's outcome ends the request.
+The pipeline did nothing with such a failure, and the copies went on until the deadline. The newest was then still open, so it rightly said `unknown`.
+The Python client cancelled its first try after 1 s, and so could never rule it out. [An earlier mend](rejected-too-late.md) made the leader answer the copies in time, but its tests ask nodes directly.
 
-[An earlier mend](rejected-too-late.md) made the leader answer the copies in time. Its tests ask nodes directly, so they do not see this.
+**The fix.** The first rejection of any try ends the sending (`rejected` in `crates/client/src/pipeline/dispatch/retries.rs`). It is passed on when all the open tries are ruled out.
+It must not be sooner: the wallet may be opened meanwhile, and an open copy then takes effect. A lost try is never ruled out, so the wait is short, and ends in `unknown`.
+A short deadline leaves no time for a second copy's answer. So a slow rejection also teaches the pipeline to wait longer before it sends one, as a slow outcome does.
 
-**The fix to try.** Once any try has been rejected, send no more copies and wait for the open ones. Pass the rejection on when all are ruled out. It must not be passed on sooner: the wallet may be opened meanwhile, and an open copy then takes effect.
-A deadline that is shorter than two of the leader's tries would still end as `unknown`, as in that seed, unless the client also learned to wait longer before its second copy.
+The Python client keeps the calls of a write open until it has ended, and looks at how each came out. The Rust client's single calls needed nothing: its transfers use the pipeline, and an opening has no second copy while its node is alive.
 
-**The test** is `known_bug_copies_on_slow_disks_hide_a_rejection` in `crates/sim/tests/real_clients.rs`.
+**The cost.** After a lost try, `unknown` for an invalid transfer comes about 0.1 s later. If the pipeline's rejected try was not its newest, it takes up to three times as long as that rejection did, within the deadline.
+A slow Python write has a few calls open at once.
+
+**What it does not change.** A deadline that is shorter than one of the leader's tries ends as `unknown`, since no node rejects the transfer within it. With such disks 2 s can be too short.
+
+**The tests** are `copies_on_slow_disks_do_not_hide_a_rejection` in `crates/sim/tests/real_clients.rs`, `a_rejection_of_any_try_is_passed_on_only_when_the_others_are_ruled_out` in the pipeline's own, and Python's `test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too`.

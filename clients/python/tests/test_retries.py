@@ -97,6 +97,46 @@ def test_only_refusals_on_every_try_make_a_refusal(node, client):
             client.transfer(PAYMENT)
 
 
+class Slow(StandIn):
+    """It holds the first copy until a second has come, which it rejects."""
+
+    def __init__(self, first):
+        super().__init__()
+        self.first, self.second_came, self.first_ended = first, threading.Event(), threading.Event()
+
+    def Transfer(self, request, context):
+        self.arrivals.append(request)
+        if len(self.arrivals) == 1:
+            context.add_callback(self.first_ended.set)
+            self.second_came.wait(60)
+            if self.first == "held":
+                self.first_ended.wait(60)
+            if self.first == "confirmed":
+                return ledger.TransferReply(outcome={"timestamp": 9})
+            failure = NO_WALLET if self.first == "rejected" else pb.Failure()
+        else:
+            self.second_came.set()
+            if self.first != "held":
+                self.first_ended.wait(60)
+            failure = NO_WALLET
+        context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
+        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+
+@pytest.mark.parametrize("first", ["rejected", "held", "lost", "confirmed"])
+def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, first):
+    slow, server = Slow(first), grpc.server(ThreadPoolExecutor(8))
+    ledger_pb2_grpc.add_LedgerServicer_to_server(slow, server)
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    error = meridian.Invalid if first == "rejected" else meridian.Unknown
+    try:
+        with client_of(tmp_path, port, timeout=60) as client, pytest.raises(error):
+            client.transfer(PAYMENT)
+    finally:
+        server.stop(None)
+
+
 @pytest.mark.parametrize("regions", [1, 3])
 def test_a_request_leaves_nodes_that_are_cut_off_together(node, tmp_path, regions):
     """All but the last node fail every try, though each is alive."""

@@ -55,29 +55,25 @@ impl Story {
     }
 }
 
-/// The client sends another copy about once a second, and heeds a rejection only of the newest.
+/// The client sends another copy after about a second, which is before the first is rejected.
+/// A rejection takes 2.1 s here, so within the shorter deadline there is time only for one.
 #[test]
-#[should_panic(expected = "it is never rejected")]
-fn known_bug_copies_on_slow_disks_hide_a_rejection() {
-    let is_rejection = |it: Option<&Reply>| matches!(it, Some(Reply::Failed(Failure::Invalid(_))));
-    let rejected = Vec::from_iter((1..=4).map(|seed| {
-        let mut story = Story::new(seed);
-        let client = story.client(meridian_client::Options::default().deadline);
-        for node in 0..3 {
-            let by = Span::from_millis(715);
-            story.world.inject(Fault::SlowSyncs { node, by, length: FOR_GOOD });
+fn copies_on_slow_disks_do_not_hide_a_rejection() {
+    for deadline in [meridian_client::Options::default().deadline, Duration::from_secs(3)] {
+        for seed in 1..=4 {
+            let mut story = Story::new(seed);
+            let client = story.client(deadline);
+            for node in 0..3 {
+                let by = Span::from_millis(715);
+                story.world.inject(Fault::SlowSyncs { node, by, length: FOR_GOOD });
+            }
+            let [_, payee, nobody] = story.wallets;
+            assert!(matches!(story.pay(client, 1, payee), Some(Reply::Transfer(_))));
+            let answer = story.pay(client, 2, nobody);
+            let is_rejected = matches!(answer, Some(Reply::Failed(Failure::Invalid(_))));
+            assert!(is_rejected, "seed {seed}, within {deadline:?}: {answer:?}");
         }
-        let [_, payee, nobody] = story.wallets;
-        assert!(matches!(story.pay(client, 1, payee), Some(Reply::Transfer(_))));
-        let answer = story.pay(client, 2, nobody);
-        assert!(
-            story.world.calls().iter().any(|it| is_rejection(it.reply())),
-            "no node rejects it"
-        );
-        is_rejection(answer.as_ref())
-    }));
-    assert!(rejected.contains(&true), "it is never rejected");
-    assert!(!rejected.contains(&false), "only some seeds reject it: {rejected:?}");
+    }
 }
 
 /// Two of the three nodes that the client knows are replaced, and then the third dies.

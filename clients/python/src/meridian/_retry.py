@@ -105,7 +105,8 @@ class Tries:
     ) -> None:
         self._cluster, self._budget, self._timeout, self._writes = cluster, budget, timeout, writes
         self._group = cluster.group_of(wallet)
-        self._in_doubt = False
+        self._open: list[tuple[Node, Any]] = []
+        """The calls of a write that were sent. One that is slow may yet be ruled out."""
         self.restart()
 
     def restart(self) -> None:
@@ -125,27 +126,51 @@ class Tries:
         may rightly take seconds. That is sent only to a node which has just answered `lookup`, and
         so is not cut off.
         """
+        try:
+            return self._call(method, request, lookup)
+        finally:
+            for _, rpc in self._open:
+                rpc.cancel()
+
+    def _call(self, method: str, request: Any, lookup: Any) -> Any:
         while True:
-            node, is_sent = self.next_node(), False
-            limit = PATIENCE * 2 ** min(self._failures, 4)
+            node = self.next_node()
+            limit: float | None = PATIENCE * 2 ** min(self._failures, 4)
             try:
                 if lookup is not None:
                     self._ask(node, "Lookup", lookup, limit)
-                is_sent = True
-                reply = self._ask(node, method, request, limit if lookup is None else None)
+                    limit = None
+                reply = self._ask(node, method, request, limit, self._writes)
             except TryFailed as failed:
-                self._in_doubt |= is_sent and self._writes and not failed.no_effect
                 self.failed(node, failed)
             else:
                 self._budget.succeeded(self._paid)
                 return reply
 
-    def _ask(self, node: Node, method: str, request: Any, limit: float | None) -> Any:
+    def _ask(
+        self, node: Node, method: str, request: Any, limit: float | None, writes: bool = False
+    ) -> Any:
         rpc = getattr(node.ledger, method).future(request, metadata=self._cluster.metadata)
+        if writes:
+            self._open.append((node, rpc))
         try:
             return self.wait(node, rpc, limit)
         finally:
-            rpc.cancel()
+            if not writes:
+                rpc.cancel()
+
+    def _is_in_doubt(self) -> bool:
+        """Whether any try lacks its node's word that it had no effect."""
+        until = min(self._deadline, time.monotonic() + PROBE_GAP)
+        for node, rpc in self._open:
+            try:
+                # A leader answers older copies along with the newest, in any order.
+                error = rpc.exception(max(until - time.monotonic(), 0))
+            except (grpc.FutureTimeoutError, grpc.FutureCancelledError):
+                return True
+            if error is None or not classify(node, error).no_effect:
+                return True
+        return False
 
     def next_node(self) -> Node:
         """A node that is known to answer, so that a dead one leaves no doubt."""
@@ -180,10 +205,8 @@ class Tries:
             try:
                 if may_move:
                     self._probe(node)
-            except TryFailed as failed:
+            except TryFailed:
                 if not done.is_set():
-                    # What the probe was told says nothing of the request.
-                    failed.no_effect = False
                     raise
         try:
             return future.result()
@@ -204,7 +227,7 @@ class Tries:
         if failed.permanent is None and self._pause(failed):
             return
         assert self._last is not None
-        if self._in_doubt:
+        if self._is_in_doubt():
             # Even "invalid" does not settle an earlier try, which a paused node may still hold.
             raise Unknown(self._last.message) from None
         raise self._last.permanent or Refused(self._last.message) from None

@@ -80,6 +80,11 @@ impl<V> Table<V> {
         self.current.get(key.slot()) == Some(&key)
     }
 
+    /// The newest try of the item that has the try `key`, and is still here.
+    pub fn newest(&self, key: Key) -> Key {
+        self.current[key.slot()]
+    }
+
     /// The item, by the key of any of its tries.
     pub fn get_mut(&mut self, key: Key) -> Option<&mut V> {
         let same_tenant = self.current.get(key.slot())?.0 / TENANT_ONE == key.0 / TENANT_ONE;

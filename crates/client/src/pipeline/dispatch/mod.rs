@@ -1,9 +1,9 @@
 //! Where each item goes, when it is sent again, and how it ends. No I/O and no clock.
 //!
-//! An item is always in one place: queued for a node, flying to it, backing off, or parked for
-//! want of retry budget. Its earlier tries may still be out there, and a final answer to any of them
-//! completes it. It counts the tries that were sent and not ruled out by a node's word: a transfer
-//! that fails with any such try is unknown, whatever the last one said.
+//! An item is always in one place: queued for a node, flying to it, backing off, parked for
+//! want of retry budget, or rejected and waiting for its other tries. Those may still be out there, and
+//! a final answer to any of them completes it. It counts the tries that were sent and not ruled out by
+//! a node's word: a transfer that fails with any such try is unknown, whatever the last one said.
 
 mod retries;
 

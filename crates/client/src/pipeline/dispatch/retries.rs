@@ -10,7 +10,7 @@ use crate::Cause;
 use crate::pipeline::alarms::Alarm;
 use crate::pipeline::table::Key;
 use crate::pipeline::{Completion, Item};
-use crate::retry::{FREE_MOVES, NEARBY_TRIES, Tried, backoff};
+use crate::retry::{FREE_MOVES, NEARBY_TRIES, SILENCE, Tried, backoff};
 
 /// In the last such part of its deadline, an item is unlikely to be answered in time.
 const LAST_SHARE: i64 = 10;
@@ -31,7 +31,15 @@ fn is_lasting(cause: &Cause) -> bool {
     overload(cause) == Some(Overload::Lasting)
 }
 
+fn is_rejection(cause: &Cause) -> bool {
+    matches!(cause, Cause::Node(Failure::Invalid(_)))
+}
+
 impl<T> Pending<T> {
+    fn is_in_doubt(&self) -> bool {
+        self.open_tries > 0 && matches!(self.item, Item::Transfer(_))
+    }
+
     /// Not if an earlier try is in doubt: a late answer serves its caller better than none.
     fn is_excess(&self) -> bool {
         self.open_tries == 0 && self.last_cause.as_deref().is_some_and(is_excess)
@@ -57,8 +65,36 @@ impl<T> Dispatcher<T> {
         if cause.blames_node() {
             self.link(node).shun(now);
         }
-        let move_now = cause.blames_node();
-        self.retry(node, key, cause, move_now);
+        let Some(pending) = self.table.get_mut(key) else { return };
+        if pending.last_cause.as_deref().is_some_and(is_rejection) {
+            if !pending.is_in_doubt() {
+                self.give_up(key);
+            }
+        } else if is_rejection(&cause) {
+            self.rejected(node, key, cause);
+        } else {
+            let move_now = cause.blames_node();
+            self.retry(node, key, cause, move_now);
+        }
+    }
+
+    /// The first rejection of any try ends the sending: where rejections are slow, there would always
+    /// be a newer copy in doubt. It is passed on only if the open tries are soon ruled out too.
+    fn rejected(&mut self, node: NodeId, key: Key, cause: Cause) {
+        let newest = self.table.newest(key);
+        let pending = self.table.get_mut(key).expect("it was just found");
+        let took = self.now + self.deadline - pending.deadline;
+        if key.is_first_try() {
+            self.links[usize::from(node)].answer_took(took);
+        }
+        if !pending.is_in_doubt() {
+            return self.retry(node, newest, cause, false);
+        }
+        // A leader answers older copies along with this one. A newer one may need two more of its tries.
+        let wait = if key == newest { SILENCE } else { took * 2 };
+        self.alarms.set((self.now + wait).min(pending.deadline), Alarm::Deadline, key);
+        pending.last_cause = Some(Box::new(cause));
+        self.table.next_try(newest);
     }
 
     /// Gives up on the try `key` at `node`, if it is current, and decides what comes next.
@@ -132,13 +168,10 @@ impl<T> Dispatcher<T> {
     }
 
     fn give_up(&mut self, key: Key) {
-        let Some(Pending { tag, item, open_tries, last_cause, resumed, .. }) =
-            self.table.remove(key)
-        else {
-            return;
-        };
+        let Some(pending) = self.table.remove(key) else { return };
+        let in_doubt = pending.is_in_doubt();
+        let Pending { tag, item, last_cause, resumed, .. } = pending;
         self.courtesy.out -= usize::from(resumed);
-        let in_doubt = open_tries > 0 && matches!(item, Item::Transfer(_));
         let error = last_cause.map_or(Cause::NoAnswer, |cause| *cause).into_error(in_doubt);
         self.completed.push(Completion { tag, item, result: Err(error) });
     }

@@ -454,6 +454,39 @@ fn an_invalid_transfer_is_not_retried() {
     assert_eq!(world.received(), [1, 0, 0]);
 }
 
+/// Two nodes hold a copy each, and one of them rejects its own. Then the other does as `later` says.
+fn after_one_of_two_copies_is_rejected(first: usize, later: Mood) -> Result<super::Answer, Error> {
+    let mut world = World::new();
+    world.set_all(Mood::Holding);
+    world.submit(world.transfer_to(0));
+    world.run(1_500, Vec::new);
+    let received = world.received();
+    let holders = [0, if received[1] == 1 { 1 } else { 2 }];
+    world.set(holders[first], Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+    world.run([2_000, 50][first], Vec::new);
+    assert!(world.done.is_empty(), "the other copy may yet take effect");
+    world.set(holders[1 - first], later);
+    let result = world.result();
+    assert_eq!(world.received(), received, "no more copies are sent");
+    assert!(world.now < Monotonic::ZERO + Span::from_secs(5), "it does not wait for its deadline");
+    result
+}
+
+#[test]
+fn a_rejection_of_any_try_is_passed_on_only_when_the_others_are_ruled_out() {
+    let invalid = Invalid::UnknownWallet { wallet: 0 };
+    for first in 0..2 {
+        let after = |later| after_one_of_two_copies_is_rejected(first, later);
+        for later in [Mood::Failing(invalid.into()), overloaded(100)] {
+            assert_eq!(after(later), Err(invalid.into()));
+        }
+        for later in [Mood::Holding, Mood::Paused, Mood::Dead, Mood::Failing(Failure::Unknown)] {
+            assert!(matches!(after(later), Err(Error::Unknown(_))));
+        }
+        assert!(after(Mood::Healthy).is_ok());
+    }
+}
+
 #[test]
 fn a_retry_waits_for_the_nodes_hint() {
     let mut world = World::new();
