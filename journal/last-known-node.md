@@ -8,6 +8,7 @@ This is not mended.
 [The API](../docs/api.md) asks for a restart only before the last known node is retired. But from the retirement of the last but one, a single sick node stops that client, against [the promise](../docs/promises.md#one-sick-node-or-link).
 
 **The fix to try.** Let a client learn the addresses of new nodes, from `Routes` or by reading its file again. It must do so while a node that it knows is still well.
+That is no small change. The dialer, the routes, the pipeline's links and the single calls all fix their list of nodes at the start, as the Python client does. And a file from a node needs a rule for [files that have parted](parted-leaders.md).
 Until then, restart clients with the new file after each replacement.
 
 **The test** is `known_bug_a_client_whose_last_known_node_fails_is_not_served` in `crates/sim/tests/real_clients.rs`. A client with the new file is served beside the old one.
