@@ -16,4 +16,4 @@ A light load is still refused where a healthy commit takes over 1.7 s. Under sto
 
 A cluster on such links also takes about a minute to [elect its first leaders](two-time-lines.md). That is unchanged.
 
-**The test** is the first in `crates/sim/tests/far_regions.rs`.
+**The test** is `a_light_load_is_confirmed_however_far_apart_the_regions_are` in `crates/sim/tests/far_regions.rs`.

@@ -18,4 +18,4 @@ In the first three cases the node exits with 2, quotes both sets of values, and 
 **What it costs.** The label has one more line, and the greeting has another layout of the same length. A start on an empty folder takes up to a second longer if the peers that it asks are silent.
 A wrong `machine` can no longer be corrected by an edit and a restart. The node must be replaced, as the documents always said.
 
-**The tests** are in `crates/cli/tests/cluster/edited_file.rs`. One tries seven edits with every node stopped. The other starts a node on an empty folder, with its peers paused and then running. Both end by reading the confirmed transfers back.
+**The tests** are in `crates/cli/tests/cluster/edited_file.rs`. `a_node_does_not_start_on_a_file_whose_fixed_values_were_edited` tries seven edits with every node stopped. `a_node_with_an_empty_folder_and_an_edited_file_is_kept_out_by_its_peers` starts a node on an empty folder, with its peers paused and then running. Both end by reading the confirmed transfers back.

@@ -4,7 +4,7 @@
 Transfers then failed for 30 s and more, also at the healthy nodes and also after it had lost its groups. No answer was wrong.
 A node beside busy loops is not like this: it falls silent between its turns, and loses its groups by election.
 
-**There were five causes.** The tests are in `crates/sim/tests/late_leader.rs`, one for each.
+**There were five causes.** The tests are in `crates/sim/tests/late_leader.rs`, one for each, from `followers_desert_a_sick_leader_whose_word_to_its_heir_comes_too_late` on.
 
 | Cause | Fix |
 |---|---|

@@ -20,5 +20,5 @@ For a wallet that is far from full, large means over about 8.8 × 10^12. A Prepa
 **What is left.** A payer who really holds a good part of a wallet's room can pass many trials with the same money, and so delay large payments to it. [Small ones now have room of their own](rich-payer-fills-a-wallet.md).
 And a payment of over seven eighths of the room can be kept waiting by small offers. Neither gets a wrong answer.
 
-**Tests.** `crates/sim/tests/commit/overflow.rs` has the attack, and each of the four ways in which an undecided leg can end. The unit test in `money.rs` tries every ending.
+**Tests.** `crates/sim/tests/commit/overflow.rs` has the attack, as `an_empty_wallet_that_offers_a_merchant_fortunes_holds_up_no_payment`, and each of the four ways in which an undecided leg can end. The unit test in `money.rs` tries every ending.
 The oracle now demands a moment during the request at which the wallet could not have held the credit, and the seeds' clients offer nearly 2^63.

@@ -20,4 +20,4 @@ seeded with a secret of its book, and the receiver checks that too.
 **The cost.** The names and checksums of the log's files change, a run's summary is 8 bytes longer, and a start syncs one folder more. Whoever can list the folder, or read an error
 that names a file in the node's log, learns that file's secret.
 
-**The tests** are in `crates/store/tests/store/imitation.rs`.
+**The tests** are `frames_that_a_caller_left_in_a_reused_file_count_for_nothing` and those that follow it, in `crates/store/tests/store/imitation.rs`.

@@ -21,4 +21,4 @@ On a quiet link real TCP can stretch the gap between two heartbeats to 300 ms. I
 
 We also tried to deny all patience to a node that alone loses packets. It then lost its leads before it had found itself sick, and got them back: 11 runs of 80 were still slow after five seconds, against none.
 
-**The tests** are the first six in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after two pauses, after a pause of each other node, at thirty moments of a handover, and after lost packets.
+**The tests** are `a_node_that_is_killed_soon_after_a_pause_costs_a_quarter_of_a_second` and the five after it, in `crates/sim/tests/long_waits.rs`. They try the kill at eleven moments after the pause, after two pauses, after a pause of each other node, at thirty moments of a handover, and after lost packets.

@@ -1,7 +1,8 @@
 # Rot in the log was found only by the next start
 
-**How it showed.** It was found by reading. A start checks every frame of the log, and damage there costs all the node's replicas. Nothing read those frames while the node ran.
-So rot could gather on two nodes over months, and stop all their shared groups at the next restart.
+**How it showed.** It was found by reading: rot could gather on two nodes over months, and stop all their shared groups at the next restart.
+
+**The cause.** A start checks every frame of the log, and damage there costs all the node's replicas. Nothing read those frames while the node ran.
 
 **The fix.** Each pass of the scrubber, at a start and then daily, ends by reading the log's files past the cache and checking their frames. A damaged file is given up, as it is when a read meets damage: what it still holds is carried to the end of the log.
 That costs only the replicas whose entries were touched, and often none.

@@ -17,4 +17,4 @@ at about 200,000 a second. One reading now serves all the attempts on a wallet. 
 **What is left.** If the survivor lacks the first Begin too, or a participant never prepared it, the owner's group has lost the transfer. It is then
 [half applied](../docs/runbook.md#half-applied-transfers), and sending it again posts the other groups' legs twice.
 
-**The tests** are in `crates/sim/tests/commit/missed_aborts.rs`. `commit.pml` finds the two faults with `OPEN_IGNORES_HISTORY` and `ANSWER_PRECEDES_ABORT`.
+**The tests** are `an_attempt_whose_abort_was_missed_is_not_posted_beside_its_successor` and the one after it, in `crates/sim/tests/commit/missed_aborts.rs`. `commit.pml` finds the two faults with `OPEN_IGNORES_HISTORY` and `ANSWER_PRECEDES_ABORT`.

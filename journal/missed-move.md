@@ -12,7 +12,8 @@ and serving in that run had been preferred.
 
 **Why `release` is safe here.** It says that a replica's disk has lost nothing. A second group needs most of the old voters, and so did the move. So one of them took part in the move, and either remembers it or is on an old disk, which is not to be released and must search.
 
-**What it costs.** If half of a group's voters or more restart during a move, they wait for the new node, or for `meridian release`. Whenever most of them restart, the group also [waits for its spares](sole-stand-in.md).
+**What it costs.** If half of a group's voters or more restart during a move, they wait for the new node, or for `meridian release`. Whenever most of them restart, the group also [waits for its spares](sole-stand-in.md), and by now for [every active node](old-files-wider.md).
+If the silent node may have a copy, a release is now [refused](release-of-the-written-off.md), and it takes a write-off.
 
 **The tests** are in `crates/sim/tests/membership/searches.rs`: `a_start_waits_for_the_node_that_a_missed_move_went_to`, and the two about a release. `crates/cli/tests/cluster/searching.rs` has `status` and `release` on real processes. The seeds draw "a move to be forgotten", and no longer count a replaced replica as a bad disk.
 `rejoin.pml`, `stand_in.pml` and `search.pml` fail with `SEARCH_GIVES_UP`.

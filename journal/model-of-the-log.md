@@ -8,4 +8,4 @@ excused any entries. The model then went on with another log than the store. The
 
 **The fix.** `difference` in `crates/sim/src/disk/real/restart.rs` compares indexes too, and damage excuses only a log that has come back empty. The product did not change.
 
-**The tests** are the two `the_model_follows_…` in that file.
+**The tests** are `the_model_follows_a_log_that_has_moved_on_and_kept_its_length` and `the_model_follows_the_log_of_a_replica_whose_book_is_damaged`, in that file.

@@ -15,8 +15,8 @@ A group that starts with no proof of its disks listens for a while before it goe
 
 **What it costs.** A retired node's address gets six attempts to connect each second, from the whole cluster. A node that starts with an old file and cannot write the new one waits until that is copied to it.
 
-**What is left.** If most of a group's former voters are restored with their old files, and no node with a newer file reaches any of them while they listen, they still form a second group.
+**What is left.** If [every active node](old-files-wider.md) of an old file is restored with it, and no node with a newer file reaches any of them while they listen, they can still form a second group.
 All that they can read or hear is the same as after a power cut on the day of the backup. No wait of any fixed length tells the two apart. It would take an operator's word after every power cut, or a witness that is never restored with the nodes.
 Their [masters now tell them](masters-remember-the-epoch.md), if those remember. To avoid it, give a restored host the newest file before it starts.
 
-**The tests** are in `crates/cli/tests/cluster/old_files.rs`, and the greeting's in `crates/node/src/peers/tests/editions.rs`.
+**The tests** are `hosts_that_were_all_replaced_and_are_restored_get_the_newest_file` and `a_write_off_on_a_retired_host_does_not_pass_over_its_successor` in `crates/cli/tests/cluster/old_files.rs`, and the greeting's in `crates/node/src/peers/tests/editions.rs`.

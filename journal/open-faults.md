@@ -15,13 +15,31 @@ Every area's mends were attacked by someone who had not written them, and most o
 - By reading, two nodes that are over 1.2 s of round trip apart [make no new connection](slow-handshakes-in-the-simulator.md). The simulator has no such limit.
 - A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
+## Left by a fix, by argument and with no test
+These could give a wrong answer, or lose data:
+
+- A leader is restored as its stock servers step back by as much, its follower's servers step later, and [the link back is slow by just that time](second-entry-after-a-step.md).
+- A machine is restored while enough of its referees are [restored or frozen by the same amount](proof-thrown-away.md#what-is-left). Across regions, a step can hide a restore of up to 300 ms.
+- A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
+- Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
+- A write-off loses a transfer in its owner's group. It is then half applied, and [a resend posts the other legs twice](missed-abort.md).
+- A book goes wrong, and [is copied before the next comparison](copy-from-a-wrong-follower.md).
+
+These could stop a group or a node:
+
+- Syncs take over a second, and a lane [writes more than its limit](slow-disks-full-log.md) in two of them.
+- A disk [fails to read but still writes](quiet-hung-disk.md).
+- A written-off voter [catches up after 64 more elections](caught-up-and-written-off.md), and is not refilled until its folder is emptied.
+
 ## Checks that are missing or weak
 - `.ci/run` plays only those episodes of the audit that judge no waits. `checkers/audit/at-once` plays all.
 - The simulator does a store's errands at once, so no seed crashes between an install and the batch behind it. [Stories](hang-during-an-install.md) check that nothing is said meanwhile.
 - No seed has been seen to reach a restored leader whose tail differs. [Stories](two-futures-of-a-term.md) do.
+- No real hypervisor has restored a machine. The rules for that rest on the simulator, and on real nodes whose counters are made to lose time.
+- No model has two write-offs that part, slow links between a restored machine and its peers, or the length of an absence.
 
 ## Aims that are missed
-These were measured before `a56edbc`.
+At `7162b4d`, strong reads at 120,000/s had [a p99 of 11 to 13 ms](../docs/costs.md#speed), where the aim is 10. The rest were measured before `a56edbc`.
 
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
@@ -31,7 +49,7 @@ These were measured before `a56edbc`.
 - A dead node [costs more than the aim](failover.md) across regions (570 ms against 430), where it was a relay of the grid (789 ms against 250), and on real processes of a busy host (234 to 296 ms, and seconds if a survivor's one lane has no room for its share).
 - A flood of wide transfers in the largest batches raises other payers' p99 about fourfold, and old wide reads that never stop two- to threefold. Nothing is missed,
   but [the aim](bulk-beside-payers.md) was twice at most.
-- 600,000/s for 45 s has a p99 of [25.4 to 57 ms](../docs/performance.md#the-present-version), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.
+- 600,000/s for 45 s has a p99 of [25.4 to 57 ms](../docs/performance.md#at-65f71a6), and high rates cost up to a seventh more CPU than at `7f03ef9`. A host that steals much makes a light load wait for batches.
 - [An aged ledger](aged-ledger.md) held 120,000/s within 25 ms only in a short run at half the size, and missed it on a busy disk. After a start its first seconds are slow, and we expect the same after a change of leader.
 - A transfer is written in [233 bytes](fewer-bytes.md) only while history has two levels, and without the log's zeros and part-filled pages. Packing costs the store about an eighth more CPU.
 - A node that loses packets is tried again when it has led nothing for a while, and a hot group never leaves a slow machine that it fills by itself. [There is more](health.md#not-solved).

@@ -11,4 +11,4 @@ In 20 runs of each story, 1,500 to 4,000 of the 10,000 were then confirmed.
 
 **What it costs.** The other account has the light loads that are still refused. With starved followers up to a fifth of all requests still ended as `unknown`, and mostly under 4%.
 
-**The tests** are the last two in `crates/sim/tests/far_regions.rs`.
+**The tests** are `a_starved_cluster_carries_what_it_can_across_far_regions` and `so_does_a_leader_whose_far_followers_are_starved` in `crates/sim/tests/far_regions.rs`.

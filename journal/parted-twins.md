@@ -35,5 +35,5 @@ A leader adds a node only if most voters want it, and it now hears only voters t
 **What is left.** Relays that lack the new epoch needed [a rule of their own](relays-behind.md).
 A node that is added by hand has no tag unless one is typed, and is then known only by its machine and size.
 
-**The tests.** `models/epoch.pml` finds the bug under each old rule. `crates/cli/tests/cluster/agreeing.rs` plays the two operators, interrupted commands, four changes at once, the silent nodes, and twins made by hand.
+**The tests.** `models/epoch.pml` finds the bug under each old rule. The two parts are `of_two_operators_on_two_sides_of_a_partition_only_one_adds_nodes` and `two_nodes_with_one_number_are_never_taken_for_each_other`, in `crates/cli/tests/cluster/agreeing.rs`. That also plays interrupted commands, four changes at once and the silent nodes.
 `crates/node/src/peers/tests/editions.rs` has connections that outlast a change, and the relay.

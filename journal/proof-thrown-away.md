@@ -34,8 +34,8 @@ That verdict stands for the rest of the era. In seed 77580 a later answer that s
 
 **One peer is not enough.** It may have been frozen for as long as the node was put back, as can happen on one host. `a_freeze_of_its_peer_for_as_long_does_not_pass_a_restore_off_as_a_step` plays that.
 
-**What it costs.** Each node sends each master ten more datagrams a second, or each of eight peers four more messages. Frames are ten bytes longer for 500 s after a step back. The mark's record is 1 KiB.
-Under stock servers a step still costs each group an election.
+**What it costs.** Each node sends each master ten more datagrams a second, or each of eight peers four more messages. Frames are ten bytes longer for 500 s after a step back. The mark's record grew to 1 KiB, and has since doubled.
+Under stock servers a step still costs each group [an election](elections-after-a-step.md).
 
 ## What is left
 

@@ -16,4 +16,6 @@ Each is logged as rejected, in one entry, so that none takes effect if it reache
 **What it does not change.** A copy waits for the try under way and then for its own, and a request ends as `unknown` after 5 s. A try takes two syncs, or up to four on disks that are busy with other work.
 On a quiet cluster every copy was rejected with syncs of 1.2 s, and with 1.5 s about two in three were.
 
-**The tests** are the last four in `crates/sim/tests/slow_disks.rs`. The first of them sends a copy again if its front refuses it for a `slow_leader`, as it does one in ten on such disks.
+**The tests** are `every_copy_of_an_invalid_transfer_is_rejected_on_slow_disks` and the three after it, in `crates/sim/tests/slow_disks.rs`. The first of them sends a copy again if its front refuses it for a `slow_leader`, as it does one in ten on such disks.
+
+The Rust pipeline [still does not pass such a rejection on](rejection-of-an-older-try.md).

@@ -1,6 +1,8 @@
 # Relays that lacked a new epoch joined nodes whose files had parted
 
-**How it showed.** Two nodes whose cluster files [give one number to different nodes](parted-twins.md) must exchange no frames. A relay that lacks both new nodes agrees with each, and passed a frame on unless it knew that its next neighbour had another file.
+**How it showed.** Two nodes whose cluster files [give one number to different nodes](parted-twins.md) must exchange no frames. Through relays they could.
+
+**The cause.** A relay that lacks both new nodes agrees with each, and passed a frame on unless it knew that its next neighbour had another file.
 It did not know that of a second relay that was behind too. Nor of a receiver that had sent it nothing since its file changed.
 
 **The fix.** A relay passes nothing on from a neighbour whose file has more nodes than its own, and asks that neighbour for the file. Each node on a frame's way has then compared the last one's whole list with its own, and the last relay has compared both ends'.

@@ -10,7 +10,7 @@ A, B and C formed a second group without the transfer. Only A was a bad disk amo
 
 **The fix.** The exception is gone. Every search asks the spares.
 
-**What it costs.** After a step of all sources of over 100 ms, a group waits for a spare that is down, as it does for a voter. `meridian release` ends that.
+**What it costs.** After a step of all sources of over 100 ms, a group waits for a spare that is down, as it does for a voter. `meridian release` ends that. This now holds only for a step that [too few referees bear out](proof-thrown-away.md).
 
 **The tests** are the two `reverted_machines_wait_for_*` in `crates/sim/tests/membership/ghosts.rs`. `stand_in.pml` fails with `SEARCH_SKIPS_SPARES`, and never had the exception.
 `a_late_frame_is_not_taken_for_a_new_one` counted on the voters' sending nothing more to their spares. It now cuts those links, so the newest proof that the spares hear is older than it was.

@@ -180,7 +180,7 @@ that have no replica. The entry was truly committed, so what the replica applies
 | A replica that was cut off still says that a node is lost, long after that was refilled | The refill's incarnation is with a good voter, whose report is needed too, and voids the word. **This was wrong:** see the [fourth round](#fourth-round). |
 
 *Suspected, not shown:* a file that wants a group back on its old nodes, and then elsewhere again before it has moved, lists those nodes as the last to be left. Their search then skips
-the nodes in between. The promises count such replicas as bad disks again, but a file that kept every departure could spare them that.
+the nodes in between. The promises count such replicas as bad disks again, but a file that kept every departure could spare them that. It was real, and has [since been mended](wanted-again.md).
 
 After the mends, three and five replicas on real processes each took 2,000 checked transfers a second for 120 s, in one run each, through 23 and 20 faults. A minority was lost while others restarted,
 and was released or written off. Founders were replaced, and came back on old disks beside a minority of old disks, with and without a restart of all. The cluster was whole after every fault.
@@ -493,7 +493,7 @@ each third time with every process killed. The first returned on its own, an old
 Every group became whole unaided, there was no violation, and every balance matched the journal. Three replicas missed nothing, and their longest wait was 7 s. Five missed 22,194 deadlines of 10 s, and confirmed nothing for a while after each of the two kills of every process.
 The code before the mend, in one run of 7 faults, also had a gap of over 10 s there, and missed 6,700. Why those restarts take so long was not found.
 
-Not tried: parted files on real processes. Noticed and not counted: after a write-off a stand-in can be the only voter, and no search asks it. Those written off count until the group is whole, so that is beyond the limit on disks.
+Not tried: parted files on real processes. Noticed and not counted: after a write-off a stand-in can be the only voter, and no search asks it. Those written off count until the group is whole, so that is beyond the limit on disks. It has [since been mended](sole-stand-in.md).
 
 ### The tests that were changed
 

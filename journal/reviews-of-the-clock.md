@@ -371,7 +371,9 @@ A strong read under a blind majority has no machine in it that knows better.
 | `VOTE_STOPS_THE_BOUND` | Sound. It changes the rule and leaves the excuse. |
 | `blind_machines_do_not_outvote_one_that_has_seen_the_step` | Its text is unchanged, but node 5 did not serve before the wait was over, so there was no second vote. `blind_machines_that_both_serve_do_not_outvote_one_that_has_seen_the_step` gives it the time. |
 
-## Round 9, at `b54a988`: five wrong answers, of which three are open
+## Round 9, at `b54a988`: five wrong answers, of which three were left open
+
+All that is called open from here on has since been mended, by [joining](two-time-lines.md) and by [saving a proof before it is used](unsaved-proof.md).
 
 This round attacked round 8's two arguments. All proofs are simulated, and none was tried on real processes.
 

@@ -15,4 +15,6 @@ On real processes, on a host with five times as much work as cores, that second 
 **What it costs.** A frame's header has 65 bytes, and had 62. A lane with work for a dead leader sends it up to 14 more pings.
 With over six nodes the pings are rarer in proportion. At the full rate, 66 nodes buried a starved one, and `a_few_starved_payers_do_not_block_the_merchants_reads` failed.
 
-**The tests** are the last two in `crates/sim/tests/cut_links.rs`, one for each ring, in four seeds each. Only the first fails without the fix.
+**The tests** are `nor_a_ring_in_which_every_link_crosses_between_regions` and `nor_one_in_which_the_nodes_of_each_region_are_neighbours` in `crates/sim/tests/cut_links.rs`. Only the first fails without the fix.
+
+The second ring needed [another fix](election-across-a-healing-cut.md) to keep to its limit.

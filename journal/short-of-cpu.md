@@ -32,7 +32,7 @@ case. We first took that for the effect of a setting, until the order of the run
 2. **Elections and handovers could not finish.** A candidate stood again before its votes had come: one group reached term 19, and some had no leader for 6 to 9 s.
    In the simulator a slow leader began handovers and called them off for 19 s, and hardly served. Both now wait for the lag, and so does the stagger between candidates.
 3. **Nothing was refused until it was seconds old.** Now a front lets in a share of the requests that need a leader: (400 ms / its delay)², and none beyond 1.5 s
-   ([`shedding.rs`](../crates/engine/src/front/shedding.rs)). Requests for other leaders pass.
+   (now in [`leaders.rs`](../crates/engine/src/front/admission/leaders.rs)). Requests for other leaders pass.
 4. **A follower cannot refuse.** Three starved nodes of 66 fell ever further behind on what they replicated for others. Their own open Prepares then blocked
    every strong read of the merchant, whose node was healthy. Now a follower with a lag has 8 appends on their way and not 512, so entries gather.
    In the simulator this was the largest gain of all.

@@ -50,8 +50,8 @@ that test failed and no other in the engine did.
 | planted fault | caught by |
 |---|---|
 | A rejoining replica votes again in the term it may have voted in. | `a_restarted_replica_votes_only_above_every_reported_term`, and `models/rejoin.pml` |
-| It does not wait for a learner whose promotion is in someone's log. | `a_restarted_replica_waits_for_a_learner_whose_promotion_is_in_a_log` |
-| A leader re-creates, under the same id, a replica that it did not just admit. Planted twice: for any learner, and for one whose node has restarted. | `a_leader_creates_only_the_learner_that_it_has_just_admitted` |
+| It does not wait for a learner whose promotion is in someone's log. | A test that was removed when [crash vectors](crash-vectors.md) came |
+| A leader re-creates, under the same id, a replica that it did not just admit. Planted twice: for any learner, and for one whose node has restarted. | Likewise |
 
 ## At full size
 `meridian sim --large`: 600 nodes, 2,000 groups, three regions 60 ms apart, 120,000 transfers a second between

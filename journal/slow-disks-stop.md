@@ -11,4 +11,4 @@ They go by the quickest majority of the voters, so one disk that hangs slows no 
 
 **What it costs.** A leader whose majority has stalled disks stays for up to 16 s longer before it steps down. It could commit nothing meanwhile in any case.
 
-**The tests** are in `crates/sim/tests/slow_disks.rs`. They judge progress while the fault lasts, with syncs of up to 1.5 s.
+**The tests** are `payments_go_on_while_all_disks_stay_slow` and `and_while_one_stays_slow_beside_a_dead_node`, in `crates/sim/tests/slow_disks.rs`. They judge progress while the fault lasts, with syncs of up to 1.5 s.

@@ -9,4 +9,4 @@ So it did after ten steps forward of 80 ms that its peer had missed, and one ste
 
 **What it costs.** A step or a counter's jump of 50 to 100 ms now costs a meeting: up to 100 ms and a round trip, or 500 ms under stock servers. No proof is given up for it.
 
-**The tests** are the first two in `sim/tests/membership/blurred.rs`. `models/era.pml` has steps of one size only, and has not changed.
+**The tests** are `a_step_back_that_is_too_small_to_be_a_break_hides_no_restore` and `nor_do_small_steps_forward_that_a_peer_has_missed` in `sim/tests/membership/blurred.rs`. `models/era.pml` has steps of one size only, and has not changed.

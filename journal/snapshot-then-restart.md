@@ -30,10 +30,10 @@ A lane whose clock refuses sends the time that it reckons from its counter inste
 
 - A host that sets the counter forward to the present hides the restore [if no machine remembers the undone time](counter-set-forward.md).
 
-That can lose a confirmed transfer, and has a `known_bug_` test in `steps_or_restores.rs`.
+That can lose a confirmed transfer (`known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`). [The README](../README.md#known-issues) has the other restores that are missed.
 
 ## Tests
 
-`models/mark.pml` now has a process that goes on inside the snapshot, and finds the old rule with `KEEPS_ITS_ERA`. The stories are in `sim/tests/membership/snapshots.rs`, and lose the transfer with `--without mark-time` or `future-frames`.
+`models/mark.pml` now has a process that goes on inside the snapshot, and finds the old rule with `KEEPS_ITS_ERA`. The stories are in `sim/tests/membership/snapshots.rs`, from `a_node_that_finds_that_it_has_lost_time_recovers_and_voids_its_mark` on, and lose the transfer with `--without mark-time` or `future-frames`.
 The seeds put running machines back too. What a restored machine *says* meanwhile, as a leader or behind a late link, is [held by its peers](two-futures-of-a-term.md).
 `cluster/marks.rs` makes a real node's counter lose time. No real hypervisor was tried.

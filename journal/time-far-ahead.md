@@ -24,4 +24,4 @@ or else a restart would get round it. It would also stop payments when sources t
 Nothing until it is used. The ledger's timestamps are then ahead of the time of day for good.
 
 ## The tests
-The three in `sim/tests/clocks/far_ahead.rs`, and `cluster/far_ahead.rs`, which follows the runbook on real processes.
+`an_offset_ends_the_wait_after_a_step_far_forward_and_back` and the two after it in `sim/tests/clocks/far_ahead.rs`, and `cluster/far_ahead.rs`, which follows the runbook on real processes.

@@ -21,7 +21,7 @@ With that bound one read in five moves up, which is the share that names the bus
 It also proposed an entry for every turn that had a read, which made a third more entries under load. `a_lane_that_is_late_by_its_load_lends_as_much_as_it_must_and_no_more` failed,
 since no peer then had the room to take a third group from the late lane. So while a node batches and a group has an entry under way, a read waits for the group's next entry, or at most 20 ms.
 
-**The tests** are in `sim/tests/clocks/frozen.rs`. Each story is told a second time without the safeguard `read-round`, and must then end in a wrong answer.
+**The tests** are in `sim/tests/clocks/frozen.rs`, from `two_frozen_machines_serve_no_stale_strong_read` on. Each story is told a second time without the safeguard `read-round`, and must then end in a wrong answer.
 `far_participant.rs` has a read that comes after a follower has voted and before its leader has applied the Prepare.
 The seeds now freeze two machines together. The oracle holds every strong read to all that any client had been told or shown of its wallets, however many clocks were wrong.
 
@@ -58,7 +58,7 @@ What these cost:
 
 The tests are in `frozen.rs`, from `a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped` on.
 
-### What is left
+### What was left
 The pair could still be a majority of B's group, and lose touch less than 200 ms before the freeze. Or any two could be frozen for under 100 ms, so that their frames seemed no later than a slow link's.
 [A third clock](third-clock.md) has since closed both, in a region of three machines or more, and has taken the place of the pings above.
 

@@ -32,6 +32,7 @@ Two liars and a lost packet, within 400 ms of the first lie, make a clock refuse
 There are two new messages between lanes, and a new reason for a refusal, `CLOCK_NOT_JOINED`.
 
 ## The tests
-`sim/tests/clocks/joining.rs` has a story for each case, and for each way to join. `blind.rs` beside it has the long reads and the transfers of the last case. `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` shows the clock's rule.
+`sim/tests/clocks/joining.rs` has a story for each case, and for each way to join. The first three cases are `a_restart_after_a_brief_step_forward_confirms_no_transfer_below_an_earlier_one`,
+`a_step_that_hides_in_the_round_trip_between_regions_is_waited_out` and `what_two_sleepers_say_on_waking_is_below_every_later_answer`. `blind.rs` beside it has the last, from `a_strong_statement_journal_and_audit_have_every_confirmed_transfer` on. `what_late_masters_said_during_a_step_does_not_hide_it` in `clock/tests/clock/promises.rs` shows the clock's rule.
 The older stories in `sim/tests/clocks/bar.rs` demanded an answer from two nodes that were cut off. They are now played twice. Without joining they demand what they did.
 With it they demand a refusal, mend the cuts and check the order. Every eighth seed steps any masters at any moment while sets of nodes are away, and about one of those in twenty fails `--without joining`.

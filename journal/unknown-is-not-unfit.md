@@ -10,4 +10,4 @@ It hands over only to a higher rank otherwise, so two such nodes do not pass the
 
 **What it costs.** The ranks in a frame's header have other numbers. Such a node may win an election and then hand over.
 
-**The tests** are in `sim/tests/membership/parted.rs`.
+**The tests** are `a_leader_without_a_clock_hands_over_to_such_a_node` and its neighbours in `sim/tests/membership/parted.rs`.

@@ -31,7 +31,7 @@ A write-off could outwait every mark. That would stop a group for over eight min
 ## What it costs
 
 - `release --write-off` takes 5 s longer.
-- If most of a group's voters were down together for 5 s or more, and the rest are absent, they wait for those or for `meridian release`. Before, they went on.
+- If most of a group's voters were down together for 5 s or more, and the rest are absent, they wait for those or for an operator. Before, they went on.
 - A proved start takes a round of polls. A report has a new field, and the mark has one too.
 
 ## What came later
@@ -44,5 +44,5 @@ A learner that takes over beside a surviving voter needs [two more rules](learne
 ## Tests
 
 `models/rejoin.pml` with `PROOFS` finds the old rule with `PROOF_IS_ENOUGH`, and has a planted fault for the first and the third rule. `takeover.pml` has a learner that takes over, and checks the second.
-The stories are in `sim/tests/membership/written_off.rs`, and form a second group with `--without backers`. The seeds kill most of a group's voters, write them off, and start them at any moment after.
+The stories are in `sim/tests/membership/written_off.rs`, from `written_off_nodes_that_prove_their_disks_form_no_second_group` on, and form a second group with `--without backers`. The seeds kill most of a group's voters, write them off, and start them at any moment after.
 `cluster/written_off.rs` runs the command. `replica/tests/vetting.rs` sends a replica 900,000 random messages.
