@@ -124,7 +124,10 @@ class Slow(StandIn):
 
 
 @pytest.mark.parametrize("first", ["rejected", "held", "lost", "confirmed"])
-def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, first):
+def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, monkeypatch, first):
+    if first != "held":
+        # How soon a busy host shows the client the first answer is not what is judged.
+        monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)
     slow, server = Slow(first), grpc.server(ThreadPoolExecutor(8))
     ledger_pb2_grpc.add_LedgerServicer_to_server(slow, server)
     port = server.add_insecure_port("127.0.0.1:0")
@@ -132,6 +135,37 @@ def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, first):
     error = meridian.Invalid if first == "rejected" else meridian.Unknown
     try:
         with client_of(tmp_path, port, timeout=60) as client, pytest.raises(error):
+            client.transfer(PAYMENT)
+    finally:
+        server.stop(None)
+
+
+class Behind(StandIn):
+    """It rejects a copy when the next has come, or after longer than any patience."""
+
+    def __init__(self):
+        super().__init__()
+        self.came = threading.Condition()
+
+    def Transfer(self, request, context):
+        with self.came:
+            self.arrivals.append(request)
+            count = len(self.arrivals)
+            self.came.notify_all()
+            self.came.wait_for(lambda: len(self.arrivals) > count, 2)
+        context.set_trailing_metadata([("meridian-failure-bin", NO_WALLET.SerializeToString())])
+        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+
+def test_newer_copies_do_not_hide_a_rejection_for_ever(tmp_path, monkeypatch):
+    monkeypatch.setattr("meridian._retry.PATIENCE", 0.05)
+    monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)  # A busy host may reorder the copies.
+    server = grpc.server(ThreadPoolExecutor(8))
+    ledger_pb2_grpc.add_LedgerServicer_to_server(Behind(), server)
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    try:
+        with client_of(tmp_path, port, timeout=60) as client, pytest.raises(meridian.Invalid):
             client.transfer(PAYMENT)
     finally:
         server.stop(None)

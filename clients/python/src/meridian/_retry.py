@@ -50,17 +50,22 @@ class TryFailed(Exception):
     timed_out: bool = False
 
 
+def _failure_of(error: Any) -> pb.Failure | None:
+    """The node's own word, if a failed gRPC call has it."""
+    trailer = dict(error.trailing_metadata() or ()).get("meridian-failure-bin")
+    return None if trailer is None else pb.Failure.FromString(trailer)
+
+
 def classify(node: Node, error: Any) -> TryFailed:
     """What a failed gRPC call amounts to."""
-    trailer = dict(error.trailing_metadata() or ()).get("meridian-failure-bin")
+    failure = _failure_of(error)
     message = f"{node.name}: {error.details()}"
-    if trailer is None:
+    if failure is None:
         if error.code() in (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED):
             return TryFailed(message, no_effect=True, permanent=Denied(error.details()))
         node.answering = False
         timed_out = error.code() == grpc.StatusCode.DEADLINE_EXCEEDED
         return TryFailed(message, shun=SHUN_SILENT if timed_out else SHUN, timed_out=timed_out)
-    failure = pb.Failure.FromString(trailer)
     if failure.HasField("invalid"):
         kinds = {number: name for name, number in pb.Invalid.Kind.items()}
         kind = kinds.get(failure.invalid.kind, "UNSPECIFIED").removeprefix("KIND_")
@@ -159,6 +164,12 @@ class Tries:
             if not writes:
                 rpc.cancel()
 
+    def _was_rejected(self) -> bool:
+        """Whether a node has called some try invalid, perhaps one that was no longer waited for."""
+        errors = (rpc.exception() for _, rpc in self._open if rpc.done())
+        failures = (_failure_of(error) for error in errors if error is not None)
+        return any(failure is not None and failure.HasField("invalid") for failure in failures)
+
     def _is_in_doubt(self) -> bool:
         """Whether any try lacks its node's word that it had no effect."""
         until = min(self._deadline, time.monotonic() + PROBE_GAP)
@@ -200,6 +211,9 @@ class Tries:
         future.add_done_callback(lambda _: done.set())
         until = self._deadline if limit is None else min(self._deadline, time.monotonic() + limit)
         while not done.wait(min(PROBE_GAP, until - time.monotonic())):
+            if self._was_rejected():
+                # Where rejections are slow, there would otherwise always be a newer copy in doubt.
+                until = self._deadline
             if time.monotonic() >= until:
                 raise TryFailed(f"{node.name}: no answer came in time", timed_out=True)
             try:

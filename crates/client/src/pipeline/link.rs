@@ -83,6 +83,15 @@ pub struct Link {
     round_trip: Span,
     /// About what its slower answers have lately taken.
     slow_answer: Span,
+    /// The same without rejections. A slow one must not slow a later failover.
+    slow_outcome: Span,
+}
+
+#[inline]
+fn follow(estimate: &mut Span, took: Span) {
+    let change = (took - *estimate).as_nanos();
+    let step = if change > 0 { change / SLOWING } else { change / QUICKENING };
+    *estimate += Span::from_nanos(step);
 }
 
 impl Link {
@@ -108,18 +117,17 @@ impl Link {
 
     /// Where answers are slow the cluster is short of something, and a second try would cost it more.
     pub fn patience(&self) -> Span {
-        PATIENCE + self.round_trip * 2 + self.slowness()
-    }
-
-    fn slowness(&self) -> Span {
-        (self.slow_answer * 2).min(SLOW_MAX)
+        PATIENCE + self.round_trip * 2 + (self.slow_answer * 2).min(SLOW_MAX)
     }
 
     #[inline]
     pub fn answer_took(&mut self, took: Span) {
-        let change = (took - self.slow_answer).as_nanos();
-        let step = if change > 0 { change / SLOWING } else { change / QUICKENING };
-        self.slow_answer += Span::from_nanos(step);
+        follow(&mut self.slow_answer, took);
+        follow(&mut self.slow_outcome, took);
+    }
+
+    pub fn rejection_took(&mut self, took: Span) {
+        follow(&mut self.slow_answer, took);
     }
 
     /// Whether it is time to find out if a node whose connection broke is back.
@@ -183,7 +191,7 @@ impl Link {
     pub fn check_silence(&mut self, now: Monotonic) -> bool {
         let silence = now - self.asked_at.unwrap_or(now);
         let slowness =
-            (self.slowness() - QUIET_BEFORE_PING * 2).clamp(Span::ZERO, SLOW_SILENCE_MAX);
+            (self.slow_outcome * 2 - QUIET_BEFORE_PING * 2).clamp(Span::ZERO, SLOW_SILENCE_MAX);
         self.suspect |= silence > SILENCE + self.round_trip + slowness;
         if self.suspect && self.state == State::Open {
             if self.probation_until.is_some_and(|it| now < it + PROBATION_AFTER_RELAPSE) {

@@ -85,7 +85,7 @@ impl<T> Dispatcher<T> {
         let pending = self.table.get_mut(key).expect("it was just found");
         let took = self.now + self.deadline - pending.deadline;
         if key.is_first_try() {
-            self.links[usize::from(node)].answer_took(took);
+            self.links[usize::from(node)].rejection_took(took);
         }
         if !pending.is_in_doubt() {
             return self.retry(node, newest, cause, false);

@@ -9,6 +9,8 @@ use meridian_api::{AnswersBuilder, pb};
 use meridian_cluster::LocalLayout;
 use meridian_model::*;
 use meridian_time::{ClockRefusal, Monotonic, Span, Timestamp};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::dispatch::{Dispatcher, Event, Wires};
 use super::{Completion, Item};
@@ -485,6 +487,85 @@ fn a_rejection_of_any_try_is_passed_on_only_when_the_others_are_ruled_out() {
         }
         assert!(after(Mood::Healthy).is_ok());
     }
+}
+
+/// Nodes answer the copies in any order and with anything, and are killed and paused meanwhile.
+#[test]
+fn a_transfer_is_unknown_just_when_a_copy_has_not_been_ruled_out() {
+    let timestamp = Timestamp::from_nanos(1);
+    let replies = [
+        Reply::Failed(Invalid::UnknownWallet { wallet: 0 }.into()),
+        Reply::Failed(Overload::SlowLeader.refusal().into()),
+        Reply::Failed(Overload::Lasting.refusal().into()),
+        Reply::Failed(Refusal::NoWitness.into()),
+        Reply::Failed(Failure::Unknown),
+        Reply::Transfer(Outcome { verdict: Verdict::Confirmed, timestamp }),
+        Reply::Conflict,
+    ];
+    let mut rejected_after_copies = 0;
+    for seed in 0..500 {
+        let (mut world, mut rng) = (World::new(), SmallRng::seed_from_u64(seed));
+        world.set_all(Mood::Holding);
+        world.submit(world.transfer_to(0));
+        let (mut ruled_out, mut is_decided) = (0, false);
+        while world.done.is_empty() {
+            assert!(world.now <= Monotonic::ZERO + Span::from_millis(10_001), "seed {seed} hangs");
+            let node = rng.random_range(0..3);
+            let Node { mood, held, .. } = &mut world.wires.nodes[usize::from(node)];
+            match rng.random_range(0..3_000) {
+                0 => {
+                    let mood =
+                        [Mood::Holding, Mood::Paused, Mood::Dead][rng.random_range(0..3)].clone();
+                    world.set(node, mood)
+                }
+                1..8 if *mood == Mood::Holding && !held.is_empty() => {
+                    let (tag, _) = held.remove(rng.random_range(0..held.len()));
+                    let (kind, mut answers) = (rng.random_range(0..7), AnswersBuilder::default());
+                    answers.push(tag, replies[kind].clone());
+                    world.wires.events.push((node, Event::Answers(Box::new(answers.take()))));
+                    ruled_out += usize::from(kind < 4);
+                    is_decided = kind > 4;
+                }
+                _ => {}
+            }
+            world.run(1, Vec::new);
+        }
+        let (sent, result) = (world.received().iter().sum::<usize>(), world.result());
+        assert_eq!(matches!(result, Ok(_) | Err(Error::Conflict)), is_decided, "seed {seed}");
+        let is_unknown = matches!(result, Err(Error::Unknown(_)));
+        assert_eq!(is_unknown, !is_decided && ruled_out < sent, "seed {seed}: {result:?}");
+        rejected_after_copies += usize::from(sent > 1 && matches!(result, Err(Error::Invalid(_))));
+    }
+    assert!(rejected_after_copies > 10);
+}
+
+/// A node takes 0.5 s over one transfer, and ends it as `answer` says. A minute later it is paused.
+fn wait_for_a_node_paused_after_one_slow(answer: Mood) -> Span {
+    let mut world = World::new();
+    world.set(0, Mood::Holding);
+    world.submit(world.transfer_to(0));
+    world.run(500, Vec::new);
+    world.set(0, answer);
+    world.run(60_000, Vec::new);
+    world.done.clear();
+    world.set(0, Mood::Paused);
+    world.submit(world.transfer_to(0));
+    world.run(1_000, Vec::new);
+    world.slowest_success()
+}
+
+#[test]
+fn a_slow_rejection_does_not_slow_a_later_failover() {
+    let invalid = Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into());
+    let wait = wait_for_a_node_paused_after_one_slow(invalid);
+    assert!(wait <= Span::from_millis(250), "it waits for {wait}");
+}
+
+#[test]
+#[should_panic(expected = "it waits for")]
+fn known_bug_a_slow_outcome_slows_a_later_failover() {
+    let wait = wait_for_a_node_paused_after_one_slow(Mood::Healthy);
+    assert!(wait <= Span::from_millis(250), "it waits for {wait}");
 }
 
 #[test]
