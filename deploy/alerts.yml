@@ -42,7 +42,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} does not answer. Until others stand in for it, its shards are one failure from stopping."
-          action: "Restart it, or give its replicas to a new node with `meridian replace`."
+          action: "Restart it, or switch it off and give its replicas to a new node with `meridian replace`."
 
       - alert: MeridianStandIns
         expr: sum(meridian_groups_with_stand_in) > 0
@@ -74,8 +74,8 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} restarted, and {{ $value }} of its replicas wait for peers."
-          action: "Bring those peers back. `meridian release` is the last resort, and can lose data."
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot prove that their disk is good, and wait for other nodes."
+          action: "Start the nodes that `meridian status` names. If you cannot, see 'Shards have no leader' in the runbook."
 
       - alert: MeridianNodeRunsTwice
         expr: increase(meridian_superseded_total[10m]) > 0
@@ -187,7 +187,7 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The clock of {{ $labels.instance }} keeps jumping or stalling."
-          action: "Suspect its oscillator, or a hypervisor that pauses it. Drain the node."
+          action: "Suspect its oscillator, or a hypervisor that pauses it. `meridian replace` the node."
 
       - alert: MeridianTransfersSlow
         expr: |
