@@ -16,7 +16,7 @@ use operate::{drill, init, local, placement, rebalance, release, resize, resume,
 
 /// A clock-and-transaction service for payments. Try `meridian demo` first.
 ///
-/// Exit codes: 0 done, 1 a check failed or the request was refused, 2 bad usage.
+/// Exit codes: 0 done, 1 a check failed or the request was refused, 2 bad usage, 74 a node's disk failed.
 #[derive(Parser)]
 #[command(name = "meridian", version)]
 struct Cli {

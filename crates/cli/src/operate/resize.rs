@@ -64,7 +64,7 @@ pub struct AddArgs {
 
 #[derive(clap::Args)]
 pub struct DrainArgs {
-    /// Their names.
+    /// Their names. Switch off any that cannot be reached first.
     #[arg(required = true)]
     nodes: Vec<String>,
     #[command(flatten)]
@@ -73,7 +73,7 @@ pub struct DrainArgs {
 
 #[derive(clap::Args)]
 pub struct ReplaceArgs {
-    /// The node to retire. It may be dead.
+    /// The node to retire. It may be dead. If it cannot be reached, switch it off first.
     node: String,
     /// Where its successor runs. On a cluster made by `up`, leave it out.
     #[arg(long)]
