@@ -14,5 +14,12 @@ It then has no history of its own to defend. How the others judge its reports is
 
 **The test** is `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner` in `sim/tests/membership/written_off.rs`. No model has two write-offs that part.
 
-**What is left.** If the second survivor reboots just then, it and the written-off replica wait for each other, with or without this fix. A release does not help. To stop that replica and write it off again does.
+**It came back.** In seed 15431580 the replica had logged its write-off, and missed the one message that tells of the commit. In 15440749 it was not written off: the survivor committed the last step of a move, which removed it, before it removed the lost.
+In both the survivor led far above its takeover's term, so the replica ignored its group for good.
+So a replica also gives way to a reporter that has removed it, if that one's log ends within 64 terms above its own and its term is no lower. Two histories come so close only by the chance that [two write-offs](skips-from-one-term.md) always have of passing for one.
+The other conditions stay. The tests are `so_does_one_that_has_only_logged_it` and `a_replica_that_is_moved_away_during_a_takeover_is_dropped`.
+
+**What is left.** By reading, such a replica still ignores its group if it is cut off for 64 more elections or another write-off.
+
+If the second survivor reboots just then, it and the written-off replica wait for each other, with or without this fix. A release does not help. To stop that replica and write it off again does.
 The test is `known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_own_write_off`.

@@ -126,21 +126,27 @@ impl Replica {
             |log: LogEnd, term: u64, has_rejoined| if has_rejoined { term } else { log.term };
         let theirs = reached(report.log, report.term, report.has_rejoined);
         let ours = reached(self.log_end(), self.term(), self.has_rejoined());
-        let gives_way =
-            report.has_rejoined && (!self.has_rejoined() || self.is_out_with(&report.members));
+        let gives_way = report.has_rejoined && (!self.has_rejoined() || self.is_out_with(report));
         is_defied(&self.members, report.from, &report.members, report.log, theirs)
             || is_defied(&report.members, self.id, &self.members, self.log_end(), ours)
                 && !gives_way
             || self.has_skipped_over(report.log)
     }
 
-    /// Whether our own log has written us off, and we have gone on by nothing that those members lack.
-    fn is_out_with(&self, theirs: &Members) -> bool {
+    /// Whether the reporter's history is ours and has put us out, and we have gone on by nothing that it lacks.
+    fn is_out_with(&self, report: &Report) -> bool {
+        let theirs = &report.members;
         let is_shared = |(lost, ours): &(ReplicaId, Takeover)| {
             theirs.written_off.iter().any(|it| it.0 == *lost && it.1.term == ours.term)
         };
-        self.members.has_written_off(self.id)
-            && !self.members.voters.contains(&self.id)
+        let has_applied =
+            self.members.has_written_off(self.id) && !self.members.voters.contains(&self.id);
+        // The takeover's term may be far below the group's, if another survivor has skipped further.
+        let elections = report.log.term.checked_sub(self.log_end().term);
+        let has_followed = theirs.has_removed(self.id)
+            && elections.is_some_and(|it| it < ELECTIONS_MAX)
+            && self.term() <= report.term;
+        (has_applied || has_followed)
             && !self.salvage.is_under_way()
             && self.members.written_off.iter().all(is_shared)
     }

@@ -695,8 +695,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
 
 /// Both survivors skip terms, so the one that takes over is elected far above the term of its takeover. It is cut
 /// off as it commits the last removal. The other is elected with the vote of that very replica, and sends it the log.
-#[test]
-fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
+fn sent_its_own_write_off() -> Result<(Story, u64), Violation> {
     let mut story = Story::begin(5, 5, Options::default())?;
     let [survivor, second, gone @ ..] = story.nodes::<5>();
     let back = gone[2];
@@ -717,11 +716,66 @@ fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending
     assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
     assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
     story.mute(&[survivor], &[second, back]);
+    Ok((story, takeover))
+}
+
+#[test]
+fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
+    let (mut story, takeover) = sent_its_own_write_off()?;
+    let [_, _, gone @ .., back] = story.nodes::<5>();
     let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
     assert!(story.wait_until(secs(5), knows)?);
-    assert!(term(&story, back) > takeover + 1_000);
+    assert!(story.replica(back).unwrap().term > takeover + 1_000);
 
-    gone[..2].iter().for_each(|&node| story.start(node));
+    gone.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
+
+/// It has the entry, and misses the one message that tells of the commit.
+#[test]
+fn so_does_one_that_has_only_logged_it() -> Ending {
+    let (mut story, takeover) = sent_its_own_write_off()?;
+    let [_, second, gone @ .., back] = story.nodes::<5>();
+    let has_logged = |it: &Story| {
+        let [ours, leaders] = [back, second].map(|node| it.replica(node).unwrap());
+        leaders.leader == Some(second) && ours.last_term == leaders.term
+    };
+    let limit = story.world.now() + secs(5);
+    while !has_logged(&story) && story.world.now() < limit {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.mute(&[second], &[back]);
+    story.wait(secs(1))?;
+    let it = story.replica(back).unwrap();
+    assert!(it.last_term > takeover + 1_000 && it.voters.contains(&back));
+    assert!(story.replica(second).unwrap().written_off.contains(&back));
+
+    gone.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
+
+/// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
+/// applies a write-off. Its own skip has put the survivor's election far above the takeover.
+#[test]
+fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [gone @ .., moved] = story.nodes::<3>();
+    let survivor = story.replace(moved);
+    assert!(story.wait_for(gone[0], Step::Removes(moved), secs(10))?);
+    story.mute(&gone[..1], &[gone[1], moved]);
+    story.wait(Span::from_millis(20))?;
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.restart(moved, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(Span::from_millis(200))?;
+    assert!(story.write_off(&[moved], &gone)?);
+    assert!(story.wait_until(secs(5), |it| it.replica(survivor).unwrap().voters == [survivor])?);
+    let it = story.replica(moved).unwrap();
+    assert!(it.written_off.is_empty() && it.last_term == story.replica(survivor).unwrap().term);
+
+    gone.into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
@@ -741,23 +795,9 @@ fn known_bug_a_counter_that_ran_ahead_before_the_end_hides_an_absence() {
 fn with_a_reboot_after_an_own_write_off(
     then: impl Fn(&mut Story, NodeId, NodeId) -> Ending,
 ) -> Ending {
-    let mut story = Story::begin(5, 5, Options::default())?;
-    let [survivor, second, gone @ ..] = story.nodes::<5>();
+    let (mut story, _) = sent_its_own_write_off()?;
+    let [_, second, gone @ ..] = story.nodes::<5>();
     let back = gone[2];
-    gone[..2].iter().for_each(|&node| story.stop(node));
-    kill(&mut story, &[back]);
-    story.restart(second, Loss::Unsynced);
-    story.wait(secs(8))?;
-    let term = |it: &Story, node| it.replica(node).unwrap().term;
-    let before = term(&story, survivor);
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
-    assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
-    assert!(story.write_off(&[second], &gone)?);
-    story.delay(second, survivor, secs(3));
-    story.start(back);
-    assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
-    assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
-    story.mute(&[survivor], &[second, back]);
     let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
     assert!(story.wait_until(secs(5), knows)?);
     story.restart(second, Loss::Unsynced);
