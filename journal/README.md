@@ -206,6 +206,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 - [old-line-behind-a-delay](old-line-behind-a-delay.md): a delay hid the old line from a restored leader.
 - [old-line-heard-long-ago](old-line-heard-long-ago.md): a node gave up its proof just before it was borne out.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
+- [operator-and-the-founding-entry](operator-and-the-founding-entry.md): the simulated operator passed over a replica that had only the founding entry.
 - [operators-lists](operators-lists.md): an operator's long list was logged whole.
 - [overload-taken-for-distance](overload-taken-for-distance.md): an overload was taken for distance.
 - [own-write-off](own-write-off.md): a replica that had applied its own write-off ignored its group for good.

@@ -90,7 +90,15 @@ pub fn words_for(
         let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
         patience == Patience::None || it.waiting_for.iter().all(|it| is_lost(it) || awaits_us(*it))
     };
-    waiting.retain(|(node, it)| !it.waiting_for.is_empty() && !is_lost(node) && is_due(node, it));
+    // A good disk that the first commit has yet to reach has nothing to give, but it has a vote.
+    let is_only_behind = |node: &NodeId, it: &GroupStatus| {
+        patience != Patience::None && !it.voters.is_empty() && !is_damaged(*node, group)
+    };
+    waiting.retain(|(node, it)| {
+        !it.waiting_for.is_empty()
+            && (!is_lost(node) || is_only_behind(node, it))
+            && is_due(node, it)
+    });
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
     let mut words: Vec<_> = sound.map(|&(node, _)| Fault::Release { node, group }).collect();

@@ -1,7 +1,7 @@
 //! An operator who tells the truth and follows the runbook must lose nothing that still exists.
 
 use meridian_engine::{Role, Safeguard};
-use meridian_sim::{Check, Fault, Loss, Options, Shape, Step};
+use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -426,4 +426,47 @@ fn a_leader_that_cannot_save_its_first_checkpoint_does_not_block_a_move() -> End
     };
     assert!(story.wait_until(secs(60), has_moved)?, "the move waits for the leader's checkpoint");
     story.end(&[])
+}
+
+/// The group has committed since it was founded, but never on the replica that reboots. Its disk is good, and
+/// reads like an old one that has lost a commit with the two others.
+fn with_a_reboot_before_the_first_entry() -> Result<Story, Violation> {
+    let shape = Shape { nodes: 5, replicas: 5, groups: 1, ..Shape::default() };
+    let mut story = Story { world: World::new(shape, 1, Options::default()) };
+    let [first, second, third, fourth, behind] = story.nodes();
+    assert!(story.wait_for(first, Step::Elected, secs(5))?);
+    story.part(&[behind], &[first, second, third, fourth]);
+    story.wait(secs(1))?;
+    (1..=3).for_each(|wallet| story.open_wallet(wallet));
+    story.wait(secs(1))?;
+    story.stop(first);
+    story.replace(first);
+    story.restart(second, Loss::Everything);
+    story.restart(behind, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.wait(secs(20))?;
+    let it = story.replica(behind).unwrap();
+    assert_eq!((it.last_index, it.waiting_for), (1, vec![first, second]));
+    Ok(story)
+}
+
+#[test]
+#[should_panic(expected = "the group waits")]
+fn known_bug_a_reboot_beside_lost_disks_waits_for_an_operator() {
+    let story = with_a_reboot_before_the_first_entry().unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits");
+}
+
+#[test]
+fn a_release_ends_the_wait_of_a_replica_that_has_only_the_founding_entry() -> Ending {
+    let mut story = with_a_reboot_before_the_first_entry()?;
+    story.then(Fault::Release { node: 4, group: 0 });
+    story.wait(secs(5))?;
+    assert!(story.pay(2, 2, secs(5))?);
+    story.end(&[0, 1])
+}
+
+#[test]
+fn the_runbook_helps_a_replica_that_has_only_the_founding_entry() -> Ending {
+    with_a_reboot_before_the_first_entry()?.end(&[0, 1])
 }

@@ -1287,6 +1287,13 @@ fn with_rebooted_peers_of_five(count: usize) -> Result<Story, Violation> {
 }
 
 #[test]
+#[should_panic(expected = "the group waits")]
+fn known_bug_a_restored_leader_and_its_rebooted_peers_wait_for_each_other() {
+    let story = with_rebooted_peers_of_five(2).unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits");
+}
+
+#[test]
 fn of_five_a_release_of_two_rebooted_peers_ends_the_wait_of_a_restored_leader() -> Ending {
     let mut story = with_rebooted_peers_of_five(2)?;
     let [leader, second, third, _, _] = story.nodes();
