@@ -172,11 +172,11 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [brief-return](brief-return.md): a brief return to the old line outlasted the wait for missing machines.
 - [file-that-a-quorum-missed](file-that-a-quorum-missed.md): a quorum that had missed a new cluster file forgot a time.
 - [old-disk-begins-a-line](old-disk-begins-a-line.md): a node on an old disk began a line below what had been said.
-- [operator-and-the-founding-entry](operator-and-the-founding-entry.md): the simulated operator passed over a replica that had only the founding entry.
 - [proof-heard-late](proof-heard-late.md): an old disk was trusted for a proof that it had heard too late.
 - [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
+- [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
 
 ### Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
