@@ -278,7 +278,8 @@ impl MarkFile {
 impl Comparer for MarkFile {
     fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>) {
         // This also keeps an idle node's moment new, since drift wears out an old one.
-        self.look(|_| ());
+        let told = self.clock.last_told();
+        self.look(|it| it.mark.note_told(told));
         let state = &mut *self.state.lock();
         let now = self.clock.read().counter;
         let question =
@@ -409,6 +410,28 @@ mod tests {
             start().save(node, heard(count));
         }
         assert_eq!(start().found, [(0, heard(2)), (NodeId::MAX, heard(3))]);
+    }
+
+    /// Decodes as a mark that has every option, the longest finding, and the most referees.
+    struct Largest;
+
+    impl Read for Largest {
+        fn read(&mut self, field: &mut [u8]) -> io::Result<usize> {
+            match field.len() {
+                // Among these is the length of a list.
+                4 => field.copy_from_slice(&(meridian_store::REFEREES_MAX as u32).to_le_bytes()),
+                _ => field.fill(1),
+            }
+            Ok(field.len())
+        }
+    }
+
+    #[test]
+    fn the_largest_mark_fits_its_record() {
+        let mark: Mark = borsh::BorshDeserialize::deserialize_reader(&mut Largest).unwrap();
+        let length = borsh::object_length(&mark).unwrap();
+        assert!(length > BODY_BYTES / 2, "{length} bytes cannot hold all the referees");
+        assert_eq!(record(&mark).len(), 4 + BODY_BYTES);
     }
 
     #[test]

@@ -49,7 +49,7 @@ pub use folder::Label;
 pub use host::{Access, File, Host, Kind};
 pub use log::LogPosition;
 pub use mark::{Fresh, Mark, Moment};
-pub use referees::Referees;
+pub use referees::{REFEREES_MAX, Referees};
 pub use remembered::Remembered;
 pub use runs::Offer;
 pub use stats::Stats;

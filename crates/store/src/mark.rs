@@ -48,6 +48,8 @@ pub struct Mark {
     pub moment: Option<Moment>,
     /// For [`Standing::absence`].
     pub absence: Option<Interval>,
+    /// A process was still running at this time, by the masters' own word. `moment` may be ahead with the counter.
+    alive_at: Timestamp,
     /// This process has yet to hear a time.
     #[borsh(skip)]
     is_undated: bool,
@@ -102,6 +104,7 @@ impl Mark {
             past: Proof::default(),
             moment: None,
             absence: None,
+            alive_at: Timestamp::ZERO,
             is_undated: false,
             has_looked: false,
             open_gaps: Span::ZERO,
@@ -116,16 +119,23 @@ impl Mark {
     /// The mark for a start, unless it has expired. It is then judged like a running node's, by the next moment.
     pub fn taken_over(self, counter: Monotonic) -> Option<Self> {
         let then = self.moment.filter(|then| counter - then.counter <= Self::LIFE)?;
+        let alive_at = self.alive_at.min(then.time.earliest);
         // No write-off can have named the node for a brief absence, and it has been back since.
         let is_over = |it: &Interval| {
-            it.latest - it.earliest < WRITE_OFF_NOTICE && then.time.earliest - it.latest >= BACK_FOR
+            it.latest - it.earliest < WRITE_OFF_NOTICE && alive_at - it.latest >= BACK_FOR
         };
         let before = self.absence.filter(|it| !is_over(it)).unwrap_or(then.time);
         // If the counter has lost more than this, the next moment ends the era.
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
-        let earliest = before.earliest.min(then.time.earliest - self.open_gaps);
+        let earliest = before.earliest.min(alive_at).min(then.time.earliest - self.open_gaps);
         let absence = Some(Interval { earliest, latest: latest.max(before.latest) });
         Some(Self { absence, is_undated: true, has_looked: false, open_gaps: Span::ZERO, ..self })
+    }
+
+    /// An absence begins at the last time that the masters told. After that, the counter could run ahead by as much
+    /// as it then loses, and no later moment would show it.
+    pub fn note_told(&mut self, time: Option<Timestamp>) {
+        self.alive_at = time.unwrap_or(self.alive_at);
     }
 
     /// An absence lasts until the start hears a time, even one from its clock's pause. Before that, the counter
@@ -266,8 +276,8 @@ impl Mark {
     fn end_era(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let Self { id, stepped_back_at, line_moved_at, floor, past, moment, .. } = *self;
         let absence = self.absence.filter(|_| self.comparisons.vouch_for_counter(by));
-        let Self { is_undated, has_looked, .. } = *self;
-        let new = Self { is_undated, has_looked, ..Self::new(self.log, now, fresh) };
+        let Self { alive_at, is_undated, has_looked, .. } = *self;
+        let new = Self { alive_at, is_undated, has_looked, ..Self::new(self.log, now, fresh) };
         *self = Self { id, stepped_back_at, line_moved_at, floor, past, moment, absence, ..new };
     }
 

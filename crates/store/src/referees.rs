@@ -12,7 +12,7 @@ use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally, Time
 use crate::{Mark, Moment};
 
 /// So that a mark fits its file.
-const REFEREES_MAX: usize = 16;
+pub const REFEREES_MAX: usize = 16;
 /// Three regions have at most three of these each, so half are left when one is lost.
 const PEERS_MAX: usize = 8;
 /// Two counters have run on alike if they have parted by at most this. A master's round trip may hide as much again.

@@ -89,6 +89,7 @@ impl World {
         let counter = self.counter(node);
         // A delusion stands for a counter that is wrong along with the clock, which breaks no era.
         let Process { clock, mark, .. } = self.process(node);
+        mark.note_told(clock.client.last_told());
         mark.date_start(|| clock.client.read_unsettled(counter));
         let time = match mark.moment {
             Some(_) => clock.client.read(counter).ok(),

@@ -237,6 +237,79 @@ fn nor_if_the_masters_have_answered_after_that_jump() -> Ending {
     written_off_with_a_stalled_counter(jump, |_, _| Ok(()))
 }
 
+/// The counter gains 10 s with no gap while its clock hears no masters.
+fn run_ahead(story: &mut Story, node: NodeId) -> Ending {
+    story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
+    story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
+    story.wait(secs(10))
+}
+
+#[test]
+fn a_counter_that_ran_ahead_before_the_end_does_not_hide_an_absence() -> Ending {
+    written_off_with_a_stalled_counter(run_ahead, |_, _| Ok(()))
+}
+
+/// What a counter does to gain or to lose so much. Its clock hears no masters meanwhile.
+type Slip = fn(&mut Story, NodeId, Span) -> Ending;
+
+const SLIPS: [Slip; 3] = [
+    |story, node, by| {
+        story.then(Fault::Jump { node, by });
+        story.wait(BRIEFLY)
+    },
+    |story, node, by| {
+        let length = by.max(by * -1);
+        story.then(Fault::SlowTime { node, lag: LONG, length });
+        story.then(Fault::Drift { node, ppb: by.as_nanos().signum() * 1_000_000_000, length });
+        story.wait(length)
+    },
+    |story, node, by| {
+        story.then(Fault::SlowTime { node, lag: LONG, length: secs(5) });
+        (0..100).try_for_each(|_| {
+            story.then(Fault::Jump { node, by: Span::from_nanos(by.as_nanos() / 100) });
+            story.wait(Span::from_millis(50))
+        })
+    },
+];
+
+/// Most voters are written off. One's counter slips by so many seconds before its end, while it is down, and
+/// after its start.
+fn written_off_with_slips(shape: Shape, slip: Slip, [before, down, after]: [i64; 3]) -> Ending {
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let voters = story.world.topology().placement[0].wanted.clone();
+    let (survivors, gone) = voters.split_at(voters.len() / 2);
+    slip(&mut story, gone[0], secs(before))?;
+    kill(&mut story, gone);
+    story.then(Fault::Jump { node: gone[0], by: secs(down) });
+    story.wait(secs(11))?;
+    story.write_off(survivors, gone)?;
+    assert!(survivors.iter().any(|&it| story.replica(it).unwrap().ruling.unwrap().has_acted));
+    story.part(survivors, gone);
+    gone.iter().for_each(|&node| story.start(node));
+    slip(&mut story, gone[0], secs(after))?;
+    story.wait(secs(5))?;
+    gone.iter().for_each(|&node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(3))?;
+    assert!(gone.iter().all(|&it| story.replica(it).unwrap().role == Role::Recovering));
+    story.end(&[])
+}
+
+/// The slips cancel, so the time shows no break.
+#[test]
+fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
+    for (nodes, replicas, stock_masters) in
+        [(3, 3, false), (4, 3, true), (5, 5, false), (5, 5, true)]
+    {
+        let shape = Shape { nodes, replicas, groups: 1, stock_masters, ..Shape::default() };
+        for slip in SLIPS {
+            for slips in [[10, -10, 0], [10, 0, -10], [-5, -5, 10]] {
+                written_off_with_slips(shape, slip, slips)?;
+            }
+        }
+    }
+    Ok(())
+}
+
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
@@ -723,18 +796,6 @@ fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending
 
     gone[..2].iter().for_each(|&node| story.start(node));
     story.end(&[])
-}
-
-/// The counter gains 10 s with no gap while its clock hears no masters, and then loses as much.
-#[test]
-#[should_panic(expected = "check: WriteOff")]
-fn known_bug_a_counter_that_ran_ahead_before_the_end_hides_an_absence() {
-    let before = |story: &mut Story, node| {
-        story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
-        story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
-        story.wait(secs(10))
-    };
-    written_off_with_a_stalled_counter(before, |_, _| Ok(())).unwrap();
 }
 
 /// As in `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner`, and the second survivor then reboots.

@@ -202,6 +202,11 @@ impl Clock {
         self.shared.lock().client.read_unsettled(counter)
     }
 
+    /// See [`Client::last_told`]. It takes a lock.
+    pub fn last_told(&self) -> Option<Timestamp> {
+        self.shared.lock().client.last_told()
+    }
+
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
     pub fn resync(&self) {
         let mut state = self.shared.lock();
