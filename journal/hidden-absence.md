@@ -6,7 +6,7 @@
 - or it had jumped by as much just before the process ended;
 - or it had run ahead by as much with no gap, while its clock heard no masters.
 
-A step back of the sources [did the same](freeze-in-an-absence.md) for a release.
+A step back of the sources [did the same](freeze-in-an-absence.md) for a release, and so did [one that a counter hid](step-that-a-counter-hides.md).
 
 **The cause.** Two replicas [back each other](written-off-restart.md) unless they were down together for 5 s. A mark measures an absence by the counter, and widens it if the time then shows a break.
 Here the two errors cancelled, so the time showed none, and the absence seemed to have lasted a second. One counter was enough, since two absences overlap for no longer than the shorter.

@@ -50,6 +50,8 @@ pub struct Mark {
     pub absence: Option<Interval>,
     /// A process was still running at this time, by the masters' own word. `moment` may be ahead with the counter.
     alive_at: Timestamp,
+    /// When the time last fell behind the counter. It is kept for a mark's life, and then while there is an absence.
+    fell_at: Option<Monotonic>,
     /// This process has yet to hear a time.
     #[borsh(skip)]
     is_undated: bool,
@@ -105,6 +107,7 @@ impl Mark {
             moment: None,
             absence: None,
             alive_at: Timestamp::ZERO,
+            fell_at: None,
             is_undated: false,
             has_looked: false,
             open_gaps: Span::ZERO,
@@ -152,6 +155,10 @@ impl Mark {
     /// None while no lane may take a turn.
     pub fn standing(&self, referees: &Referees, remembered: &Remembered) -> Option<Standing> {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
+        let absence = self.absence.map(|it| {
+            let is_long = it.latest - it.earliest >= WRITE_OFF_NOTICE;
+            if is_long && self.fell_at.is_some() { Standing::UNDATED } else { it }
+        });
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,
             has_stock_masters: !referees.are_masters,
@@ -165,7 +172,7 @@ impl Mark {
             may_be_rewound: remembered.may_be_rewound(self.era, referees),
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
-            absence: self.absence.filter(|_| !self.may_have_stood_still(referees)),
+            absence: absence.filter(|_| !self.may_have_stood_still(referees)),
         })
     }
 
@@ -230,7 +237,7 @@ impl Mark {
         self.floor = floor;
         if least < LOST_TIME_MAX * -1 || now.time.latest + CREEP_MAX < floor {
             self.stepped_back_at.get_or_insert((now.counter, era));
-            self.floor = now.time.earliest;
+            (self.floor, self.fell_at) = (now.time.earliest, Some(now.counter));
         }
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
@@ -276,8 +283,9 @@ impl Mark {
     fn end_era(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let Self { id, stepped_back_at, line_moved_at, floor, past, moment, .. } = *self;
         let absence = self.absence.filter(|_| self.comparisons.vouch_for_counter(by));
-        let Self { alive_at, is_undated, has_looked, .. } = *self;
-        let new = Self { alive_at, is_undated, has_looked, ..Self::new(self.log, now, fresh) };
+        let Self { alive_at, fell_at, is_undated, has_looked, .. } = *self;
+        let new =
+            Self { alive_at, fell_at, is_undated, has_looked, ..Self::new(self.log, now, fresh) };
         *self = Self { id, stepped_back_at, line_moved_at, floor, past, moment, absence, ..new };
     }
 
@@ -325,6 +333,7 @@ impl Mark {
         // However old a lead is, it shows whether its referee has rebooted.
         self.comparisons.prune(by, now, if is_after_gap { Span::MAX } else { Self::LIFE });
         self.old_line.take_if(|it| now - it.1 > Self::LIFE);
+        self.fell_at.take_if(|it| self.absence.is_none() && now - *it > Self::LIFE);
         let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
@@ -372,6 +381,7 @@ impl Mark {
     pub fn move_forward(&mut self, by: Span) {
         self.moment.iter_mut().for_each(|it| it.counter += by);
         self.looked_at += by;
+        self.fell_at.iter_mut().for_each(|it| *it += by);
         self.past.counter += by;
         if let Some((line, stepped_at)) = &mut self.old_line {
             (line.counter, *stepped_at) = (line.counter + by, *stepped_at + by);

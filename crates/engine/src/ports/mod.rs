@@ -159,6 +159,12 @@ pub struct Standing {
     pub absence: Option<Interval>,
 }
 
+impl Standing {
+    /// For a long absence near a step back of the sources. Another node's wrong counter may have hidden that step,
+    /// so its absence may have been as long, however brief it seems.
+    pub const UNDATED: Interval = Interval { earliest: Timestamp::ZERO, latest: Timestamp::MAX };
+}
+
 /// What a lane has found out about referees that are [new](Standing::are_referees_new).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OnNewReferees {

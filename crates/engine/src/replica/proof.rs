@@ -22,7 +22,7 @@ use super::Replica;
 use super::eras::Doubt;
 use super::rejoin::Rejoin;
 use crate::lane::Lane;
-use crate::ports::Safeguard;
+use crate::ports::{Safeguard, Standing};
 use crate::timing;
 use crate::wire::{Backing, Report};
 
@@ -42,6 +42,11 @@ pub struct Proof {
 fn backs(backing: Backing, own_absence: Option<Interval>) -> bool {
     match (backing, own_absence) {
         (Backing::Given, _) => true,
+        (Backing::UnlessAbsentDuring(theirs), Some(ours))
+            if [ours, theirs].contains(&Standing::UNDATED) =>
+        {
+            [ours, theirs].contains(&NEVER)
+        }
         (Backing::UnlessAbsentDuring(theirs), Some(ours)) => {
             let together = ours.latest.min(theirs.latest) - ours.earliest.max(theirs.earliest);
             together < timing::WRITE_OFF_NOTICE

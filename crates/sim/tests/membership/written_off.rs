@@ -310,6 +310,50 @@ fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
     Ok(())
 }
 
+/// One counter loses as much as the sources step back while the two are down, so its node sees no step. It gains
+/// that back in small jumps, before the end or after the start, while the peers that are its referees are cut off.
+fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Ending {
+    let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != gone[0]));
+    let (each, jumps) = (Span::from_millis(90), 60);
+    let gain = |story: &mut Story| {
+        (0..jumps).try_for_each(|_| {
+            story.then(Fault::Jump { node: gone[0], by: each });
+            story.wait(secs(1))
+        })
+    };
+    story.part(&gone[..1], &others);
+    if gains_first {
+        gain(&mut story)?;
+    }
+    let (early, late) = gone.split_at(if dies_later { 1 } else { 2 });
+    kill(&mut story, early);
+    story.then(Fault::Jump { node: gone[0], by: each * -jumps });
+    story.then(Fault::StepSources { offset: each * -jumps, within: Span::ZERO });
+    story.wait(secs(1))?;
+    kill(&mut story, late);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.part(&[survivor], &gone);
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(1))?;
+    if !gains_first {
+        gain(&mut story)?;
+    }
+    story.then(Fault::Mend);
+    stay_held(story, survivor, gone)
+}
+
+#[test]
+fn nor_does_a_counter_that_hides_a_step_back() -> Ending {
+    for (gains_first, dies_later) in [(true, false), (true, true), (false, false), (false, true)] {
+        with_a_step_that_a_counter_hides(gains_first, dies_later)?;
+    }
+    Ok(())
+}
+
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
