@@ -271,7 +271,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [written-off-restart](written-off-restart.md): written-off nodes that were started again.
 - [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
-- [hidden-absence](hidden-absence.md) †: one wrong counter hid an absence, and the written-off formed a second group.
+- [hidden-absence](hidden-absence.md): one wrong counter hid an absence, and the written-off formed a second group.
 - [freeze-in-an-absence](freeze-in-an-absence.md): a release let written-off nodes form a second group.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
@@ -284,6 +284,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
+- [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
 
 ### What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.

@@ -48,6 +48,10 @@ pub struct Mark {
     pub moment: Option<Moment>,
     /// For [`Standing::absence`].
     pub absence: Option<Interval>,
+    /// A process was still running at this time, by the masters' own word. `moment` may be ahead with the counter.
+    alive_at: Timestamp,
+    /// When the time last fell behind the counter. It is kept for a mark's life, and then while there is an absence.
+    fell_at: Option<Monotonic>,
     /// This process has yet to hear a time.
     #[borsh(skip)]
     is_undated: bool,
@@ -102,6 +106,8 @@ impl Mark {
             past: Proof::default(),
             moment: None,
             absence: None,
+            alive_at: Timestamp::ZERO,
+            fell_at: None,
             is_undated: false,
             has_looked: false,
             open_gaps: Span::ZERO,
@@ -116,16 +122,23 @@ impl Mark {
     /// The mark for a start, unless it has expired. It is then judged like a running node's, by the next moment.
     pub fn taken_over(self, counter: Monotonic) -> Option<Self> {
         let then = self.moment.filter(|then| counter - then.counter <= Self::LIFE)?;
+        let alive_at = self.alive_at.min(then.time.earliest);
         // No write-off can have named the node for a brief absence, and it has been back since.
         let is_over = |it: &Interval| {
-            it.latest - it.earliest < WRITE_OFF_NOTICE && then.time.earliest - it.latest >= BACK_FOR
+            it.latest - it.earliest < WRITE_OFF_NOTICE && alive_at - it.latest >= BACK_FOR
         };
         let before = self.absence.filter(|it| !is_over(it)).unwrap_or(then.time);
         // If the counter has lost more than this, the next moment ends the era.
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
-        let earliest = before.earliest.min(then.time.earliest - self.open_gaps);
+        let earliest = before.earliest.min(alive_at).min(then.time.earliest - self.open_gaps);
         let absence = Some(Interval { earliest, latest: latest.max(before.latest) });
         Some(Self { absence, is_undated: true, has_looked: false, open_gaps: Span::ZERO, ..self })
+    }
+
+    /// An absence begins at the last time that the masters told. After that, the counter could run ahead by as much
+    /// as it then loses, and no later moment would show it.
+    pub fn note_told(&mut self, time: Option<Timestamp>) {
+        self.alive_at = time.unwrap_or(self.alive_at);
     }
 
     /// An absence lasts until the start hears a time, even one from its clock's pause. Before that, the counter
@@ -142,6 +155,10 @@ impl Mark {
     /// None while no lane may take a turn.
     pub fn standing(&self, referees: &Referees, remembered: &Remembered) -> Option<Standing> {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
+        let absence = self.absence.map(|it| {
+            let is_long = it.latest - it.earliest >= WRITE_OFF_NOTICE;
+            if is_long && self.fell_at.is_some() { Standing::UNDATED } else { it }
+        });
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,
             has_stock_masters: !referees.are_masters,
@@ -155,7 +172,7 @@ impl Mark {
             may_be_rewound: remembered.may_be_rewound(self.era, referees),
             moment: self.moment.map(|it| (it.counter, it.time)),
             old_line: old_line.map(|(it, _)| (it.counter, it.time)),
-            absence: self.absence.filter(|_| !self.may_have_stood_still(referees)),
+            absence: absence.filter(|_| !self.may_have_stood_still(referees)),
         })
     }
 
@@ -220,7 +237,7 @@ impl Mark {
         self.floor = floor;
         if least < LOST_TIME_MAX * -1 || now.time.latest + CREEP_MAX < floor {
             self.stepped_back_at.get_or_insert((now.counter, era));
-            self.floor = now.time.earliest;
+            (self.floor, self.fell_at) = (now.time.earliest, Some(now.counter));
         }
         if most > LOST_TIME_MAX || least < LOST_TIME_MAX * -1 {
             if self.open_doubt().is_some() || !self.comparisons.show_a_step_to(now, by) {
@@ -266,8 +283,9 @@ impl Mark {
     fn end_era(&mut self, now: Monotonic, by: &Referees, fresh: Fresh) {
         let Self { id, stepped_back_at, line_moved_at, floor, past, moment, .. } = *self;
         let absence = self.absence.filter(|_| self.comparisons.vouch_for_counter(by));
-        let Self { is_undated, has_looked, .. } = *self;
-        let new = Self { is_undated, has_looked, ..Self::new(self.log, now, fresh) };
+        let Self { alive_at, fell_at, is_undated, has_looked, .. } = *self;
+        let new =
+            Self { alive_at, fell_at, is_undated, has_looked, ..Self::new(self.log, now, fresh) };
         *self = Self { id, stepped_back_at, line_moved_at, floor, past, moment, absence, ..new };
     }
 
@@ -315,6 +333,7 @@ impl Mark {
         // However old a lead is, it shows whether its referee has rebooted.
         self.comparisons.prune(by, now, if is_after_gap { Span::MAX } else { Self::LIFE });
         self.old_line.take_if(|it| now - it.1 > Self::LIFE);
+        self.fell_at.take_if(|it| self.absence.is_none() && now - *it > Self::LIFE);
         let found = &self.comparisons;
         let undone = found.count(|it| it == Finding::Undone);
         let hidden = found.count(|it| it == Finding::Behind { is_hidden: true });
@@ -362,6 +381,7 @@ impl Mark {
     pub fn move_forward(&mut self, by: Span) {
         self.moment.iter_mut().for_each(|it| it.counter += by);
         self.looked_at += by;
+        self.fell_at.iter_mut().for_each(|it| *it += by);
         self.past.counter += by;
         if let Some((line, stepped_at)) = &mut self.old_line {
             (line.counter, *stepped_at) = (line.counter + by, *stepped_at + by);
