@@ -238,13 +238,18 @@ impl HeardTally {
 
     pub fn to_bytes(self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        borsh::to_writer(&mut bytes[..], &Some(self)).expect("it fits");
+        let (checksum, body) = bytes.split_at_mut(size_of::<u32>());
+        borsh::to_writer(&mut *body, &self).expect("it fits");
+        checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
         bytes
     }
 
-    /// Those in a file, each with its place.
+    /// Those in a file, each with its place. A count is never lowered, so a damaged one is left out.
     pub fn all_in(file: &[u8]) -> impl Iterator<Item = (usize, Self)> {
-        let read = |mut bytes: &[u8]| Option::<Self>::deserialize(&mut bytes).ok()?;
+        let read = |bytes: &[u8]| {
+            let (_, heard) = <(u32, Self)>::deserialize(&mut &*bytes).ok()?;
+            (heard.to_bytes() == bytes).then_some(heard)
+        };
         let places = file.chunks_exact(Self::BYTES).enumerate();
         places.filter_map(move |(place, bytes)| Some((place, read(bytes)?)))
     }
@@ -267,4 +272,18 @@ pub struct CounterAnswer {
     pub counter: Monotonic,
     /// About what the time is there. Zero if that is not known.
     pub time: Timestamp,
+}
+
+#[test]
+fn no_flipped_bit_in_a_file_of_tallies_is_believed() {
+    let heard = HeardTally { highest: Tally { id: 7, count: 9 }, first_count: 2 };
+    let whole = [[0; HeardTally::BYTES], heard.to_bytes(), heard.to_bytes()].concat();
+    assert_eq!(Vec::from_iter(HeardTally::all_in(&whole)), [(1, heard), (2, heard)]);
+    for bit in 0..2 * HeardTally::BYTES * 8 {
+        let mut file = whole.clone();
+        file[bit / 8] ^= 1 << (bit % 8);
+        let found = Vec::from_iter(HeardTally::all_in(&file));
+        assert!(found.ends_with(&[(2, heard)]), "bit {bit} spoilt another record");
+        assert!(found.iter().all(|it| it.1 == heard), "bit {bit} gave {found:?}");
+    }
 }
