@@ -249,6 +249,7 @@ For the rules as they stand, see [Restored machines](../docs/design.md#restored-
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
+- [flipped-bit-in-a-tally](flipped-bit-in-a-tally.md): one flipped bit in one master's tallies held every group.
 
 ### Old disks and old cluster files
 For the rules as they stand, see [Moving](../docs/design.md#moving).
@@ -308,6 +309,8 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
+- [unreadable-vote](unreadable-vote.md): a node saved a vote that it could not read.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

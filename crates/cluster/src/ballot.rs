@@ -92,7 +92,10 @@ impl ClusterFile {
             if let Some(change) = change {
                 (vote.accepted, vote.change) = (ballot, Some(change.clone()));
             }
-            write_sealed(&path, &toml::to_string(&vote).map_err(|it| faulty(it.to_string()))?)?;
+            let text = toml::to_string(&vote).map_err(|it| faulty(it.to_string()))?;
+            // Our spelling of a change may be longer than the caller's, and too long to read.
+            pieces::parse(&text, extend).map_err(faulty)?;
+            write_sealed(&path, &text)?;
         }
         Ok(vote)
     }

@@ -9,6 +9,8 @@ use crate::{ClusterFile, Node, Reference};
 type Verdict = Result<(), String>;
 
 const SHARDS_MAX: u32 = 1 << 16;
+/// A file outgrows a message long before this. An epoch that is typed by hand spreads and cannot be taken back.
+const EPOCH_MAX: u32 = 1_000_000;
 const LANES_MAX: u16 = 256;
 const WEIGHT_MAX: u32 = 10_000;
 /// At 200 ppm, a longer wait between polls alone spends a fifth of the 10 ms error limit.
@@ -38,8 +40,9 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
 }
 
 fn check_sizes(cluster: &ClusterFile) -> Verdict {
-    let &ClusterFile { regions, shards, groups, replicas, .. } = cluster;
+    let &ClusterFile { epoch, regions, shards, groups, replicas, .. } = cluster;
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
+    require!(epoch <= EPOCH_MAX, "`epoch` is {epoch}, but must be at most {EPOCH_MAX}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
     require!(
         (regions..=SHARDS_MAX).contains(&shards),

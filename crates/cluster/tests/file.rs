@@ -203,3 +203,30 @@ fn a_file_a_change_and_a_vote_of_many_pieces_read_back_whole() {
     let error = ClusterFile::parse(&(text + "nod = 1"), &next.path).unwrap_err().to_string();
     assert!(error.contains("as line 1") && error.contains("unknown field `nod`"), "{error}");
 }
+
+#[test]
+fn an_epoch_that_no_run_of_changes_reaches_is_refused() {
+    let (_folder, cluster) = created();
+    let text = cluster.to_text().unwrap();
+    let with_epoch = |epoch: u32| {
+        let text = text.replacen("epoch = 0", &format!("epoch = {epoch}"), 1);
+        ClusterFile::parse(&text, &cluster.path)
+    };
+    for epoch in [2_027_010_201, u32::MAX] {
+        let error = with_epoch(epoch).map(drop).unwrap_err().to_string();
+        assert!(error.contains(&format!("`epoch` is {epoch}")), "{error}");
+    }
+    with_epoch(999_999).unwrap().with(&Change::default()).unwrap();
+}
+
+#[test]
+fn a_vote_that_could_not_be_read_back_is_not_cast() {
+    let (folder, founding) = created();
+    let add = vec![founding.next_node(0, meridian_cluster::LOOPBACK)];
+    // A caller can spell this in fewer tokens than we do.
+    let long = Change { add, retire: vec!["node0".into(); 20_000], ..Change::default() };
+    founding.with(&long).unwrap();
+    let cast = founding.vote(folder.path(), 1, Some(&long));
+    assert!(founding.vote(folder.path(), 2, None).unwrap().change.is_none());
+    assert!(cast.is_err());
+}

@@ -1,0 +1,12 @@
+# A cluster file could have any epoch
+
+**How it showed.** A running cluster was offered its own file with `epoch = 4294967295`, and every node took it. `meridian drain` then panicked on an overflow, and so did a node that was asked to vote on a change. That was a test build.
+By reading, a release build wraps to epoch 0, so that no change can ever be made again. And a retired survivor's lane walks through every epoch since it was dropped (`has_spread_since`), which for a serial number such as `2027010201` is billions of steps each time.
+
+**The cause.** An epoch may be made by hand, nothing bounded it, and nodes and masters never go back to a lower one.
+
+**The fix.** A file whose epoch is over a million is faulty, so it is neither followed nor passed on.
+
+**What it costs.** A cluster can be changed a million times. Each change adds to the file, which outgrows a message of 4 MiB long before that.
+
+**The test** is `an_epoch_that_no_run_of_changes_reaches_is_refused`, in `crates/cluster/tests/file.rs`.
