@@ -310,7 +310,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
 - [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
-- [unreadable-vote](unreadable-vote.md): a node saved a vote that it could not read.
+- [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.

@@ -16,6 +16,8 @@ const VOTES: &str = "votes";
 /// Whoever has the lock may be paused, so nobody waits for it for long.
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
+/// Callers are to stay below 2^63. Commands need room above that to outbid them.
+const BALLOT_MAX: u64 = 3 << 62;
 
 /// A node's vote on what is to follow one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,6 +85,9 @@ impl ClusterFile {
             path: path.clone(),
             cause: std::io::Error::other(problem),
         };
+        if ballot > BALLOT_MAX {
+            return Err(faulty(format!("the ballot {ballot} is too high to be outbid")));
+        }
         let extend =
             |vote: &mut Vote, rest: Rest| vote.change.get_or_insert_default().extend(rest.change);
         let saved = read_sealed(&path)?.map(|text| pieces::parse(&text, extend));

@@ -230,3 +230,14 @@ fn a_vote_that_could_not_be_read_back_is_not_cast() {
     assert!(founding.vote(folder.path(), 2, None).unwrap().change.is_none());
     assert!(cast.is_err());
 }
+
+#[test]
+fn a_ballot_that_leaves_no_room_to_outbid_it_is_refused() {
+    let (folder, founding) = created();
+    let promise = |ballot| founding.vote(folder.path(), ballot, None).map(|it| it.promised);
+    assert!(promise(u64::MAX).is_err());
+    // The highest that a caller may use, and what a command then bids.
+    for ballot in [7, (1 << 63) - 1, (1 << 63) + (30 << 40)] {
+        assert_eq!(promise(ballot).unwrap(), ballot);
+    }
+}
