@@ -47,6 +47,9 @@ bool committed_second;
 
 #if defined(ASKS_ONLY_VOTERS)
 #define has_asked_enough true
+#elif defined(GOES_ON_IF_NONE_HAS_REJOINED)
+#define has_asked_enough (most_have_rejoined || !is_second[0] || length[0] <= max(reported[1], reported[2]) || \
+    !had_rejoined[1] && !had_rejoined[2])
 #elif defined(REMEMBERED)
 /* Node 3 is a backup, which nobody can ask. But node 0's masters know if it was restored. */
 #define has_asked_enough (most_have_rejoined || !is_second[0] || length[0] <= max(reported[1], reported[2]))
@@ -111,7 +114,7 @@ init {
         :: skip
         :: is_second[0] = true; disk_went_bad = true
         fi;
-        if :: skip :: recovering[1] = true fi; /* It has rebooted too. */
+        if :: skip :: recovering[1] = true :: recovering[1] = true; recovering[2] = true fi; /* They have rebooted too. */
         recovering[0] = true;
         run former_leader(); run peer(1); run peer(2);
         run pair(0, 1); run pair(0, 2); run pair(1, 0); run pair(1, 2); run pair(2, 0); run pair(2, 1)

@@ -15,7 +15,10 @@ impl Survey<'_> {
     pub fn waits(&self) -> Option<String> {
         let old_files = self.old_files(0..self.cluster.groups);
         let groups = old_files.or_else(|| self.holds()).or_else(|| self.lost_majorities());
-        [groups, self.clock_waits()].into_iter().flatten().reduce(|all, next| all + "\n" + &next)
+        [groups, self.old_leaders(), self.clock_waits()]
+            .into_iter()
+            .flatten()
+            .reduce(|all, next| all + "\n" + &next)
     }
 
     /// The wait of those groups for a file that only the masters know of. A replica names its own node for that.
@@ -108,6 +111,31 @@ impl Survey<'_> {
                  release` ends the wait. If one was, or if that is refused, it takes `meridian release \
                  --write-off` of the nodes that are switched off or have lost their data. A retired \
                  node may be named here only because that command must name it too."
+            )
+        })
+    }
+
+    /// A former leader on an old disk and the peers that it waits for are all up, so there is nothing to start.
+    fn old_leaders(&self) -> Option<String> {
+        let mut leaders = BTreeSet::new();
+        for group in (0..self.cluster.groups).filter(|&it| self.leader(it).is_none()) {
+            for (node, held) in self.replicas(group).filter(|it| it.1.role() == Role::Held) {
+                let waits_too = |(peer, it): (NodeId, &GroupStatus)| {
+                    it.role() == Role::CatchingUp
+                        && it.waiting_for.contains(&node.into())
+                        && held.waiting_for.contains(&peer.into())
+                        && (it.last_term, it.last_index) < (held.last_term, held.last_index)
+                };
+                leaders.extend(self.replicas(group).any(waits_too).then_some(u32::from(node)));
+            }
+        }
+        let leaders = self.names(leaders);
+        (!leaders.is_empty()).then(|| {
+            format!(
+                "The disk of {leaders} may be an old one, and has entries that no peer has. If no other \
+                 disk was restored or emptied, and `meridian release` is refused, stop that node, run \
+                 `meridian release --write-off` of it, and start it again. Otherwise see the runbook, \
+                 under \"Shards have no leader\"."
             )
         })
     }

@@ -104,7 +104,6 @@ impl Replica {
 
     /// Our masters say that we were put back, so entries that only we have may be second ones, and we would be elected
     /// with them. Or they are confirmed, and these voters have lost them. Only the voters' rejoining without us can tell.
-    /// If none has rejoined, all may have been restored from backups, and the best of those is to be kept.
     pub(super) fn awaited_for_tail(&self, lane: &Lane) -> Vec<NodeId> {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let reports = || rejoin.binding(&self.members);
@@ -112,7 +111,6 @@ impl Replica {
             && self.has_unshared_tail(lane)
             && self.unreported(lane, rejoin).is_empty()
             && reports().all(|it| it.log < self.log_end())
-            && reports().any(|it| it.has_rejoined)
             && !self.most_have_rejoined();
         reports().filter(|it| waits && !it.has_rejoined).map(|it| it.from.node()).collect()
     }

@@ -113,6 +113,7 @@ pub fn words_for(
 
 /// Whom to stop and write off where releases have not ended a restored leader's wait: the peers that it waits for, if
 /// their disks are old too. Or else that leader, if half the voters are others with good disks, and so have each commit.
+/// If they are not, the leader may have the last copy, and it is those of the peers whose disks are old.
 pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<NodeId> {
     let replicas = replicas(world, group);
     let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
@@ -131,9 +132,13 @@ pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<Node
     let is_good = |node| node != leader && status(node).is_some() && !is_damaged(node, group);
     let has_refused = |node| status(node).and_then(|it| it.ruling).is_some_and(|it| !it.has_acted);
     let voters = &status(leader).expect("it is one of them").voters;
-    let is_due = awaited.iter().any(|&it| waits_too(it) && is_good(it) && has_refused(it))
-        && 2 * voters.iter().filter(|&&it| is_good(it)).count() >= voters.len();
-    if is_due { vec![leader] } else { vec![] }
+    if !awaited.iter().any(|&it| waits_too(it) && is_good(it) && has_refused(it)) {
+        vec![]
+    } else if 2 * voters.iter().filter(|&&it| is_good(it)).count() >= voters.len() {
+        vec![leader]
+    } else {
+        awaited.into_iter().filter(|&it| waits_too(it) && is_damaged(it, group)).collect()
+    }
 }
 
 /// `release --write-off` of the nodes that were stopped for it, and of any others that are gone.

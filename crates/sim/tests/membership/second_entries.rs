@@ -1034,6 +1034,10 @@ fn with_an_entry_below_a_read(stock_masters: bool, rebooted_peers: usize) -> End
         story.part(&[second], &[third]);
     }
     if !story.wait_until(secs(10), |it| leads(it, leader))? {
+        if rebooted_peers == 2 {
+            story.do_without(leader, &[second, third])?;
+            return story.end(&[]);
+        }
         assert_eq!(rebooted_peers, 1);
         assert_eq!(story.replica(second).unwrap().waiting_for, [leader]);
         return story.end(&[leader]);
@@ -1059,9 +1063,8 @@ fn known_bug_a_restored_leader_that_no_master_remembers_commits_below_a_read() {
 }
 
 #[test]
-#[should_panic(expected = "Whole")]
-fn known_bug_a_restored_leader_that_reboots_with_all_its_peers_commits_below_a_read() {
-    with_an_entry_below_a_read(false, 2).unwrap();
+fn a_restored_leader_that_reboots_with_all_its_peers_commits_nothing_below_a_read() -> Ending {
+    with_an_entry_below_a_read(false, 2)
 }
 
 /// Of five, only the second node gets the first entry. It is put back to a backup from before that, and later to one from after.
@@ -1213,10 +1216,61 @@ fn a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail() -> Ending
     story.end(&[])
 }
 
+/// All three reboot, and only the leader's backup has the transfer. The third node's disk is old too, or it missed that.
+#[test]
+fn so_does_a_write_off_of_the_old_disks_when_all_have_rebooted() -> Ending {
+    for count in [1, 2] {
+        let mut story = Story::begin_in(one_group(), Options::default())?;
+        let [leader, peers @ ..] = story.nodes::<3>();
+        let (old, good) = peers.split_at(count);
+        story.read(leader);
+        story.wait(ms(20))?;
+        old.iter().for_each(|&node| story.then(Fault::BackUp { node }));
+        story.part(good, &[leader, peers[0]]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        old.iter().for_each(|&node| story.stop(node));
+        story.then(Fault::BackUp { node: leader });
+        story.wait(secs(3))?;
+        [&[leader], old].concat().into_iter().for_each(|it| story.restart(it, Loss::SinceBackup));
+        good.iter().for_each(|&node| story.restart(node, Loss::Unsynced));
+        story.then(Fault::Mend);
+        story.wait(secs(10))?;
+        old.iter().for_each(|&node| story.stop(node));
+        story.wait(secs(10))?;
+        assert_eq!(story.replica(leader).unwrap().waiting_for, peers);
+        assert!(story.write_off(&[leader], old)?);
+        old.iter().for_each(|&node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
 /// Its masters know nothing against its disk, so no operator is needed.
 #[test]
 fn a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has() -> Ending {
     lose_power_with_a_peer(Span::ZERO)
+}
+
+#[test]
+fn so_it_does_when_all_lose_power() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let nodes @ [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    let end = story.replica(leader).unwrap().last_index;
+    story.pay(leader, 2, Span::ZERO)?;
+    while story.replica(leader).unwrap().last_index == end {
+        story.wait(Span::from_micros(5))?;
+    }
+    [second, third].into_iter().for_each(|node| story.stop(node));
+    story.wait(ms(20))?;
+    nodes.into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    story.wait(ms(100))?;
+    let last_index = |node| story.replica(node).unwrap().last_index;
+    assert!(last_index(leader) > last_index(second).max(last_index(third)));
+    story.then(Fault::Mend);
+    assert!(story.wait_until(secs(5), |it| leads(it, leader))?);
+    story.end(&[])
 }
 
 /// While they are silent it cannot rule out that its disk is old.

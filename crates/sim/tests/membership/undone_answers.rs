@@ -202,6 +202,9 @@ fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool) -> Ending {
     story.mute(&others, &[owner]);
     own[1..].iter().for_each(|&node| story.start(node));
     story.wait(secs(6))?;
+    if restarts && has_logged {
+        story.do_without(owner, &own[1..])?;
+    }
     story.end(&[])
 }
 

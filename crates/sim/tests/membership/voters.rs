@@ -46,6 +46,10 @@ fn three_go_down_to_one(options: Options, loss: Loss) -> Ending {
     story.restart(leader, loss);
     story.start(first);
     story.start(second);
+    // Its masters know that its disk is old, and no peer has its last entry.
+    if loss == Loss::SinceBackup && options.without.is_none() {
+        story.do_without(leader, &[first, second])?;
+    }
     story.end(if loss == Loss::Everything { std::slice::from_ref(&leader) } else { &[] })
 }
 
