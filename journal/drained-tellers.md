@@ -16,16 +16,26 @@ Each node saves, with its proof, the epoch of the last cluster file with which i
 
 `release --write-off` goes to the clocks as well, whether or not a group waits, and ends the wait. A lane tells it in its answers, for nodes that start later. It forgets it when it hears the node, when two machines serve again, and at a restart.
 
+**Two that were drained while the rest served** were still forgotten, if they were only cut off. The rest had joined with the new file at once, and the two went on by the old one. One drained machine beside one that was merely cut off did the same.
+So the saved epoch now passes a file only when that is *closed* (`close_files`): the nodes that have not shown a newer one are not two machines with their own support, or none of them is retired.
+A node that is written off does not count, nor does a successor that no other node has met. A lane asks the rest until then, and learns from any answer what others have closed. A new line must be able to begin by every file that is open.
+
+The first version counted successors that had never joined. Three stories of a restart during a replacement then stopped.
+
 ## What it costs
 If the clocks wait for two machines, `drain` no longer ends that without a write-off. Where a group has lost its majority that was needed anyway. It must be repeated if the survivors restart before they serve.
 `with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written_off` used to end with the drain alone.
 
-## What is left
-After the write-off `Now` can still go back, as the command warns. Only the lost know better.
+If two silent machines are drained, and had shared a group or were half of the cluster, the next power cut waits for them. That may be months later, so `drain` says so, and a write-off at any time prevents it.
+Until then each lane sends them a question a second. One dead machine that is replaced costs nothing, unless another is missing too, or all nodes stop within the round trip in which the file is closed.
+Of 1,900 seeds, 43 need a write-off for the clocks, against 34 without this.
 
-So it can if the two are only cut off, and are drained while the rest serve. The rest have then joined with the new file, and the two go on by the old one
-(`known_bug_two_machines_that_are_drained_while_cut_off_tell_a_time_that_is_forgotten`). Stop a node that you cannot reach before you drain it.
-The saved epoch could be held back until such nodes are heard or written off. That was not built: the wait would come at the next power cut, perhaps months after a drain that seemed complete.
+## What is left
+After the write-off `Now` can still go back, as the command warns (`known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told`). The rest read the same as if the two had died with them and nothing had stepped.
+Only the lost know better, and a write-off is the decision not to wait for them.
+
+By the source, and with no test: a successor that is let in on an old file after the others have said that they never met it is not waited for. Nor is one that has lost its disk, while a file from before its time is open.
 
 ## The tests
-`draining_two_missing_machines_that_held_half_a_group_forgets_no_time` and `only_a_write_off_ends_the_wait_for_two_drained_machines` are in `sim/tests/clocks/old_disks.rs`. `models/memory.pml` finds the bug with `DRAIN_ENDS_THE_WAIT`.
+`draining_two_missing_machines_that_held_half_a_group_forgets_no_time`, `machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten`, `only_a_write_off_ends_the_wait_for_two_drained_machines` and `no_restart_waits_for_drained_machines_that_were_written_off`
+are in `sim/tests/clocks/old_disks.rs`. `models/memory.pml` finds the bug with `DRAIN_ENDS_THE_WAIT`. It has the rule for one file, and not the asking.

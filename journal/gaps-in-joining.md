@@ -1,6 +1,6 @@
 # A way past joining that is open
 
-[Joining](two-time-lines.md) leaves this wrong answer after a step of all sources, and [one after a drain](drained-tellers.md#what-is-left).
+[Joining](two-time-lines.md) leaves this wrong answer after a step of all sources, and [one after a write-off](drained-tellers.md#what-is-left).
 Four others are fixed: [a small step after a restart](small-step-after-a-restart.md), [a forgotten time](time-told-by-two.md), [a file that a quorum missed](file-that-a-quorum-missed.md) and [a brief return to the old line](brief-return.md).
 
 ## A frozen machine bears out the one that was left behind

@@ -14,8 +14,8 @@ All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line
 
 **What was tried.** Doubted nodes that have a saved time were taken for a sponsor, if they were a quorum and no active node was missing. One of their disks must be good.
 But a good disk is not enough when two missing machines have just been [drained](drained-tellers.md), and `Now` then went back by 70 s.
-A disk now says by which cluster file it had joined, which would tell those two runs apart. But two that were [drained while cut off](drained-tellers.md#what-is-left) would then be forgotten after a power cut too.
-That would trade a wait for a wrong answer, while payments need the operator anyway. So it was not built.
+A disk now says by which cluster file it had joined, which would tell those two runs apart. But two that were [drained while cut off](drained-tellers.md) would then have been forgotten after a power cut too.
+That has since been mended, but payments need the operator anyway, and the rule was not tried again.
 
 **What to try.** A retired node that has handed over its groups could say, before it stops, that it will tell no more time. Once the active nodes had saved that, a line could begin without it or a sponsor.
 One that was drained while cut off never says so, and would still be waited for. This needs a change to `models/memory.pml` first, and has not been tried.

@@ -26,4 +26,4 @@ Two machines may go on by an old cluster file, so a quorum needs most of every s
 
 ## The tests
 `a_time_that_only_two_missing_machines_told_is_not_forgotten` in `sim/tests/clocks/support.rs`, also with three disks that hang. Two more there play it with a retired node and with an old file, and four show who goes on serving.
-`models/support.pml` finds the bug with `NO_SUPPORT` and with `SUPPORT_IS_UNSAVED`, and `models/memory.pml` has the rules for retired nodes and old files. A file that no node of the quorum has heard of [needed one more rule](file-that-a-quorum-missed.md), and [one case is left](drained-tellers.md#what-is-left).
+`models/support.pml` finds the bug with `NO_SUPPORT` and with `SUPPORT_IS_UNSAVED`, and `models/memory.pml` has the rules for retired nodes and old files. A file that no node of the quorum has heard of [needed one more rule](file-that-a-quorum-missed.md), and [so did a drain](drained-tellers.md).

@@ -9,7 +9,8 @@
  *
  * One of those that agree may be on an old disk, with an old file. It counts among those that begin only if nobody is missing.
  *
- * That its replicas need none of the missing changes nothing, and nor does it that the missing are drained.
+ * That its replicas need none of the missing changes nothing, and nor does it that the missing are drained,
+ * before or after the others have stopped: a file is closed only if those that may still have it could be missing here.
  *
  * Left out: time itself, and an old disk that has heard every node since, which is then as good as any.
  * REACH must fail: it shows that a quorum does begin without any machine that saved the answer.

@@ -93,8 +93,14 @@ pub fn run(args: Args) -> Result<()> {
     let clocks = clocks_to_tell(&survey, &args, &waiting);
     let by_clocks = survey.awaited_by_clocks();
     let is_given_up = |node: &u32| write_off.is_empty() || write_off.contains(node);
-    let is_for_clocks =
-        !clocks.is_empty() && !by_clocks.is_empty() && by_clocks.iter().all(is_given_up);
+    // The clocks may wait for a node that was drained while it was silent, but only at their next restart.
+    let is_drained = |&node: &u32| {
+        cluster.nodes[node as usize].retired.is_some() && survey.nodes[node as usize].is_err()
+    };
+    let is_ahead_of_need = stuck.is_empty() && write_off.iter().any(is_drained);
+    let is_for_clocks = !clocks.is_empty()
+        && (!by_clocks.is_empty() || is_ahead_of_need)
+        && by_clocks.iter().all(is_given_up);
     if groups.is_empty() && !(is_for_clocks && args.groups.is_empty()) {
         bail!(
             "no such group is both leaderless and waiting for that; see `meridian status --groups`"

@@ -149,6 +149,15 @@ impl Follow {
         let (cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
+        let silent = Vec::from_iter(change.retire.iter().filter(|it| missed.contains(it)).cloned());
+        if !silent.is_empty() && missed.len() > 1 {
+            eprintln!(
+                "The nodes that did not answer may still be telling the time, so the next restart of \
+                 the cluster may wait for them. If they are switched off for good, run `meridian \
+                 release --write-off {} --accept-data-loss`.",
+                silent.join(",")
+            );
+        }
         let mut fleet = Fleet::of(&std::env::current_exe()?, cluster.clone(), Lifetime::Detached);
         let local = cluster.is_local() && fleet.missing() != fleet.names();
         if local {

@@ -239,3 +239,19 @@ fn a_release_ends_the_wait_of_the_clocks_for_a_rebooted_node_without_replicas() 
     cluster.run("release --accept-data-loss").succeeds();
     cluster.pay(1, &[(1, -10), (2, 10)]);
 }
+
+/// Nothing waits yet, so the command must be taken for the sake of the next restart.
+#[test]
+fn silent_nodes_that_were_drained_can_be_written_off_while_all_is_served() {
+    let mut layout = LocalLayout { nodes: 5, ..small() };
+    layout.shape.shards = 1;
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.open(2, 100);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node3", "node4"].into_iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    let write_off = "release --write-off node3,node4 --accept-data-loss";
+    cluster.run(write_off).fails(1, "no such group");
+    cluster.run("drain node3 node4 --no-wait").succeeds();
+    cluster.run(write_off).succeeds();
+    cluster.pay(1, &[(1, -10), (2, 10)]);
+}

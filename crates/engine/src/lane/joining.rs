@@ -19,8 +19,8 @@
 //! The second and third rules rest on what disks remember, and `models/memory.pml` has that:
 //!
 //! - A node whose [`Memory`] is in doubt counts for them only if no other is missing.
-//! - They must also hold by the last file with which a node here had joined, if one that it lists is silent and
-//!   has been retired since.
+//! - They must also hold by each earlier file that is not *closed*, if a node that it lists is silent and has been
+//!   retired since. A lane that has joined closes a file once those that may still go by it cannot serve by themselves.
 //! - One that agrees must be a *sponsor*, unless even the retired all agree. That is a node whose memory is sound, or
 //!   that has heard a group's, since a replica has recovered. A [newcomer](super::newcomers) is none.
 //!
@@ -65,6 +65,7 @@ struct Heard {
     has_joined: bool,
     has_kept_line: bool,
     memory: Memory,
+    saved: Timestamp,
     is_sponsor: bool,
     has_seen_no_step: bool,
     joined_with: u32,
@@ -117,6 +118,11 @@ pub struct Joining {
     deaf_at: Monotonic,
     /// Until they are heard, or two machines serve without them.
     written_off: BTreeSet<NodeId>,
+    /// Until they are heard, since they may be drained long after they were written off.
+    given_up: BTreeSet<NodeId>,
+    /// When to ask the nodes that keep a file open, and since when we have done so with the present one.
+    close_at: Monotonic,
+    closing_since: (u32, Monotonic),
     /// If we were sure in this run when our support lapsed: the file that was then established.
     /// A line may have begun by that one since, whatever is established by now.
     lapsed_in: Option<u32>,
@@ -201,8 +207,79 @@ impl Lane {
         }
         if !self.has_joined() {
             self.clock = self.clock.and(Err(ClockRefusal::NotJoined));
-        } else {
-            self.joining.joined_with = self.joining.joined_with.max(self.config.topology.epoch);
+        } else if !self.needs_joining() {
+            self.note_closed_before(self.config.topology.epoch);
+        }
+    }
+
+    fn note_closed_before(&mut self, epoch: u32) {
+        let epoch = epoch.min(self.config.topology.epoch);
+        self.joining.joined_with = self.joining.joined_with.max(epoch);
+    }
+
+    #[inline]
+    fn has_open_files(&self) -> bool {
+        self.joining.has_joined && self.joining.joined_with < self.config.topology.epoch
+    }
+
+    /// Closes the files that it can, oldest first. Returns the nodes that may be serving by the next: some have been
+    /// retired without knowing it, so the present file would let a line begin without them.
+    fn close_files(&mut self) -> BTreeSet<NodeId> {
+        if !self.has_open_files() {
+            return BTreeSet::new();
+        }
+        for epoch in last_files(&self.config.topology, self.joining.joined_with) {
+            let Joining { epochs, given_up, .. } = &self.joining;
+            let (topology, me) = (&self.config.topology, self.config.me.node);
+            let listed = (0..).zip(&topology.nodes).filter(|it| it.1.is_active_in(epoch));
+            let may_use_it =
+                |it: &_| *it != me && epochs.of(*it) <= epoch && !given_up.contains(it);
+            let behind: BTreeSet<_> = listed.map(|it| it.0).filter(may_use_it).collect();
+            if behind.iter().any(|&it| self.is_retired(it))
+                && self.span_two_machines(&self.may_be_let_in(epoch, &behind))
+                && was_support(topology, epoch, |it| behind.contains(&it))
+            {
+                return behind;
+            }
+            self.joining.joined_with = epoch + 1;
+        }
+        self.joining.joined_with = self.config.topology.epoch;
+        BTreeSet::new()
+    }
+
+    /// Leaves out the newcomers that none of the others has met, such as a successor that is yet to be started.
+    fn may_be_let_in(&self, epoch: u32, behind: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let (Config { topology, me, .. }, joining) = (&self.config, &self.joining);
+        let listed = (0..).zip(&topology.nodes).filter(|it| it.1.is_active_in(epoch));
+        let others = listed.map(|it| it.0).filter(|it| *it != me.node && !behind.contains(it));
+        let others: Vec<_> = others.collect();
+        // A newcomer and one machine can begin a line without us alone.
+        let can_tell = me.lane == 0 && others.iter().any(|&it| self.is_other_machine(it));
+        let mut unmet = if can_tell { joining.newcomers.unmet(topology) } else { vec![] };
+        unmet.retain(|&node| {
+            others.iter().all(|&it| joining.newcomers.is_unmet_by(it, epoch, node))
+        });
+        behind.iter().copied().filter(|it| !unmet.contains(it)).collect()
+    }
+
+    /// In a large cluster the anchors ask, and the rest learn from each other's answers which files are closed.
+    #[cold]
+    fn ask_those_behind(&mut self) {
+        if self.joining.closing_since.0 != self.config.topology.epoch {
+            self.joining.closing_since = (self.config.topology.epoch, self.now);
+        }
+        let lasted = self.now - self.joining.closing_since.1;
+        self.joining.close_at = self.now + lasted.clamp(timing::TICK, timing::ASKING_GAP_MAX);
+        let (behind, topology, me) =
+            (self.close_files(), self.config.topology.clone(), self.config.me);
+        let asks =
+            topology.nodes.len() <= DIRECT_PEERS_MAX + 1 || anchors(&topology).contains(&me.node);
+        let Some(asker) = self.settled_reading().filter(|_| asks) else { return };
+        let (run, asked_at) = (self.run_id(), self.counter());
+        for node in behind {
+            let to = Endpoint { node, lane: me.lane % topology.nodes[usize::from(node)].lanes };
+            let question = ClockQuestion { run, asked_at, asker, is_urgent: false };
+            self.send(to, Message::ClockQuestion(question));
         }
     }
 
@@ -354,7 +431,9 @@ impl Lane {
         if lost.is_empty() && !self.referees.may_be_rewound {
             self.joining.joined_in = era;
         }
+        self.joining.given_up.extend(&lost);
         self.joining.written_off.extend(lost);
+        self.close_files();
     }
 
     /// We may have been put back to a snapshot.
@@ -396,6 +475,9 @@ impl Lane {
     /// Sends the questions that are due. Returns how long the lane may sleep.
     #[inline]
     pub fn ask_to_join(&mut self) -> Span {
+        if self.has_open_files() && self.now >= self.joining.close_at {
+            self.ask_those_behind();
+        }
         let Joining { supporters, epochs, doubt, .. } = &self.joining;
         // The nodes that can establish a new file may be stopped as soon as their groups have moved.
         let is_file_new = epochs.established() < self.config.topology.epoch;
@@ -504,11 +586,12 @@ impl Lane {
     pub fn answer_clock_question(&mut self, from: Endpoint, question: ClockQuestion) {
         let reading = self.settled_reading();
         self.joining.written_off.remove(&from.node);
+        self.joining.given_up.remove(&from.node);
         let is_first = self.config.me.lane == 0;
         if is_first && reading.is_some() {
             self.joining.newcomers.meet(from.node);
         }
-        let tells_unmet = is_first && self.is_retired(from.node);
+        let tells_unmet = is_first && (self.is_retired(from.node) || self.has_open_files());
         let answer = ClockAnswer {
             question,
             reading,
@@ -541,12 +624,20 @@ impl Lane {
             return;
         }
         self.joining.written_off.remove(&from);
+        self.joining.given_up.remove(&from);
         if let Some(machine) = self.other_machine(from).filter(|_| !self.is_retired(from)) {
             self.hear_saved(machine, answer.saved);
         }
+        let has_newer_file = answer.epoch > self.joining.epochs.of(from);
         self.joining.epochs.hear(&self.config.topology, self.config.me.node, from, answer);
+        if self.joining.has_joined && answer.has_joined {
+            self.note_closed_before(answer.joined_with);
+        }
         let Some(own) = self.settled_reading() else { return };
         self.hear_support(from, own, answer);
+        if has_newer_file {
+            self.close_files();
+        }
         let is_overtaken = self.joining.heard.get(&from).is_some_and(|it| it.asked_at > asked_at);
         if self.joining.is_sure() || is_overtaken || from == self.config.me.node {
             return;
@@ -557,6 +648,7 @@ impl Lane {
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,
+            saved: answer.saved,
             is_sponsor: answer.is_sponsor,
             has_seen_no_step: answer.has_seen_no_step,
             joined_with: answer.joined_with,
@@ -578,6 +670,9 @@ impl Lane {
             (self.joining.asking_since, self.joining.joined_in) = (None, self.config.era);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), self.now);
+            let agreed = self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
+            self.note_closed_before(self.first_open_file(&agreed));
+            self.close_files();
         }
     }
 
@@ -615,7 +710,8 @@ impl Lane {
 
     fn hear_of_newcomers(&mut self, from: NodeId, report: Report) {
         let topology = &self.config.topology;
-        let Some((unmet, support)) = self.joining.newcomers.hear(topology, from, report) else {
+        let found = self.joining.newcomers.hear(topology, from, report);
+        let Some((unmet, support)) = found.filter(|_| self.is_retired(self.config.me.node)) else {
             return;
         };
         // Every sponsor has our file.
@@ -746,17 +842,33 @@ impl Lane {
         lacking
     }
 
-    /// The same for the last file with which any of us had joined, and its epoch. To retire a silent node does not
-    /// undo what it has told by that file. There are none unless such a node is absent.
-    fn lacking_before(&self, agreed: &BTreeSet<NodeId>) -> (u32, BTreeSet<NodeId>) {
+    fn first_open_file(&self, agreed: &BTreeSet<NodeId>) -> u32 {
         let theirs = agreed.iter().map(|it| self.joining.heard[it].joined_with);
-        let epoch = theirs.fold(self.joining.joined_with, u32::max);
-        let nodes = &self.config.topology.nodes;
-        let was_active = |node: &NodeId| nodes[usize::from(*node)].is_active_in(epoch);
-        let is_any_drained = self.absent(agreed).any(|it| self.is_retired(it) && was_active(&it))
-            && self.needs_memory(agreed);
-        let lacking = self.absent(agreed).chain(self.doubted(agreed));
-        (epoch, lacking.filter(|it| is_any_drained && was_active(it)).collect())
+        theirs.fold(self.joining.joined_with, u32::max)
+    }
+
+    /// The same for each earlier file that none of us has closed, with its epoch. To retire a silent node does not
+    /// undo what it has told by that file. There are none unless such a node is absent.
+    fn lacking_before(
+        &self,
+        agreed: &BTreeSet<NodeId>,
+    ) -> impl Iterator<Item = (u32, BTreeSet<NodeId>)> {
+        let (topology, first) = (&self.config.topology, self.first_open_file(agreed));
+        // A successor saves no time until it has joined, and we may have stopped before we could close any file.
+        let is_new = move |node: NodeId| {
+            let heard = self.joining.heard.get(&node);
+            topology.nodes[usize::from(node)].joined > first
+                && heard.map_or(self.joining.saved, |it| it.saved) == Timestamp::ZERO
+        };
+        last_files(topology, first).into_iter().filter_map(move |epoch| {
+            let was_active = |node: &NodeId| topology.nodes[usize::from(*node)].is_active_in(epoch);
+            let is_any_drained =
+                self.absent(agreed).any(|it| self.is_retired(it) && was_active(&it))
+                    && self.needs_memory(agreed);
+            let doubted = || self.doubted(agreed).filter(|&it| !is_new(it));
+            let lacking = || self.absent(agreed).chain(doubted()).filter(was_active);
+            is_any_drained.then(|| (epoch, lacking().collect()))
+        })
     }
 
     fn span_two_machines(&self, nodes: &BTreeSet<NodeId>) -> bool {
@@ -769,7 +881,7 @@ impl Lane {
         let agreed = self.joining.agreed(timing::JOINING_ROUND, self.counter());
         let are_enough = agreed.iter().any(|&node| self.is_other_machine(node))
             && !self.span_two_machines(&self.lacking(&agreed))
-            && !self.span_two_machines(&self.lacking_before(&agreed).1)
+            && !self.lacking_before(&agreed).any(|it| self.span_two_machines(&it.1))
             && self.has_sponsor(&agreed);
         let hidden = agreed.iter().filter_map(|node| self.joining.heard[node].hidden);
         are_enough.then(|| hidden.max()).flatten()
@@ -804,10 +916,12 @@ impl Lane {
         let recent = self.joining.within(timing::ANSWERS_KEPT, self.counter());
         let waited = recent.filter(|it| it.1.counts() && it.1.settled_for >= wait);
         let waited: BTreeSet<_> = waited.map(|it| it.0).collect();
-        let (lacking, (epoch, before)) = (self.lacking(&waited), self.lacking_before(&waited));
+        let (lacking, topology) = (self.lacking(&waited), &self.config.topology);
         waited.iter().any(|&node| self.is_other_machine(node))
-            && is_quorum(&self.config.topology, |node| !lacking.contains(&node))
-            && !was_support(&self.config.topology, epoch, |node| before.contains(&node))
+            && is_quorum(topology, |node| !lacking.contains(&node))
+            && !self
+                .lacking_before(&waited)
+                .any(|it| was_support(topology, it.0, |node| it.1.contains(&node)))
             && self.has_sponsor(&waited)
     }
 
@@ -827,11 +941,19 @@ impl Lane {
     pub fn clock_waits_for(&self) -> Option<Vec<NodeId>> {
         (self.clock == Err(ClockRefusal::NotJoined)).then(|| {
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
-            let (has_sponsor, before) = (self.has_sponsor(&agreed), self.lacking_before(&agreed).1);
+            let before = BTreeSet::from_iter(self.lacking_before(&agreed).flat_map(|it| it.1));
+            let has_sponsor = self.has_sponsor(&agreed);
             let absent = self.absent(&agreed).filter(|it| !has_sponsor || before.contains(it));
             Vec::from_iter(BTreeSet::from_iter(absent.chain(self.missing(&agreed))))
         })
     }
+}
+
+/// The files from `first` on after which the active nodes changed. Each stands for those before it with the same nodes,
+/// since it has all their places. An epoch that was set by hand may have skipped very many.
+fn last_files(topology: &Topology, first: u32) -> BTreeSet<u32> {
+    let changes = topology.nodes.iter().flat_map(|it| it.retired_in.into_iter().chain([it.joined]));
+    changes.filter(|&it| first < it && it <= topology.epoch).map(|it| it - 1).collect()
 }
 
 /// The least that two machines both keep within.

@@ -59,6 +59,11 @@ impl Newcomers {
         later.map(|it| it.0).filter(|it| !self.met.contains(it)).collect()
     }
 
+    /// Whether it has said so since it got a file newer than that of `epoch`.
+    pub fn is_unmet_by(&self, reporter: NodeId, epoch: u32, node: NodeId) -> bool {
+        self.reports.get(&reporter).is_some_and(|it| it.epoch > epoch && it.unmet.contains(&node))
+    }
+
     pub fn forget_reports(&mut self) {
         self.reports.clear();
     }

@@ -11,8 +11,8 @@
 //! Nodes that have not heard of a cluster file need not wait for the nodes and places that it adds. So those
 //! count only once it is [established](Epochs).
 //!
-//! Known gap: nodes that have missed a change may be support by their old file, and none by the new.
-//! That is so if it retires them, and the others have served by the new one.
+//! Nodes that have missed a change may be support by their old file, and none by the new, if it retires them.
+//! So a new line is judged by the old file too, until that is *closed*: see [`joining`](super::joining).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,6 +55,10 @@ impl Epochs {
 
     pub fn newest(&self) -> u32 {
         self.each.values().copied().max().unwrap_or_default()
+    }
+
+    pub fn of(&self, node: NodeId) -> u32 {
+        self.each.get(&node).copied().unwrap_or_default()
     }
 
     pub fn establish(&mut self, epoch: u32) {

@@ -53,7 +53,7 @@ pub struct Proof {
     pub counter: Monotonic,
     /// The last [era](Config::era) in which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
     pub era: u32,
-    /// Of the last cluster file with which it had joined.
+    /// Of a cluster file with which it had joined. No drained node can still be serving by an older one.
     pub epoch: u32,
     /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
     pub whole_at: Timestamp,

@@ -298,7 +298,7 @@ pub struct ClockAnswer {
     pub epoch: u32,
     /// No line can begin by a file that is older than this.
     pub established: u32,
-    /// From a first lane to a retired node: the added nodes that it has never answered.
+    /// From a first lane, to a retired node or while an earlier file is open: the added nodes that it has never answered.
     pub unmet: Option<Vec<NodeId>>,
     /// The proof that is on its node's disk.
     pub saved: Timestamp,

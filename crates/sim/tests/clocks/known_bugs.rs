@@ -1,29 +1,20 @@
 //! Faults of time that are still open. Each test asserts what should happen.
 
 use meridian_model::Request;
-use meridian_sim::{Fault, Loss, Shape};
+use meridian_sim::{Fault, Shape};
 
 use crate::bank::{Bank, ms};
-use crate::support::last_time_told;
+use crate::old_disks::after_draining_two_that_told_the_time;
 
-/// Nodes 0 and 1 are most of the group, and so their own support. They are cut off, and never hear that they
-/// are drained. The other three serve by the new file, so they do not wait for the two after a restart.
+/// Only the two know of that time, and the write-off is the decision not to wait for them.
 #[test]
-#[should_panic(expected = "time goes back")]
-fn known_bug_two_machines_that_are_drained_while_cut_off_tell_a_time_that_is_forgotten() {
-    let (mut bank, length) = (Bank::with_two_spare_nodes(None).unwrap(), ms(600_000));
-    bank.part(&[0, 1], &[2, 3, 4], length);
-    (0..2).for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
-    (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
-    bank.world.run_for(ms(5_000)).unwrap();
-    bank.end_processes(2..5);
-    let said = last_time_told(&mut bank, 0, ms(80_000)).unwrap();
-    bank.kill(0..2);
-    bank.step(ms(-70_000));
-    (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
-    bank.world.run_for(ms(10)).unwrap();
+#[should_panic(expected = "time goes back after a write-off")]
+fn known_bug_a_write_off_of_two_machines_forgets_the_time_that_they_told() {
+    let (mut bank, said) = after_draining_two_that_told_the_time().unwrap();
+    bank.world.run_for(ms(1_000)).unwrap();
+    (2..5).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0, 1] }));
     let told = bank.try_for(ms(20_000), 2, &Request::Now).unwrap();
-    assert!(told.is_none() || told > said, "time goes back");
+    assert!(told.is_none_or(|it| it > said), "time goes back after a write-off");
 }
 
 /// No node is a sponsor, so they wait for the retired one.

@@ -239,7 +239,7 @@ fn an_old_disk_whose_replicas_need_no_missing_node_forgets_no_time() -> Result<(
 
 /// Nodes 0 and 1 are most of the group, and so their own support. Once they are drained, the other three are all
 /// the nodes that there are. Their marks prove their disks, before and after a second restart.
-fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Violation> {
+pub fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Violation> {
     let mut bank = Bank::with_two_spare_nodes(None)?;
     bank.end_processes(2..5);
     bank.world.run_for(ms(80_000))?;
@@ -259,6 +259,63 @@ fn after_draining_two_that_told_the_time() -> Result<(Bank, Timestamp), Violatio
 fn draining_two_missing_machines_that_held_half_a_group_forgets_no_time() -> Result<(), Violation> {
     let (bank, said) = after_draining_two_that_told_the_time()?;
     waits_for(bank, 2, &[0, 1], Some(said))
+}
+
+/// Nodes 0 and 1 are most of the group, and so their own support. They are cut off, and never hear that some of
+/// them are drained. The other three serve by the new file.
+fn with_two_cut_off(drained: &[NodeId]) -> Result<Bank, Violation> {
+    let (mut bank, length) = (Bank::with_two_spare_nodes(None)?, ms(85_000));
+    bank.part(&[0, 1], &[2, 3, 4], length);
+    (0..2).for_each(|node| bank.world.inject(Fault::StaleFile { node, length }));
+    drained.iter().for_each(|&node| bank.world.inject(Fault::Retire { node }));
+    bank.world.run_for(ms(5_000)).map(|()| bank)
+}
+
+#[test]
+fn machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten() -> Result<(), Violation>
+{
+    for drained in [&[0, 1][..], &[0]] {
+        let mut bank = with_two_cut_off(drained)?;
+        bank.end_processes(2..5);
+        let said = last_time_told(&mut bank, 0, ms(79_000))?;
+        bank.kill(0..2);
+        bank.step(ms(-70_000));
+        (2..5).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
+        waits_for(bank, 2, &[0, 1], said)?;
+    }
+    Ok(())
+}
+
+/// The write-off may come before the drain or after it, and one node that hears it is enough.
+#[test]
+fn no_restart_waits_for_drained_machines_that_were_written_off() -> Result<(), Violation> {
+    for (before, after) in [(false, false), (true, false), (false, true)] {
+        let mut bank = Bank::with_two_spare_nodes(None)?;
+        let write_off_if = |bank: &mut Bank, is_due: bool| {
+            if is_due {
+                bank.world.inject(Fault::ClockWord { node: 3, lost: vec![0, 1] });
+            }
+            bank.world.run_for(ms(10_000))
+        };
+        bank.kill(0..2);
+        write_off_if(&mut bank, before)?;
+        (0..2).for_each(|node| bank.world.inject(Fault::Retire { node }));
+        bank.world.run_for(ms(5_000))?;
+        write_off_if(&mut bank, after)?;
+        bank.restart_processes(2..5)?;
+        assert_eq!(bank.try_for(ms(65_000), 2, &Request::Now)?.is_some(), before || after);
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_for_those_that_have_heard_of_their_drain_since() -> Result<(), Violation> {
+    let mut bank = with_two_cut_off(&[0, 1])?;
+    bank.world.run_for(ms(90_000))?;
+    bank.kill(0..2);
+    bank.restart(2..5)?;
+    assert!(bank.try_for(ms(5_000), 2, &Request::Now)?.is_some());
+    Ok(())
 }
 
 /// A release says nothing of them. Once the others have served without them, no later start waits.
