@@ -6,4 +6,4 @@
 
 **The fix.** If the epoch has changed meanwhile, it says so, moves nothing and exits with 1. With `--watch` it already applied them to the file that it had measured.
 
-**The test** is `rebalance_gives_up_what_it_measured_before_a_change`, in `cli/tests/cluster/resizing.rs`.
+**The test** is `rebalance_gives_up_what_it_measured_before_a_change`, in `cli/tests/cluster/resizing.rs`. The command reads its cluster file from a pipe there, so the change may take any time.

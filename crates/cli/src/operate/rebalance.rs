@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, NodeStatus};
 use meridian_cluster::{Change, ClusterFile, Lead};
@@ -62,14 +62,13 @@ pub fn run(args: Args) -> Result<()> {
     eprintln!("Measuring the load for {seconds} s.");
     let Advice { pins, rates, .. } = measure(&cluster, seconds, args.limit)?;
     // The pins are for the nodes and places that were measured.
-    let unchanged = |now: Canvass| {
-        let why =
-            "the cluster was changed while its load was measured. No group was moved: try again";
-        (now.newest.epoch == cluster.epoch).then_some(now).context(why)
-    };
+    let now = Canvass::of(&args.follow.cluster.load()?)?;
+    ensure!(
+        now.newest.epoch == cluster.epoch,
+        "the cluster was changed while its load was measured. No group was moved: try again"
+    );
     let moves = describe(&cluster, &pins, &rates);
     if pins.is_empty() || args.dry_run {
-        unchanged(Canvass::of(&args.follow.cluster.load()?)?)?;
         let name = |lead: &Lead| &cluster.nodes[usize::from(lead.node)].name;
         let pins: Vec<_> = pins.iter().map(|lead| (lead.group, name(lead))).collect();
         return args.follow.output.print(&json!({ "pins": pins }), |_| match pins.is_empty() {
@@ -78,8 +77,7 @@ pub fn run(args: Args) -> Result<()> {
         });
     }
     eprint!("{moves}");
-    args.follow
-        .carry_out(&unchanged(args.follow.canvass()?)?, Change { pin: pins, ..Change::default() })
+    args.follow.carry_out(&now.catch_up()?, Change { pin: pins, ..Change::default() })
 }
 
 fn watch(args: &Args) -> Result<()> {

@@ -1,13 +1,13 @@
 //! Adding, draining and replacing nodes while money moves.
 
 use std::io::{BufRead, BufReader};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use meridian_cluster::{Change, LocalLayout};
 use meridian_fleet::{Goal, Lifetime, block_on, disk, spawn};
 use meridian_model::ReadAt;
 
-use crate::harness::{Cluster, assert_sound, eventually, small};
+use crate::harness::{BINARY, Cluster, assert_sound, eventually, small};
 
 #[test]
 fn doubling_and_then_draining_under_load_loses_nothing() {
@@ -75,18 +75,28 @@ fn a_pinned_group_is_led_where_it_is_pinned() {
     assert!(cluster.run("rebalance --seconds 1 --dry-run --json").json()["pins"].is_array());
 }
 
+/// The command reads its cluster file from a pipe, so it gets past its measurement only once the change is made.
 #[test]
 fn rebalance_gives_up_what_it_measured_before_a_change() {
     let mut cluster = Cluster::start_with(&LocalLayout { nodes: 4, ..small() });
-    let mut command = cluster.fleet.command("rebalance");
+    let (file, pipe) = (cluster.fleet.cluster().path.clone(), cluster.folder().join("pipe.toml"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let feed = || {
+        let (pipe, text) = (pipe.clone(), std::fs::read(&file).unwrap());
+        std::thread::spawn(move || std::fs::write(pipe, text))
+    };
+    let mut command = Command::new(BINARY);
+    command.args(["rebalance", "--seconds", "1", "--cluster"]).arg(&pipe);
     command.stdout(Stdio::null()).stderr(Stdio::piped());
     let mut child = spawn(command, Lifetime::Tied).unwrap();
     let mut said = BufReader::new(child.stderr.take().unwrap()).lines().map(Result::unwrap);
+    feed();
     assert!(said.any(|line| line.starts_with("Measuring")));
 
     let node = cluster.fleet.cluster().topology().placement[0].wanted[0];
     let pin = vec![meridian_cluster::Lead { group: 0, node, extra_load: 0 }];
     cluster.fleet.change(&Change { pin, ..Change::default() }).unwrap();
+    feed();
     let said: String = said.collect();
     assert!(said.contains("was changed while its load was measured"), "{said}");
     assert_eq!(child.wait().unwrap().code(), Some(1));
