@@ -44,16 +44,18 @@ fn a_node_whose_counter_has_jumped_back_hears_its_peers_again() -> Result<(), Vi
 }
 
 /// 50 kB/s is over three times what they need when idle, and too little for a poll in every tick.
+/// At 33 kB/s the questions about the clocks must back off too.
 #[test]
 fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation> {
-    for is_power_cut in [true, false] {
+    for case in [(true, 20, 60_000), (false, 20, 60_000), (true, 30, 90_000)] {
+        let (is_power_cut, micros_per_byte, limit) = case;
         let shape =
             Shape { regions: 3, nodes: 6, groups: 6, wan_delay: ms(250), ..Shape::default() };
         let mut bank = Bank::open(shape, None)?;
         bank.world.run_for(ms(70_000))?;
         assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some());
         for node in 0..6 {
-            let per_byte = Span::from_micros(20);
+            let per_byte = Span::from_micros(micros_per_byte);
             bank.world.inject(Fault::Starve { node, per_byte, length: ms(600_000) });
         }
         if is_power_cut {
@@ -62,8 +64,8 @@ fn starved_nodes_far_apart_join_after_a_restart_of_all() -> Result<(), Violation
             bank.restart_processes(0..6)?
         }
         // On such links a start takes a minute in any case.
-        bank.world.run_for(ms(60_000))?;
-        assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{is_power_cut}");
+        bank.world.run_for(ms(limit))?;
+        assert!(bank.try_for(ms(5_000), 0, &Request::Now)?.is_some(), "{case:?}");
         assert_eq!(bank.world.unsettled(), None);
     }
     Ok(())
