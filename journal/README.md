@@ -392,3 +392,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
+- [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.

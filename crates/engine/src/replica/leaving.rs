@@ -88,4 +88,13 @@ impl Replica {
             self.start_anew(lane, Incarnation::default());
         }
     }
+
+    /// For a survivor that its own log has written off. Whoever applied that log would ignore it for good, so
+    /// it starts again as a learner that nobody has heard of. The operator must repeat the write-off.
+    pub(super) fn take_unused_id(&mut self, lane: &mut Lane) {
+        lane.note(self.group, self.term(), "once written off itself: repeat the write-off");
+        let new = ReplicaId::new(self.log_end().index + 1, self.id.node());
+        (self.id, self.raft.raft.id) = (new, new.0);
+        self.start_anew(lane, Incarnation::default());
+    }
 }

@@ -106,10 +106,12 @@ impl Replica {
     }
 
     pub fn remove_the_lost(&mut self, lane: &mut Lane) {
-        if self.is_removing_the_lost()
-            && self.is_established()
-            && let Some((change, replica)) = self.next_change(lane)
-        {
+        if !self.is_removing_the_lost() || !self.is_established() {
+            return;
+        }
+        if self.members.has_written_off(self.id) {
+            self.take_unused_id(lane);
+        } else if let Some((change, replica)) = self.next_change(lane) {
             self.propose_change(lane, change, replica);
         }
     }

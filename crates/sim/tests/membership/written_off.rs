@@ -754,6 +754,47 @@ fn so_does_one_that_has_only_logged_it() -> Ending {
     story.end(&[])
 }
 
+/// Both survivors are lost too, so the best copy is one that its own log writes off. It must not lead under that id.
+#[test]
+fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
+    for (has_applied, is_restarted) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let (mut story, _) = sent_its_own_write_off()?;
+        let [lost @ .., back] = story.nodes::<5>();
+        let is_due = |it: &Story| {
+            let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
+            let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
+            has_logged && ours.written_off.contains(&back) == has_applied
+        };
+        let limit = story.world.now() + secs(5);
+        while !is_due(&story) {
+            assert!(story.world.now() < limit);
+            story.wait(Span::from_micros(20))?;
+        }
+        story.mute(&lost, &[back]);
+        lost[..2].iter().for_each(|&node| story.stop(node));
+        story.wait(secs(1))?;
+        story.then(Fault::Mend);
+        lost.into_iter().for_each(|node| story.restart(node, Loss::Everything));
+        story.wait(secs(8))?;
+        assert!(story.write_off(&[back], &lost)?);
+        story.wait(secs(3))?;
+        if story.world.leader_of(0).is_none() {
+            if is_restarted {
+                story.restart(back, Loss::Unsynced);
+            }
+            story.wait(secs(8))?;
+            assert!(story.write_off(&[back], &lost)?);
+        }
+        assert!(story.pay(back, 2, secs(5))?);
+        story.wait(secs(30))?;
+        assert_eq!(story.replica(back).unwrap().voters.len(), 5, "one disk has the transfer");
+        story.restart(back, Loss::Everything);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
 /// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
 /// applies a write-off. Its own skip has put the survivor's election far above the takeover.
 #[test]
