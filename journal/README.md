@@ -176,6 +176,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [release-of-an-old-clock](release-of-an-old-clock.md): a release let a clock trust an old disk, although its replicas refused.
 - [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
+- [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
 
 ### Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -249,6 +250,7 @@ For the rules as they stand, see [Restored machines](../docs/design.md#restored-
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
+- [flipped-bit-in-a-tally](flipped-bit-in-a-tally.md): one flipped bit in one master's tallies held every group.
 
 ### Old disks and old cluster files
 For the rules as they stand, see [Moving](../docs/design.md#moving).
@@ -270,7 +272,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [written-off-restart](written-off-restart.md): written-off nodes that were started again.
 - [write-off-notice](write-off-notice.md): a write-off through the API gave no notice.
 - [brief-restarts](brief-restarts.md): brief restarts added up to an absence that could have been written off.
-- [hidden-absence](hidden-absence.md) †: one wrong counter hid an absence, and the written-off formed a second group.
+- [hidden-absence](hidden-absence.md): one wrong counter hid an absence, and the written-off formed a second group.
 - [freeze-in-an-absence](freeze-in-an-absence.md): a release let written-off nodes form a second group.
 - [release-of-the-written-off](release-of-the-written-off.md): a release let written-off nodes form a second group.
 - [release-after-a-lost-proof](release-after-a-lost-proof.md): a release was refused to two nodes that had been down together for a moment.
@@ -283,6 +285,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
+- [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
 
 ### What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
@@ -308,6 +311,8 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
+- [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
