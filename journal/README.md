@@ -299,6 +299,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
+- [survivor-that-was-written-off](survivor-that-was-written-off.md): a survivor that its own log had written off kept the only copy, and then set it aside.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -397,4 +398,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [lossy-alike-test](lossy-alike-test.md): a test demanded that lost packets never cause an election.
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
-- [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
+- [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.

@@ -6,7 +6,6 @@ Every area's mends were attacked by someone who had not written them, and most o
 
 ## Suspected, or seen once, with no test
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
-- On an overloaded host, a node that was started just after its process was killed twice ended with "cannot bind the fault port". The old process may not have been gone yet. After a third such start the node was absent, and that was not traced.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md), which fails about once in 65,000.

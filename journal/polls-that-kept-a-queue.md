@@ -14,4 +14,4 @@ That is still the same bug, since such links carry the running cluster. Each rep
 Those and their answers fill the links. To poll more rarely would need answers that count for longer, which was not tried.
 `known_bug_starved_nodes_with_many_groups_stay_down_after_a_restart_of_all` shows it.
 
-**The test** is `starved_nodes_far_apart_join_after_a_restart_of_all` in `sim/tests/clocks/slow_links.rs`.
+**The test** is `starved_nodes_far_apart_join_after_a_restart_of_all` in `sim/tests/clocks/slow_links.rs`. At 50 kB/s it needs the polls to back off, and at 33 the questions too.
