@@ -355,6 +355,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
 - [last-known-node](last-known-node.md) †: a client with an old cluster file depends on the last node that it knows.
+- [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 
 ### Sick and overloaded nodes
 For the rules as they stand, see [policy.md](../docs/policy.md#a-sick-node).
