@@ -11,6 +11,7 @@ from meridian.v1 import ledger_pb2_grpc
 from meridian.v1 import types_pb2 as pb
 
 import meridian
+from meridian._retry import Tries
 
 PAYMENT = meridian.Transfer(1, {1: -5, 2: 5})
 LOST = None
@@ -98,16 +99,18 @@ def test_only_refusals_on_every_try_make_a_refusal(node, client):
 
 
 class Slow(StandIn):
-    """It holds the first copy until a second has come, which it rejects."""
+    """It holds the first copy until a second has come, which it fails. It rejects any more."""
 
-    def __init__(self, first):
+    def __init__(self, first, second=NO_WALLET):
         super().__init__()
+        self.second, self.first_came = second, threading.Event()
         self.first, self.second_came, self.first_ended = first, threading.Event(), threading.Event()
 
     def Transfer(self, request, context):
         self.arrivals.append(request)
         if len(self.arrivals) == 1:
             context.add_callback(self.first_ended.set)
+            self.first_came.set()
             self.second_came.wait(60)
             if self.first == "held":
                 self.first_ended.wait(60)
@@ -118,9 +121,35 @@ class Slow(StandIn):
             self.second_came.set()
             if self.first != "held":
                 self.first_ended.wait(60)
-            failure = NO_WALLET
+            failure = self.second if len(self.arrivals) == 2 else NO_WALLET
         context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
         context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+
+
+def error_from(slow, folder, monkeypatch):
+    """What a transfer ends with. However busy the host, both sides see the copies in order."""
+    wait = Tries.wait
+
+    def wait_in_order(tries, *arguments):
+        slow.first_came.wait(60)
+        if len(tries._open) > 1 and slow.first != "held":
+            tries._open[0][1].exception(60)
+        return wait(tries, *arguments)
+
+    monkeypatch.setattr(Tries, "wait", wait_in_order)
+    server = grpc.server(ThreadPoolExecutor(8))
+    ledger_pb2_grpc.add_LedgerServicer_to_server(slow, server)
+    port = server.add_insecure_port("127.0.0.1:0")
+    server.start()
+    try:
+        with (
+            client_of(folder, port, timeout=60) as client,
+            pytest.raises(meridian.MeridianError) as raised,
+        ):
+            client.transfer(PAYMENT)
+    finally:
+        server.stop(None)
+    return raised.type
 
 
 @pytest.mark.parametrize("first", ["rejected", "held", "lost", "confirmed"])
@@ -128,16 +157,18 @@ def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, monkeypatc
     if first != "held":
         # How soon a busy host shows the client the first answer is not what is judged.
         monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)
-    slow, server = Slow(first), grpc.server(ThreadPoolExecutor(8))
-    ledger_pb2_grpc.add_LedgerServicer_to_server(slow, server)
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
     error = meridian.Invalid if first == "rejected" else meridian.Unknown
-    try:
-        with client_of(tmp_path, port, timeout=60) as client, pytest.raises(error):
-            client.transfer(PAYMENT)
-    finally:
-        server.stop(None)
+    assert error_from(Slow(first), tmp_path, monkeypatch) is error
+
+
+@pytest.mark.parametrize(
+    ("second", "error"), [(pb.Failure(), meridian.Unknown), (OVERLOADED, meridian.Invalid)]
+)
+def test_a_rejection_of_an_older_try_ends_the_sending(tmp_path, monkeypatch, second, error):
+    monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)
+    slow = Slow("rejected", second)
+    assert error_from(slow, tmp_path, monkeypatch) is error
+    assert len(slow.arrivals) == 2
 
 
 class Behind(StandIn):

@@ -164,11 +164,14 @@ class Tries:
             if not writes:
                 rpc.cancel()
 
-    def _was_rejected(self) -> bool:
-        """Whether a node has called some try invalid, perhaps one that was no longer waited for."""
-        errors = (rpc.exception() for _, rpc in self._open if rpc.done())
-        failures = (_failure_of(error) for error in errors if error is not None)
-        return any(failure is not None and failure.HasField("invalid") for failure in failures)
+    def _rejection(self) -> MeridianError | None:
+        """A node's word that some try is invalid, perhaps one that was no longer waited for."""
+        for node, rpc in self._open:
+            error = rpc.exception() if rpc.done() else None
+            failure = None if error is None else _failure_of(error)
+            if failure is not None and failure.HasField("invalid"):
+                return classify(node, error).permanent
+        return None
 
     def _is_in_doubt(self) -> bool:
         """Whether any try lacks its node's word that it had no effect."""
@@ -211,7 +214,7 @@ class Tries:
         future.add_done_callback(lambda _: done.set())
         until = self._deadline if limit is None else min(self._deadline, time.monotonic() + limit)
         while not done.wait(min(PROBE_GAP, until - time.monotonic())):
-            if self._was_rejected():
+            if self._rejection() is not None:
                 # Where rejections are slow, there would otherwise always be a newer copy in doubt.
                 until = self._deadline
             if time.monotonic() >= until:
@@ -238,13 +241,15 @@ class Tries:
         if not (failed.timed_out and self._last and time.monotonic() >= self._deadline):
             self._last = failed
         self._paid = not (failed.shun and self._failures <= FREE_MOVES)
-        if failed.permanent is None and self._pause(failed):
+        # A rejection of any try ends the sending, or each node that is cut off would be waited out.
+        permanent = failed.permanent or self._rejection()
+        if permanent is None and self._pause(failed):
             return
         assert self._last is not None
         if self._is_in_doubt():
             # Even "invalid" does not settle an earlier try, which a paused node may still hold.
             raise Unknown(self._last.message) from None
-        raise self._last.permanent or Refused(self._last.message) from None
+        raise permanent or Refused(self._last.message) from None
 
     def _pause(self, failed: TryFailed) -> bool:
         doubled = min(BACKOFF_FIRST * 2 ** min(self._failures - 1, 16), BACKOFF_MAX)
