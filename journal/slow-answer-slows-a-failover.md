@@ -1,20 +1,21 @@
 # One slow answer made a later failover slow
 
-**How it showed.** Against scripted nodes, one transfer took 0.5 s to be rejected. A minute later its node was paused, and the next transfer waited for 343 ms. The promise is 250 ms.
+**How it showed.** Against scripted nodes, one transfer took 0.5 s to be rejected. A minute later its node was paused, and the next transfer waited for 343 ms. The promise is 250 ms. A slow outcome or read did the same.
 
 **The cause.** The pipeline keeps an estimate of how slow each node's answers are. It sets both the wait before a second copy, and how long the node may ignore a ping: 110 ms, or up to 320 ms.
-It falls only with later answers, by a 64th with each. [A fix](rejection-of-an-older-try.md) let rejections into it for the sake of the first wait, and so stretched the second too.
+It fell only with later answers, by a 64th with each, so a nearly idle client kept it for ever. [A fix](rejection-of-an-older-try.md) let rejections into it for the sake of the first wait, and so stretched the second too.
 
 **The fix.** The silence that is borne has an estimate of its own, which rejections do not touch (`slow_outcome` in `crates/client/src/pipeline/link.rs`).
+It lapses when no answer has taken even half as long for 5 s. Under lasting overload such answers keep coming, so it stays.
 
-**The cost.** One more sum for each answer.
+**The cost.** One more sum and comparison for each answer. When a node's slow spells are over 5 s apart, each finds the pipeline as a new one would be: it moves its work after 110 ms of silence. This was not measured on real processes.
 
-**The test** is `a_slow_rejection_does_not_slow_a_later_failover` in `crates/client/src/pipeline/tests/mod.rs`.
+**The tests** are `a_slow_rejection_does_not_slow_a_later_failover`, `a_slow_outcome_does_not_slow_a_later_failover` and `a_node_that_stays_slow_keeps_its_work_through_short_silences` in `crates/client/src/pipeline/tests/mod.rs`.
 
 ## What is left
-A slow outcome or read does the same, and did before. After one of 0.5 s, it takes about 30 quick answers from that node to bring the wait under 250 ms. A busy client has those at once, and a nearly idle one does not.
+A node that is paused within 5 s of a slow outcome or read is still waited for too long. After one of 0.5 s, about 30 quick answers from that node end that sooner. A busy client has those at once, and a nearly idle one does not.
 No answer is wrong or missed, and a killed node is left at once, since its connection breaks.
 
 A limit of about 220 ms on the silence would keep the promise. It was not tried: a node that is only overloaded would have its work sent again sooner, and that must first be measured under load.
 
-`known_bug_a_slow_outcome_slows_a_later_failover`, in the same file, shows it.
+`known_bug_a_slow_outcome_slows_a_failover_just_after_it`, in the same file, shows it.

@@ -21,6 +21,9 @@ const SLOW_MAX: Span = Span::from_secs(4);
 /// A node whose answers have been slow may be silent for up to this much longer.
 const SLOW_SILENCE_MAX: Span = Span::from_millis(210);
 
+/// And only for this long after the last slow one. A node that is behind answers or gives up as often.
+const SLOWNESS_LASTS: Span = Span::from_secs(5);
+
 /// In answers: how quickly a node is believed to have become slow, and to be quick again.
 const SLOWING: i64 = 4;
 const QUICKENING: i64 = 64;
@@ -85,6 +88,8 @@ pub struct Link {
     slow_answer: Span,
     /// The same without rejections. A slow one must not slow a later failover.
     slow_outcome: Span,
+    /// When an outcome last bore that out, by taking at least half as long.
+    slow_at: Monotonic,
 }
 
 #[inline]
@@ -121,9 +126,12 @@ impl Link {
     }
 
     #[inline]
-    pub fn answer_took(&mut self, took: Span) {
+    pub fn answer_took(&mut self, took: Span, now: Monotonic) {
         follow(&mut self.slow_answer, took);
         follow(&mut self.slow_outcome, took);
+        if took * 2 >= self.slow_outcome {
+            self.slow_at = now;
+        }
     }
 
     pub fn rejection_took(&mut self, took: Span) {
@@ -189,6 +197,9 @@ impl Link {
 
     /// Marks a silent node as suspect. Returns whether its connection should be given up.
     pub fn check_silence(&mut self, now: Monotonic) -> bool {
+        if now - self.slow_at > SLOWNESS_LASTS {
+            self.slow_outcome = Span::ZERO;
+        }
         let silence = now - self.asked_at.unwrap_or(now);
         let slowness =
             (self.slow_outcome * 2 - QUIET_BEFORE_PING * 2).clamp(Span::ZERO, SLOW_SILENCE_MAX);

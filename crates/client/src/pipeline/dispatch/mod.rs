@@ -375,7 +375,7 @@ impl<T> Dispatcher<T> {
             self.refusals.first_try_ended(pending.destination.group, false);
         }
         if key.is_first_try() {
-            self.links[usize::from(node)].answer_took(took);
+            self.links[usize::from(node)].answer_took(took, self.now);
         }
         let Pending { tag, item, .. } = self.table.remove(key).expect("it was just found");
         self.completed.push(Completion { tag, item, result });

@@ -539,14 +539,16 @@ fn a_transfer_is_unknown_just_when_a_copy_has_not_been_ruled_out() {
     assert!(rejected_after_copies > 10);
 }
 
-/// A node takes 0.5 s over one transfer, and ends it as `answer` says. A minute later it is paused.
-fn wait_for_a_node_paused_after_one_slow(answer: Mood) -> Span {
-    let mut world = World::new();
+/// The node takes that long over one transfer, and ends it as `answer` says.
+fn answer_after(world: &mut World, millis: u32, answer: Mood) {
     world.set(0, Mood::Holding);
     world.submit(world.transfer_to(0));
-    world.run(500, Vec::new);
+    world.run(millis, Vec::new);
     world.set(0, answer);
-    world.run(60_000, Vec::new);
+    world.run(3, Vec::new);
+}
+
+fn wait_for_a_paused_node(mut world: World) -> Span {
     world.done.clear();
     world.set(0, Mood::Paused);
     world.submit(world.transfer_to(0));
@@ -556,16 +558,51 @@ fn wait_for_a_node_paused_after_one_slow(answer: Mood) -> Span {
 
 #[test]
 fn a_slow_rejection_does_not_slow_a_later_failover() {
-    let invalid = Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into());
-    let wait = wait_for_a_node_paused_after_one_slow(invalid);
-    assert!(wait <= Span::from_millis(250), "it waits for {wait}");
+    for idle in [0, 60_000] {
+        let mut world = World::new();
+        answer_after(&mut world, 500, Mood::Failing(Invalid::UnknownWallet { wallet: 0 }.into()));
+        world.run(idle, Vec::new);
+        let wait = wait_for_a_paused_node(world);
+        assert!(wait <= Span::from_millis(250), "it waits for {wait}");
+    }
+}
+
+#[test]
+fn a_slow_outcome_does_not_slow_a_later_failover() {
+    for (quick_answers, idle) in [(0, 60_000), (0, 5_000), (6, 0)] {
+        let mut world = World::new();
+        answer_after(&mut world, 500, Mood::Healthy);
+        for _ in 0..quick_answers {
+            world.run(1_000, Vec::new);
+            answer_after(&mut world, 30, Mood::Healthy);
+        }
+        world.run(idle, Vec::new);
+        let wait = wait_for_a_paused_node(world);
+        assert!(wait <= Span::from_millis(250), "it waits for {wait}");
+    }
 }
 
 #[test]
 #[should_panic(expected = "it waits for")]
-fn known_bug_a_slow_outcome_slows_a_later_failover() {
-    let wait = wait_for_a_node_paused_after_one_slow(Mood::Healthy);
+fn known_bug_a_slow_outcome_slows_a_failover_just_after_it() {
+    let mut world = World::new();
+    answer_after(&mut world, 500, Mood::Healthy);
+    let wait = wait_for_a_paused_node(world);
     assert!(wait <= Span::from_millis(250), "it waits for {wait}");
+}
+
+#[test]
+fn a_node_that_stays_slow_keeps_its_work_through_short_silences() {
+    let mut world = World::new();
+    for _ in 0..30 {
+        answer_after(&mut world, 500, Mood::Healthy);
+        world.set(0, Mood::Paused);
+        world.submit(world.transfer_to(0));
+        world.run(200, Vec::new);
+        world.set(0, Mood::Healthy);
+        world.run(3, Vec::new);
+    }
+    assert_eq!(world.received(), [60, 0, 0]);
 }
 
 #[test]
