@@ -18,7 +18,7 @@ use crate::host::{Access, Host};
 use crate::log::LogFiles;
 
 /// Rises with any change to what is stored, the engine's records and checkpoints included.
-const FORMAT: u32 = 23;
+const FORMAT: u32 = 24;
 const LABEL: &str = "label";
 const LABEL_COPY: &str = "label.copy";
 const DRAFT_LABEL: &str = "label.draft";
