@@ -14,6 +14,7 @@ import (
 
 	"meridian/checkers/audit/client"
 	"meridian/checkers/audit/load"
+	"meridian/checkers/audit/pb"
 	"meridian/checkers/audit/record"
 )
 
@@ -341,21 +342,21 @@ func (s *scene) forgetfulMajority() {
 // release is the runbook's answer to a restart beside a lost disk. The held disks are good, so
 // nothing may be lost.
 func (s *scene) release() {
-	began := time.Now()
-	s.pause(4, 4)
-	// The word reaches only nodes that are up, and an operator would see that they are.
-	for _, m := range s.nodes {
-		for !m.hasEnded() && !s.node(m).Status(false).GetServing() {
-			if time.Since(began) > recovery {
-				must(fmt.Errorf("%s does not serve %v after its start", m.Name, recovery))
-			}
-			time.Sleep(50 * time.Millisecond)
+	awaitAll := func(since time.Time, what string, isSo func(*pb.NodeStatus) bool) {
+		for _, m := range s.nodes {
+			await(recovery-time.Since(since), m.Name+what, func() bool { return m.hasEnded() || isSo(s.node(m).Status(false)) })
 		}
 	}
+	began := time.Now()
+	s.pause(4, 4)
+	// The word reaches only nodes that are up, and an operator would see that they are. They need not
+	// serve yet, since beside a missing node, also a retired one, their clocks wait for the release too.
+	awaitAll(began, " to be up", func(status *pb.NodeStatus) bool { return status != nil })
 	// It fails where no group needs it, as with five replicas. Then all must have leaders without it.
 	if exec.Command(s.binary, "release", "--cluster", s.cluster.Path, "--accept-data-loss").Run() != nil {
 		s.meridian("status", "--wait", "led", "--timeout-s", "10")
 	}
+	awaitAll(time.Now(), " to serve after the release", (*pb.NodeStatus).GetServing)
 }
 
 func (s *scene) replace(m *member) { s.meridian("replace", m.Name, "--timeout-s", "120") }
