@@ -4,7 +4,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use meridian_model::NodeId;
 use serde::{Deserialize, Serialize};
@@ -16,8 +16,12 @@ const VOTES: &str = "votes";
 /// Whoever has the lock may be paused, so nobody waits for it for long.
 const LOCK_TRIES: u32 = 100;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
-/// Callers are to stay below 2^63. Commands need room above that to outbid them.
-const BALLOT_MAX: u64 = 3 << 62;
+
+/// Callers are to stay below 2^63, and commands need room above that to outbid them. A fixed limit could
+/// itself be promised, and never outbid, so it rises with the date. A wrong date can only cost a wait.
+fn ballot_max(since_1970: Duration) -> u64 {
+    (1 << 63) + (since_1970.as_secs().min(u32::MAX.into()) << 30)
+}
 
 /// A node's vote on what is to follow one epoch.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,8 +89,8 @@ impl ClusterFile {
             path: path.clone(),
             cause: std::io::Error::other(problem),
         };
-        if ballot > BALLOT_MAX {
-            return Err(faulty(format!("the ballot {ballot} is too high to be outbid")));
+        if ballot > ballot_max(UNIX_EPOCH.elapsed().unwrap_or_default()) {
+            return Err(faulty(format!("the ballot {ballot} is too high; try again in an hour")));
         }
         let extend =
             |vote: &mut Vote, rest: Rest| vote.change.get_or_insert_default().extend(rest.change);
@@ -115,4 +119,13 @@ fn lock(folder: &Path) -> std::io::Result<File> {
         std::thread::sleep(LOCK_PAUSE);
     }
     Err(std::io::ErrorKind::TimedOut.into())
+}
+
+#[test]
+fn the_highest_ballot_that_is_taken_can_be_outbid_within_the_hour() {
+    for seconds in [0, 1_800_000_000, 1_800_000_999, 4_000_000_000] {
+        let [now, later] = [0, 3_600].map(|it| ballot_max(Duration::from_secs(seconds + it)));
+        // A command takes the next count, with 40 random bits below it.
+        assert!(((now >> 40) + 2) << 40 <= later, "at {seconds} s");
+    }
 }

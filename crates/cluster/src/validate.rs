@@ -10,7 +10,7 @@ type Verdict = Result<(), String>;
 
 const SHARDS_MAX: u32 = 1 << 16;
 /// A file outgrows a message long before this. An epoch that is typed by hand spreads and cannot be taken back.
-const EPOCH_MAX: u32 = 1_000_000;
+const EPOCH_MAX: usize = 1_000_000;
 const LANES_MAX: u16 = 256;
 const WEIGHT_MAX: u32 = 10_000;
 /// At 200 ppm, a longer wait between polls alone spends a fifth of the 10 ms error limit.
@@ -42,7 +42,10 @@ pub(crate) fn check(cluster: &ClusterFile) -> Verdict {
 fn check_sizes(cluster: &ClusterFile) -> Verdict {
     let &ClusterFile { epoch, regions, shards, groups, replicas, .. } = cluster;
     require!(is_plain_name(&cluster.id), "`id` must be letters, digits, `-`, `_` or `.`");
-    require!(epoch <= EPOCH_MAX, "`epoch` is {epoch}, but must be at most {EPOCH_MAX}");
+    // Every change adds one of these, so a file that is at its limit can still be changed.
+    let ends = cluster.nodes.iter().flat_map(|node| node.retired.into_iter().chain(node.survivor));
+    let most = EPOCH_MAX + cluster.nodes.len() + ends.count() + cluster.pins.len();
+    require!(epoch as usize <= most, "`epoch` is {epoch}, but must be at most {most}");
     require!((1..=64).contains(&regions), "`regions` is {regions}, but must be from 1 to 64");
     require!(
         (regions..=SHARDS_MAX).contains(&shards),

@@ -220,6 +220,26 @@ fn an_epoch_that_no_run_of_changes_reaches_is_refused() {
 }
 
 #[test]
+fn a_file_with_the_highest_epoch_that_it_may_have_can_still_be_changed() {
+    let (_folder, mut cluster) = created();
+    let add = vec![cluster.next_node(0, meridian_cluster::LOOPBACK)];
+    let pin = vec![Lead { group: 0, node: 1, extra_load: Default::default() }];
+    let changes = [
+        Change { add, ..Change::default() },
+        Change { pin, ..Change::default() },
+        Change { retire: vec!["node0".into()], ..Change::default() },
+        Change { survivors: vec!["node0".into()], ..Change::default() },
+    ];
+    cluster.epoch = 999_999;
+    for change in changes {
+        while let Ok(next) = cluster.with(&Change::default()) {
+            cluster = next;
+        }
+        cluster = cluster.with(&change).unwrap();
+    }
+}
+
+#[test]
 fn a_vote_that_could_not_be_read_back_is_not_cast() {
     let (folder, founding) = created();
     let add = vec![founding.next_node(0, meridian_cluster::LOOPBACK)];
@@ -235,7 +255,7 @@ fn a_vote_that_could_not_be_read_back_is_not_cast() {
 fn a_ballot_that_leaves_no_room_to_outbid_it_is_refused() {
     let (folder, founding) = created();
     let promise = |ballot| founding.vote(folder.path(), ballot, None).map(|it| it.promised);
-    assert!(promise(u64::MAX).is_err());
+    assert!(promise(u64::MAX).is_err() && promise(3 << 62).is_err());
     // The highest that a caller may use, and what a command then bids.
     for ballot in [7, (1 << 63) - 1, (1 << 63) + (30 << 40)] {
         assert_eq!(promise(ballot).unwrap(), ballot);
