@@ -389,6 +389,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [silent-long-answers](silent-long-answers.md) †: a long answer was silent while it waited for its timestamp.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
+- [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.

@@ -351,6 +351,58 @@ fn openings_whose_connections_have_closed_do_not_pile_up() {
     assert_pays(&cluster);
 }
 
+/// Audits that share a scan are all ready at once. Their answers fit the limit once they are encoded.
+#[test]
+fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
+    const CURRENCIES: u64 = 26 * 26 * 26;
+    const AUDITS: u32 = 40;
+    let cluster = start();
+    let bearer = Bearer::new(&token(&cluster, Role::Operator)).unwrap();
+    let connect = async || LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
+    block_on(async {
+        let ledger = connect().await;
+        let open = async |number: u64| {
+            let letters = [676, 26, 1].map(|unit| char::from(b'A' + (number / unit % 26) as u8));
+            let (currency, wallets) = (String::from_iter(letters), vec![10 + number]);
+            let call = pb::OpenWalletsRequest { currency, wallets, ..Default::default() };
+            ledger.clone().open_wallets(call).await.unwrap();
+        };
+        for some in Vec::from_iter(0..CURRENCIES).chunks(200) {
+            futures_util::future::join_all(some.iter().copied().map(open)).await;
+        }
+    });
+    let (head, before) =
+        (head(&cluster, Role::Auditor, "/meridian.v1.Ledger/Audit"), resident(&cluster));
+    let begin = |_| {
+        let mut raw = Raw::connect(&cluster, i32::MAX as u32);
+        streams(AUDITS)
+            .try_for_each(|it| raw.begin(it, &head))
+            .and_then(|()| raw.settle())
+            .unwrap();
+        raw
+    };
+    let mut crowd = Vec::from_iter((0..20).map(begin));
+    let ends = streams(AUDITS).flat_map(|stream| frame(DATA, END_STREAM, stream, &message(&[])));
+    let ends = Vec::from_iter(ends);
+    crowd.iter_mut().for_each(|raw| raw.send(&ends).unwrap());
+    // A busy node may refuse it. One that is answered was behind all of those.
+    eventually("another audit is answered", || {
+        block_on(async {
+            let parts = connect().await.audit(pb::AuditRequest::default()).await;
+            let Ok(mut parts) = parts.map(|it| it.into_inner()) else { return false };
+            while let Ok(Some(part)) = parts.message().await {
+                if part.end.is_some() {
+                    return part.totals.len() as u64 == CURRENCIES;
+                }
+            }
+            false
+        })
+    });
+    let grown = most_resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "the audits took {} MiB", grown >> 20);
+    assert_pays(&cluster);
+}
+
 fn most_resident(cluster: &Cluster) -> usize {
     let pid = cluster.fleet.process("node0").unwrap().pid;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();

@@ -12,10 +12,11 @@ use meridian_api::{journal_parts, pb, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::{
     JOURNAL_ROW_BYTES, JOURNAL_ROWS_BUFFERED, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE,
-    journal_rows,
+    TOTAL_BYTES, journal_rows,
 };
 use meridian_model::*;
 use meridian_time::Timestamp;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -27,6 +28,7 @@ use super::merge::Merge;
 use super::meters::Caller;
 use super::readers::{Reader, Readers};
 use crate::lane::Lanes;
+use crate::port::{Charge, Place};
 
 /// How long one page is retried: an audit of a minute should outlive a change of leader.
 const PATIENCE: Duration = Duration::from_secs(8);
@@ -40,9 +42,21 @@ pub type Parts<T> = stream::BoxStream<'static, Result<T, Status>>;
 pub struct Out<T> {
     parts: mpsc::Sender<Result<T, Status>>,
     reader: Option<Arc<Reader>>,
+    place: Arc<Place>,
+    /// The stream shares this.
+    charge: Arc<Mutex<Charge>>,
 }
 
 impl<T> Out<T> {
+    /// They are all in the last part, which has no bound like that of a page.
+    pub fn make_room_for(&self, totals: &[Total]) -> Result<(), Status> {
+        let (bytes, mut charge) = (TOTAL_BYTES * totals.len(), self.charge.lock());
+        super::check_room(&self.place, bytes)?;
+        let all = charge.bytes() + bytes;
+        charge.set(all);
+        Ok(())
+    }
+
     pub async fn send(&self, part: T) -> Result<(), Status> {
         let sent = self.parts.send(Ok(part));
         let sent = match &self.reader {
@@ -55,11 +69,11 @@ impl<T> Out<T> {
 }
 
 /// Runs `read` on `thread` until it ends or the client goes away. `empty` makes a part without rows
-/// from the timestamp. Only an answer of one small part may go without a `reader`.
+/// from the timestamp. Only an answer of one part may go without a `reader`.
 /// The signs of life are timed from when the call `began`.
 pub fn stream_parts<T, F>(
     thread: &Handle,
-    reader: Option<Arc<Reader>>,
+    (place, reader): (Arc<Place>, Option<Arc<Reader>>),
     (at, began): (Timestamp, Instant),
     empty: fn(i64) -> T,
     read: impl FnOnce(Out<T>) -> F,
@@ -69,9 +83,9 @@ where
     F: Future<Output = Result<(), Status>> + Send + 'static,
 {
     let (sender, receiver) = mpsc::channel(3);
-    let charge = reader.as_ref().map(|reader| reader.place.charge(LONG_READ_BYTES));
+    let charge = Arc::new(Mutex::new(place.charge(reader.as_ref().map_or(0, |_| LONG_READ_BYTES))));
     let timestamp = at.as_nanos();
-    let read = read(Out { parts: sender.clone(), reader });
+    let read = read(Out { parts: sender.clone(), reader, place, charge: charge.clone() });
     thread.spawn(async move {
         let signs_of_life = async {
             let mut due = began + SIGN_OF_LIFE;
@@ -151,7 +165,7 @@ pub struct LongReads {
     /// Indexed by role.
     readers: [Readers; Role::ALL.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
-    thread: Handle,
+    pub thread: Handle,
 }
 
 impl LongReads {
@@ -221,7 +235,8 @@ impl LongRead {
         F: Future<Output = Result<(), Status>> + Send + 'static,
     {
         let (thread, reader) = (self.thread.clone(), self.reader.clone());
-        stream_parts(&thread, reader, (self.at, self.began), empty, |out| read(self, out))
+        let place = self.caller.as_ref().expect("only a caller is sent parts").place.clone();
+        stream_parts(&thread, (place, reader), (self.at, self.began), empty, |out| read(self, out))
     }
 
     async fn page(&self, group: GroupId, scan: Scan, limit: u32) -> Result<Page, Status> {
@@ -327,6 +342,7 @@ impl LongRead {
     pub async fn audit(self, every_balance: bool, out: Out<pb::AuditPart>) -> Result<(), Status> {
         // Only the totals know the opening balances, so a listing takes both scans.
         let (totals, mut rows) = (self.totals().await?, 0);
+        out.make_room_for(&totals)?;
         if every_balance {
             let mut pages = self.all_pages(Scan::Balances { from: 0 });
             while let Some(page) = pages.try_next().await? {

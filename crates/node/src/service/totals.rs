@@ -21,6 +21,7 @@ use super::long::{
     LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, last_audit_part,
     stream_parts,
 };
+use crate::port::Place;
 
 /// After a scan the next waits twice as long as that one took, within these bounds. So audits take
 /// a small share of a node, however many come.
@@ -31,7 +32,7 @@ const REST_MAX: Duration = Duration::from_millis(250);
 const EXTRA_SCANS: usize = 4;
 
 type Task<T> = Shared<Work<T>>;
-type Scan = (Timestamp, Task<Vec<Total>>);
+type Scan = (Timestamp, Task<Arc<[Total]>>);
 type Work<T> = BoxFuture<'static, Result<T, Status>>;
 /// Picks a strong timestamp, and gives the work of adding up at it.
 type Begin = Box<dyn Fn() -> Work<(Timestamp, Work<Vec<Total>>)> + Send + Sync>;
@@ -48,6 +49,8 @@ pub struct Totals {
     scanner: Arc<Semaphore>,
     extra_scanners: Arc<Semaphore>,
     gathering: Mutex<Option<Task<Scan>>>,
+    /// Held while one audit's answer is made.
+    answering: tokio::sync::Mutex<()>,
 }
 
 impl Totals {
@@ -63,19 +66,40 @@ impl Totals {
 
     fn of(begin: Begin) -> Arc<Self> {
         let [scanner, extra_scanners] = [1, EXTRA_SCANS].map(|it| Arc::new(Semaphore::new(it)));
-        Arc::new(Self { begin, scanner, extra_scanners, gathering: Mutex::new(None) })
+        Arc::new(Self {
+            begin,
+            scanner,
+            extra_scanners,
+            gathering: Mutex::new(None),
+            answering: ().into(),
+        })
     }
 
-    pub async fn audit(self: &Arc<Self>) -> Result<Parts<pb::AuditPart>, Status> {
+    pub async fn audit(
+        self: &Arc<Self>,
+        place: Arc<Place>,
+        thread: &Handle,
+    ) -> Result<Parts<pb::AuditPart>, Status> {
         let began = tokio::time::Instant::now();
         let next = self.gathering.lock().get_or_insert_with(|| share(self.clone().scan())).clone();
         let (at, totals) = in_time(began + TIMESTAMP_WAIT, next).await?;
+        let this = self.clone();
         Ok(stream_parts(
-            &Handle::current(),
-            None,
+            thread,
+            (place, None),
             (at, began),
             empty_audit_part,
-            move |out| async move { out.send(last_audit_part(at, totals.await?, 0)).await },
+            move |out| async move {
+                let totals = totals.await?;
+                // All who shared the scan wake together. A connection that is closed for its memory frees
+                // it only when its own task runs, so other tasks must run between two answers.
+                let turn = this.answering.lock().await;
+                tokio::task::yield_now().await;
+                out.make_room_for(&totals)?;
+                let part = last_audit_part(at, totals.to_vec(), 0);
+                drop(turn);
+                out.send(part).await
+            },
         ))
     }
 
@@ -94,7 +118,7 @@ impl Totals {
             let totals = adding_up.await;
             let rest = (2 * began.elapsed()).clamp(REST_MIN, REST_MAX);
             tokio::spawn(tokio::time::sleep(rest).map(|()| drop(scanner)));
-            totals
+            totals.map(Arc::from)
         });
         Ok((at, totals))
     }
