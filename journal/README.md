@@ -285,6 +285,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
+- [step-that-both-missed](step-that-both-missed.md): two written-off nodes both missed a step back.
 
 ### What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.

@@ -6,7 +6,7 @@ That counter gained it back in jumps of 90 ms, before the end or after the start
 **The cause.** An absence is [measured by the masters' time](hidden-absence.md), and widened by each step that its node sees. This node saw none, and its [referees](freeze-in-an-absence.md) found that its counter had lost nothing.
 So its absence seemed brief. The other's was right, but two absences overlap for no longer than the shorter.
 
-**The fix.** Only one counter may be wrong, so the other node has seen the step. If its own absence was of 5 s or more, and the time fell back in it, after it or in the 500 s before, it no longer compares dates (`Standing::UNDATED`).
+**The fix.** Only one counter may be wrong, so the other node has seen the step, [unless it missed it](step-that-both-missed.md). If its own absence was of 5 s or more, and the time fell back in it, after it or in the 500 s before, it no longer compares dates (`Standing::UNDATED`).
 It then backs, and is backed by, only voters that have rejoined or have run on. The time also counts as falling back when it creeps, and when the node's own counter jumps forward.
 
 **What it costs.** Near a step back, two voters that were down in turn beside a dead third wait for it or for its write-off, if one was down for 5 s. The step counts towards that if it came in the absence.

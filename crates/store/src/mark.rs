@@ -157,7 +157,9 @@ impl Mark {
         let old_line = self.old_line.filter(|_| self.open_doubt().is_none());
         let absence = self.absence.map(|it| {
             let is_long = it.latest - it.earliest >= WRITE_OFF_NOTICE;
-            if is_long && self.fell_at.is_some() { Standing::UNDATED } else { it }
+            // A node that was down can have missed a step, and only masters would show the other's wrong counter.
+            let may_have_fallen = self.fell_at.is_some() || !referees.are_masters;
+            if is_long && may_have_fallen { Standing::UNDATED } else { it }
         });
         (!self.awaits_referees || !referees.are_masters).then(|| Standing {
             awaits_peers: self.awaits_referees,

@@ -160,8 +160,8 @@ pub struct Standing {
 }
 
 impl Standing {
-    /// For a long absence near a step back of the sources. Another node's wrong counter may have hidden that step,
-    /// so its absence may have been as long, however brief it seems.
+    /// For a long absence that may be near a step back of the sources. Another node's wrong counter may have hidden
+    /// that step, so its absence may have been as long, however brief it seems.
     pub const UNDATED: Interval = Interval { earliest: Timestamp::ZERO, latest: Timestamp::MAX };
 }
 

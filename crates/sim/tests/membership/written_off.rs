@@ -310,6 +310,16 @@ fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
     Ok(())
 }
 
+const GAIN: Span = Span::from_millis(5_400);
+
+/// Each jump is too small to be a break.
+fn gain(story: &mut Story, node: NodeId) -> Ending {
+    (0..60).try_for_each(|_| {
+        story.then(Fault::Jump { node, by: Span::from_nanos(GAIN.as_nanos() / 60) });
+        story.wait(secs(1))
+    })
+}
+
 /// One counter loses as much as the sources step back while the two are down, so its node sees no step. It gains
 /// that back in small jumps, before the end or after the start, while the peers that are its referees are cut off.
 fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Ending {
@@ -317,21 +327,14 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
     let mut story = Story::begin_in(shape, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
     let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != gone[0]));
-    let (each, jumps) = (Span::from_millis(90), 60);
-    let gain = |story: &mut Story| {
-        (0..jumps).try_for_each(|_| {
-            story.then(Fault::Jump { node: gone[0], by: each });
-            story.wait(secs(1))
-        })
-    };
     story.part(&gone[..1], &others);
     if gains_first {
-        gain(&mut story)?;
+        gain(&mut story, gone[0])?;
     }
     let (early, late) = gone.split_at(if dies_later { 1 } else { 2 });
     kill(&mut story, early);
-    story.then(Fault::Jump { node: gone[0], by: each * -jumps });
-    story.then(Fault::StepSources { offset: each * -jumps, within: Span::ZERO });
+    story.then(Fault::Jump { node: gone[0], by: GAIN * -1 });
+    story.then(Fault::StepSources { offset: GAIN * -1, within: Span::ZERO });
     story.wait(secs(1))?;
     kill(&mut story, late);
     story.wait(secs(7))?;
@@ -340,7 +343,7 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(1))?;
     if !gains_first {
-        gain(&mut story)?;
+        gain(&mut story, gone[0])?;
     }
     story.then(Fault::Mend);
     stay_held(story, survivor, gone)
@@ -350,6 +353,34 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
 fn nor_does_a_counter_that_hides_a_step_back() -> Ending {
     for (gains_first, dies_later) in [(true, false), (true, true), (false, false), (false, true)] {
         with_a_step_that_a_counter_hides(gains_first, dies_later)?;
+    }
+    Ok(())
+}
+
+/// The sources step forward and back while the node with the good counter is down, so it sees no step either.
+#[test]
+fn nor_if_the_other_node_has_missed_that_step() -> Ending {
+    for stock_masters in [false, true] {
+        let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [survivor, wrong, good] = story.nodes();
+        let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != wrong));
+        story.part(&[wrong], &others);
+        gain(&mut story, wrong)?;
+        kill(&mut story, &[good]);
+        story.then(Fault::StepSources { offset: GAIN, within: Span::ZERO });
+        story.wait(secs(1))?;
+        kill(&mut story, &[wrong]);
+        story.then(Fault::Jump { node: wrong, by: GAIN * -1 });
+        story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+        story.wait(secs(7))?;
+        let gone = [wrong, good];
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.part(&[survivor], &gone);
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(1))?;
+        story.then(Fault::Mend);
+        stay_held(story, survivor, gone)?;
     }
     Ok(())
 }
