@@ -16,8 +16,8 @@ use meridian_store::Mark;
 
 pub const FILE: &str = "mark-machine";
 const SEVERAL: &str = "several\n";
-/// The margin is for the two counters' drift.
-const WAIT_SECONDS: u32 = (Mark::LIFE.as_nanos() / 1_000_000_000) as u32 + 10;
+/// A wrong counter can date a mark ahead by as long as a clock serves unchecked. The rest is for drift.
+const WAIT_SECONDS: u32 = (Mark::LIFE.as_nanos() / 1_000_000_000) as u32 + 60;
 
 pub struct Moved {
     path: PathBuf,
@@ -100,7 +100,9 @@ mod tests {
         for (stopover, here) in [(Some("b"), Some("a")), (None, Some("b")), (Some("a"), None)] {
             assert!(start(stopover).seconds_left() > 0);
             let moved = start(here);
-            (0..Mark::LIFE.to_duration().as_secs()).for_each(|_| moved.count_a_second());
+            // A mark's last moment can be ahead with its counter, by as long as a clock serves unchecked.
+            let life = Mark::LIFE + meridian_timekeeper::Drift::UNDER_SERVERS.holdover();
+            (0..life.to_duration().as_secs()).for_each(|_| moved.count_a_second());
             assert!(moved.seconds_left() > 0);
             (0..60).for_each(|_| moved.count_a_second());
             assert_eq!((moved.seconds_left(), start(here).seconds_left()), (0, 0));

@@ -55,6 +55,9 @@ pub struct Mark {
     /// This process has yet to hear a time.
     #[borsh(skip)]
     is_undated: bool,
+    /// Set until this process has a moment of its own. Only the time that it is seen to run puts this off.
+    #[borsh(skip)]
+    expires_at: Option<Monotonic>,
     /// False while `looked_at` is the last process's.
     #[borsh(skip)]
     has_looked: bool,
@@ -109,6 +112,7 @@ impl Mark {
             alive_at: Timestamp::ZERO,
             fell_at: None,
             is_undated: false,
+            expires_at: None,
             has_looked: false,
             open_gaps: Span::ZERO,
             former: None,
@@ -132,7 +136,8 @@ impl Mark {
         let latest = then.time.latest + (counter - then.counter) + LOST_TIME_MAX;
         let earliest = before.earliest.min(alive_at).min(then.time.earliest - self.open_gaps);
         let absence = Some(Interval { earliest, latest: latest.max(before.latest) });
-        Some(Self { absence, is_undated: true, has_looked: false, open_gaps: Span::ZERO, ..self })
+        let (expires_at, open_gaps) = (Some(then.counter + Self::LIFE), Span::ZERO);
+        Some(Self { absence, is_undated: true, expires_at, has_looked: false, open_gaps, ..self })
     }
 
     /// An absence begins at the last time that the masters told. After that, the counter could run ahead by as much
@@ -197,6 +202,12 @@ impl Mark {
         if !self.is_waiting() && self.comparisons.count(|it| it == Finding::Ahead) < by.fewest {
             self.open_gaps = Span::ZERO;
         }
+        // A counter that is set forward now may be making up for the time in which the mark has aged.
+        let seen = if self.has_looked && !is_gap { unseen } else { Span::ZERO };
+        self.expires_at = self.expires_at.map(|it| it + seen);
+        if self.expires_at.is_some_and(|it| now > it) {
+            *self = Self { past: self.past, ..Self::new(self.log, now, fresh) };
+        }
         if std::mem::replace(&mut self.has_looked, true) && is_gap {
             self.open_gaps += unseen;
         }
@@ -226,6 +237,7 @@ impl Mark {
     }
 
     fn observe(&mut self, now: Moment, by: &Referees, fresh: Fresh) {
+        self.expires_at = None;
         // With no moment to compare it with, the first may come after a restore.
         let Some(then) = self.moment.replace(now) else {
             return self.end_era(now.counter, by, fresh);

@@ -12,6 +12,7 @@ mod leaders;
 mod marks;
 mod meetings;
 mod old_copies;
+mod old_marks;
 mod operator;
 mod parted;
 mod searches;
