@@ -250,6 +250,7 @@ For the rules as they stand, see [Restored machines](../docs/design.md#restored-
 - [jump-back-on-slow-links](jump-back-on-slow-links.md): a counter that jumped back left its node deaf on slow links.
 - [restored-node-unheard](restored-node-unheard.md): a restored node was not heard.
 - [skipped-in-the-undone-time](skipped-in-the-undone-time.md): a restored node was never heard again.
+- [flipped-bit-in-a-tally](flipped-bit-in-a-tally.md): one flipped bit in one master's tallies held every group.
 
 ### Old disks and old cluster files
 For the rules as they stand, see [Moving](../docs/design.md#moving).
@@ -312,6 +313,8 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [move-to-a-full-disk](move-to-a-full-disk.md): a move ended a node whose disk was full.
 - [no-room-no-healing](no-room-no-healing.md): the rule for room kept groups from healing.
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
+- [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
+- [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -353,6 +356,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
 - [last-known-node](last-known-node.md) †: a client with an old cluster file depends on the last node that it knows.
+- [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 
 ### Sick and overloaded nodes
 For the rules as they stand, see [policy.md](../docs/policy.md#a-sick-node).
