@@ -266,6 +266,7 @@ For the rules as they stand, see [Moving](../docs/design.md#moving).
 - [masters-remember-the-epoch](masters-remember-the-epoch.md) †: restored hosts formed a second group, although their masters knew better.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
+- [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
 
 ### Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../docs/design.md#the-operators-word).
@@ -286,6 +287,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
+- [step-that-both-missed](step-that-both-missed.md): two written-off nodes both missed a step back.
 
 ### What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
