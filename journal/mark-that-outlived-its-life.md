@@ -1,24 +1,28 @@
 # A wrong counter kept a mark alive for longer than a release waits
 
 **How it showed.** In the simulator a mark proved a start after 515 s without a process, and another after twenty minutes. A folder that has moved is [released after a wait](reviews-of-replication.md#eighth-round), then of 510 s, on the ground that its old mark has expired.
-If the old machine later starts its copy, confirmed transfers can be lost. The simulator moves no folders, so only the late proof was shown.
+This run has one old disk and one wrong counter, and so is within the assumptions:
+
+1. C is cut off. B's process ends, and that machine's counter stands still. B's folder starts on another machine, and is released after the wait.
+2. A and B confirm a transfer, and both go down.
+3. B's first machine starts the copy that it still has. While it hears no masters, its counter runs fast until it has made up the loss.
+4. Its first time shows no break, so its mark proves it. B and C, who both lack the transfer, elect a second leader for A's term.
 
 **The cause.** A mark's age was read from the counter, once, at the start. A counter that loses time while the node is down shows no break if it gains as much:
 
 - before the end, while its clock hears no masters. The mark's last moment is then ahead, by at most the 50 s for which a clock serves unchecked;
-- or after the start, before the first reading of the time.
+- or after the start, before the first reading of the time, in one jump or by running fast.
 
-Under stock servers the proof was lost in both runs.
+**The fix.** A release after a move waits for 560 s (`node/src/moved.rs`). And a mark goes on ageing until the start has told the time (`store/src/mark.rs`). Only then is the counter known to have kept up, so only then is the age known.
+When it expires, its era ends. A first mend counted only the counter's gaps after the start, and left the run above.
 
-**The fix.** A release after a move waits for 560 s (`node/src/moved.rs`). And until a start has a moment of its own, a gap in its counter counts towards the mark's age (`store/src/mark.rs`).
+**What it costs.** That release comes 50 s later. A restart must tell the time within 500 s of when the last process did, so one that was down for eight minutes has 20 s for that. Otherwise its replicas recover, and beside a dead voter they wait for it or for `release`.
+That is so even if they had rejoined meanwhile, without a time.
 
-**What it costs.** That release comes 50 s later. A process that is paused before it has told the time loses its proof if the pause outlasts the mark.
+**What else was tried.** To spare those, the expiry was called off once no replica waited for backers. The stories passed. But a replica that has given up its proof may have yet to save that, and the next start would prove it again. So that was taken out.
 
 ## What is left
 
-After the start, the counter can make up its loss with no gap, by running fast while the clock hears no masters. The node then reads just what it would if it had started earlier and waited longer for the time.
-To end the proof would stop a group beside a dead node whenever a restart meets eight minutes of silent masters, and that restart is promised to cost 2 s.
+By reading, the new machine's counter can cut the wait short, if it runs fast for minutes.
 
-By reading, the new machine's counter can also cut the wait short, if it runs fast for minutes.
-
-**The tests** are in `sim/tests/membership/old_marks.rs`, with `known_bug_a_counter_that_runs_fast_after_a_start_keeps_a_mark_alive`, and in `moved.rs`. `models/moved.pml` has no wrong counters, and is unchanged.
+**The tests** are in `sim/tests/membership/old_marks.rs` and in `moved.rs`. The run above is `the_machine_that_a_released_folder_has_left_loses_no_transfer`. `models/moved.pml` has no wrong counters, and is unchanged.

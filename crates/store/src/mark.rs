@@ -55,7 +55,7 @@ pub struct Mark {
     /// This process has yet to hear a time.
     #[borsh(skip)]
     is_undated: bool,
-    /// Set until this process has a moment of its own. Only the time that it is seen to run puts this off.
+    /// Set until this process has a moment of its own, or the era that it took over has ended.
     #[borsh(skip)]
     expires_at: Option<Monotonic>,
     /// False while `looked_at` is the last process's.
@@ -202,11 +202,10 @@ impl Mark {
         if !self.is_waiting() && self.comparisons.count(|it| it == Finding::Ahead) < by.fewest {
             self.open_gaps = Span::ZERO;
         }
-        // A counter that is set forward now may be making up for the time in which the mark has aged.
-        let seen = if self.has_looked && !is_gap { unseen } else { Span::ZERO };
-        self.expires_at = self.expires_at.map(|it| it + seen);
+        // Until it has a time, the counter may be making up for a stretch in which the mark aged unseen.
         if self.expires_at.is_some_and(|it| now > it) {
-            *self = Self { past: self.past, ..Self::new(self.log, now, fresh) };
+            self.absence = None;
+            self.end_era(now, by, fresh);
         }
         if std::mem::replace(&mut self.has_looked, true) && is_gap {
             self.open_gaps += unseen;

@@ -2,7 +2,7 @@
 
 use meridian_engine::Role;
 use meridian_model::NodeId;
-use meridian_sim::{Fault, Loss, Options, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -39,8 +39,21 @@ fn a_counter_that_is_set_forward_just_after_a_start_does_not_keep_a_mark_alive()
     }
 }
 
+/// The node hears no masters while its counter makes up what it has `lost`, with no gap.
+fn run_fast(story: &mut Story, node: NodeId, lost: Span) -> Ending {
+    let (each, mut left) = (Span::from_millis(50), lost);
+    story.then(Fault::SlowTime { node, lag: LONG, length: lost });
+    while left > Span::ZERO {
+        story.then(Fault::Jump { node, by: each.min(left) });
+        story.wait(each.min(left))?;
+        left = left - each;
+    }
+    Ok(())
+}
+
+/// The start's first poll has left by then, and is answered.
 #[test]
-fn a_mark_does_not_expire_while_a_process_waits_for_the_time() {
+fn a_mark_does_not_expire_once_a_process_has_heard_the_time() {
     let wait = |story: &mut Story, node| {
         story.then(Fault::SlowTime { node, lag: LONG, length: secs(400) });
         story.wait(secs(400))
@@ -48,17 +61,112 @@ fn a_mark_does_not_expire_while_a_process_waits_for_the_time() {
     assert_eq!(is_proved_after((secs(400), Span::ZERO), wait), Ok(true));
 }
 
-/// The node reads the same counter and the same times as in the test above.
+/// The second run reads the same counter and the same times as the one in the next test.
 #[test]
-#[should_panic(expected = "the mark has outlived its life")]
-fn known_bug_a_counter_that_runs_fast_after_a_start_keeps_a_mark_alive() {
-    let run_fast = |story: &mut Story, node| {
-        story.then(Fault::SlowTime { node, lag: LONG, length: secs(200) });
-        (0..4_000).try_for_each(|_| {
-            story.then(Fault::Jump { node, by: Span::from_millis(50) });
-            story.wait(Span::from_millis(50))
-        })
+fn a_start_that_waits_for_the_time_keeps_its_proof_for_just_the_life_of_its_mark() {
+    for (down, is_proved) in [(secs(90), true), (secs(400), false)] {
+        let start_deaf = |story: &mut Story, node| {
+            story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+            story.then(Fault::SlowTime { node, lag: LONG, length: secs(400) });
+            story.start(node);
+            story.wait(secs(400))
+        };
+        assert_eq!(is_proved_after((down, Span::ZERO), start_deaf), Ok(is_proved));
+    }
+}
+
+#[test]
+fn a_counter_that_runs_fast_after_a_start_does_not_keep_a_mark_alive() {
+    let make_up = |story: &mut Story, node| run_fast(story, node, secs(200));
+    assert_eq!(is_proved_after((secs(600), secs(200)), make_up), Ok(false));
+}
+
+/// It sees two steps that cancel, and the referees then find its counter like theirs.
+#[test]
+fn nor_if_the_start_has_heard_the_time_first() {
+    let make_up = |story: &mut Story, node| {
+        story.then(Fault::SlowTime { node, lag: LONG, length: secs(1) });
+        story.wait(secs(1))?;
+        run_fast(story, node, secs(200))
     };
-    let is_proved = is_proved_after((secs(600), secs(200)), run_fast).unwrap();
-    assert!(!is_proved, "the mark has outlived its life");
+    assert_eq!(is_proved_after((secs(600), secs(200)), make_up), Ok(false));
+}
+
+/// A start without a mark plays the new machine. The old one stands still meanwhile, as in a snapshot.
+#[test]
+fn the_machine_that_a_released_folder_has_left_loses_no_transfer() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [peer, node, laggard] = story.nodes();
+    story.then(Fault::Wander { node, ppb: 0 });
+    story.wait(secs(3))?;
+    story.part(&[laggard], &[peer, node]);
+    story.then(Fault::BackUp { node });
+    let left_at = story.world.now();
+    story.restart(node, Loss::Unsynced);
+    story.wait(secs(560))?;
+    story.then(Fault::Release { node, group: 0 });
+    story.wait(secs(3))?;
+    assert!(story.pay(peer, 2, secs(2))?);
+    story.stop(peer);
+    story.stop(node);
+
+    // To put the memory back takes a moment too.
+    let lost = story.world.now() - left_at + Span::from_millis(150);
+    story.then(Fault::RestoreMemory { node });
+    story.then(Fault::Start { node, loss: Loss::SinceBackup });
+    story.part(&[laggard], &[node]);
+    run_fast(&mut story, node, lost)?;
+    story.wait(secs(3))?;
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    story.read(laggard);
+    story.wait(secs(1))?;
+    story.start(peer);
+    story.end(&[])
+}
+
+#[test]
+fn a_start_that_hears_no_time_rejoins_again_when_its_mark_expires() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, node, dead] = story.nodes();
+    story.then(Fault::Wander { node, ppb: 0 });
+    story.wait(secs(3))?;
+    story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+    story.wait(secs(480))?;
+    story.then(Fault::SlowTime { node, lag: LONG, length: secs(40) });
+    story.start(node);
+    let has_rejoined = |story: &Story| story.replica(node).unwrap().role == Role::Follower;
+    assert!(story.wait_until(secs(10), has_rejoined)?);
+    assert!(story.wait_until(secs(25), |it| !has_rejoined(it))?);
+    assert!(story.wait_until(secs(2), has_rejoined)?);
+    story.stop(dead);
+    story.wait(secs(30))?;
+    assert!(story.pay(leader, 2, secs(2))?, "{:?}", story.world.unsettled());
+    story.start(dead);
+    story.end(&[])
+}
+
+/// Under stock servers any long absence would keep two from backing each other, so an old one must be forgotten.
+#[test]
+fn long_absences_that_are_over_do_not_stop_later_restarts_beside_a_dead_node() -> Ending {
+    for stock_masters in [false, true] {
+        let shape = Shape { nodes: 3, groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [dead, second, third] = story.nodes();
+        story.wait(secs(3))?;
+        story.stop(dead);
+        let long = [(&[second][..], secs(60)), (&[third], secs(60))];
+        let brief = [(&[second][..], secs(1)), (&[third], secs(1)), (&[second, third], secs(1))];
+        for (nodes, length) in long.into_iter().chain(brief) {
+            story.wait(secs(5))?;
+            for &node in nodes {
+                story.then(Fault::Kill { node, loss: Loss::Unsynced, length });
+            }
+            story.wait(length + secs(2))?;
+            assert!(story.world.leader_of(0).is_some(), "{stock_masters} {nodes:?} {length:?}");
+        }
+        story.start(dead);
+        story.end(&[])?;
+    }
+    Ok(())
 }
