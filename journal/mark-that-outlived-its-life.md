@@ -13,16 +13,17 @@ This run has one old disk and one wrong counter, and so is within the assumption
 - before the end, while its clock hears no masters. The mark's last moment is then ahead, by at most the 50 s for which a clock serves unchecked;
 - or after the start, before the first reading of the time, in one jump or by running fast.
 
-**The fix.** A release after a move waits for 560 s (`node/src/moved.rs`). And a mark goes on ageing until the start has told the time (`store/src/mark.rs`). Only then is the counter known to have kept up, so only then is the age known.
+**The fix.** A release after a move waits for 560 s (`node/src/moved.rs`). Each of those seconds must pass in the masters' time too, or a fast counter on the new machine would cut the wait short.
+And a mark goes on ageing until the start has told the time (`store/src/mark.rs`). Only then is the counter known to have kept up, so only then is the age known.
 When it expires, its era ends. A first mend counted only the counter's gaps after the start, and left the run above.
 
-**What it costs.** That release comes 50 s later. A restart must tell the time within 500 s of when the last process did, so one that was down for eight minutes has 20 s for that. Otherwise its replicas recover, and beside a dead voter they wait for it or for `release`.
+**What it costs.** That release comes 50 s later, and later still if the masters are silent meanwhile, or are polled less often than every 5 s. A restart must tell the time within 500 s of when the last process did, so one that was down for eight minutes has 20 s for that. Otherwise its replicas recover, and beside a dead voter they wait for it or for `release`.
 That is so even if they had rejoined meanwhile, without a time.
 
 **What else was tried.** To spare those, the expiry was called off once no replica waited for backers. The stories passed. But a replica that has given up its proof may have yet to save that, and the next start would prove it again. So that was taken out.
 
 ## What is left
 
-By reading, the new machine's counter can cut the wait short, if it runs fast for minutes.
+By reading, the wait is still cut short if the new machine's counter runs fast while the sources step forward again and again. Each step takes up to 5 s off it, and 10 s are to spare.
 
 **The tests** are in `sim/tests/membership/old_marks.rs` and in `moved.rs`. The run above is `the_machine_that_a_released_folder_has_left_loses_no_transfer`. `models/moved.pml` has no wrong counters, and is unchanged.

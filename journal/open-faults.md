@@ -22,7 +22,7 @@ These could give a wrong answer, or lose data:
 - A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
 - Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
 - A wrong counter and two steps hide the absence of a written-off node [whose referees are peers, from one whose are masters](step-that-both-missed.md). Or the two share that counter.
-- A folder moves to a machine whose counter [runs fast for minutes](mark-that-outlived-its-life.md#what-is-left), and is released there before its old mark has expired.
+- A folder moves to a machine whose counter runs fast while [the sources keep stepping forward](mark-that-outlived-its-life.md#what-is-left), and is released there before its old mark has expired.
 - A write-off loses a transfer in its owner's group. It is then half applied, and [a resend posts the other legs twice](missed-abort.md).
 - A book goes wrong, and [is copied before the next comparison](copy-from-a-wrong-follower.md).
 

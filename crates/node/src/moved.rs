@@ -13,11 +13,14 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use meridian_store::Mark;
+use meridian_time::{Span, Timestamp};
 
 pub const FILE: &str = "mark-machine";
 const SEVERAL: &str = "several\n";
 /// A wrong counter can date a mark ahead by as long as a clock serves unchecked. The rest is for drift.
 const WAIT_SECONDS: u32 = (Mark::LIFE.as_nanos() / 1_000_000_000) as u32 + 60;
+/// How much of the masters' time is made up for after a silence, or after a step forward.
+const ARREARS_MAX: Span = Span::from_secs(5);
 
 pub struct Moved {
     path: PathBuf,
@@ -53,10 +56,14 @@ impl Moved {
         self.seconds_left.load(SeqCst)
     }
 
-    /// Second by second, so that a counter which jumps does not cut the wait short.
-    pub async fn wait_out(self: Arc<Self>) {
+    /// A second must pass both on the counter and in what the masters have `told`, since either can leap.
+    pub async fn wait_out(self: Arc<Self>, told: impl Fn() -> Option<Timestamp>) {
+        let mut counted = Timestamp::MAX;
         while self.seconds_left() > 0 {
             tokio::time::sleep(Duration::from_secs(1)).await;
+            if !told().is_some_and(|told| take_a_second(&mut counted, told)) {
+                continue;
+            }
             let it = self.clone();
             // The disk may hang.
             tokio::task::spawn_blocking(move || it.count_a_second());
@@ -86,9 +93,33 @@ impl Moved {
     }
 }
 
+/// Whether the masters have told a second more than has been `counted`.
+fn take_a_second(counted: &mut Timestamp, told: Timestamp) -> bool {
+    let from = (*counted).clamp(told - ARREARS_MAX, told);
+    let next = from + Span::from_secs(1);
+    *counted = if next <= told { next } else { from };
+    next <= told
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// How many seconds of the wait go by in 100 of the counter. `told` has the masters' milliseconds at each.
+    fn seconds_counted(told: fn(i64) -> i64) -> usize {
+        let mut counted = Timestamp::MAX;
+        let times = (1..=100).map(|it| Timestamp::ZERO + Span::from_millis(1_000_000 + told(it)));
+        times.filter(|&it| take_a_second(&mut counted, it)).count()
+    }
+
+    #[test]
+    fn neither_a_fast_counter_nor_a_step_cuts_the_wait_short() {
+        assert_eq!(seconds_counted(|it| it * 1_000), 99);
+        assert_eq!(seconds_counted(|it| it / 4 * 4_000), 97, "polls are rare");
+        assert_eq!(seconds_counted(|it| it * 100), 9, "the counter runs fast");
+        assert_eq!(seconds_counted(|it| it * 100 + it / 60 * 600_000), 14, "and a step");
+        assert_eq!(seconds_counted(|it| it * 1_000 - it / 60 * 600_000), 98, "a step back");
+    }
 
     #[test]
     fn a_release_waits_until_the_folder_has_stayed_on_one_machine_for_longer_than_a_mark_lasts() {

@@ -136,7 +136,8 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
-    tokio::spawn(node.moved.clone().wait_out());
+    let clock = node.clock.clone();
+    tokio::spawn(node.moved.clone().wait_out(move || clock.last_told()));
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }
