@@ -211,6 +211,8 @@ fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
         cluster.fleet.start("node1").unwrap();
         eventually("every group waits for node2", all_wait);
         cluster.run("release --accept-data-loss").fails(1, "node1 refuses: its data has moved");
+        let refusal = || cluster.run("release --accept-data-loss").fails(1, "its data has moved");
+        eventually("the wait runs down", || !refusal().contains("in 560 s"));
         assert!(all_wait());
         cluster.fleet.kill_process("node1").unwrap();
     }
