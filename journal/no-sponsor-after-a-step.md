@@ -8,6 +8,7 @@ In the first a peer had lost its tallies, and so [could not bear the step out](p
 So it is under any servers after a power cut from which one of the three comes back empty, as in seed 14100068.
 Seed 15418452 is like the second: during a step back of 3.3 s one node lost its disk, one rebooted and the third was paused. Nine seconds later the sources stepped again, and a second after that no node had joined.
 That step was not the cause. The three agreed on the time, but none had been a sponsor since the first.
+So it was with five active nodes in seed 17110340: one lost its disk, two were paused, and all three were cut off from the other two.
 
 **The cause.** The other two have [too few referees](proof-thrown-away.md#what-is-left) to tell the step from a restore, so their replicas wait for that release in any case.
 All three nodes are then doubted, and none is a [sponsor](old-disk-begins-a-line.md). A line begins without one only if the retired agree too.

@@ -9,4 +9,4 @@ The next leader found that one in the log, and asked the other group, which said
 
 **The cost.** A new leader does not count votes that were sent to the old one, or by followers. It asks each participant at once, as it did before.
 
-**The test** is `a_prepare_from_the_undone_time_is_no_vote_for_another_transfer` in `sim/tests/membership/undone_answers.rs`.
+**The tests** are `a_prepare_from_the_undone_time_is_no_vote_for_another_transfer` and `nor_is_it_when_the_masters_have_forgotten_that_time` in `sim/tests/membership/undone_answers.rs`.

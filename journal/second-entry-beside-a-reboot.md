@@ -20,6 +20,12 @@ Four of 1,900 seeds need a node to be stopped and written off, and one did with 
 **The tests** are `a_restored_leader_that_reboots_with_a_peer_commits_nothing_below_a_read`, `…_does_not_differ_from_a_backup` and `…_with_all_its_peers_commits_nothing_below_a_read` in `sim/tests/membership/second_entries.rs`.
 The costs are in `a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail`, `beside_three_it_takes_a_write_off_of_that_leader` and `a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has`. `models/tail.pml` has the wait as `REMEMBERED`, and the old exception as `GOES_ON_IF_NONE_HAS_REJOINED`.
 `one_old_disk_loses_nothing_after_both_followers_were_recovering` and `a_prepare_from_the_undone_time_is_no_vote_for_another_transfer` used to end unaided, and now have that write-off.
+It drops the very entry that the second is about, so each has a twin in which the masters forget, and which ends unaided.
+
+**The advice of `status`** was at first to write off any such leader. But a good disk shows the same wait while its masters are silent, and beside a peer on an old disk it can have the last copy of a transfer
+(`so_it_does_beside_a_peer_on_an_old_disk_if_nobody_writes_it_off`). So that is now advised only of a single leader that has the time, if every voter shows a sound copy (`fleet/tests/survey.rs`).
+It still rests on the operator's knowing that no peer was restored, since `status` does not show what the masters say of a disk.
+A restore of all nodes from backups that were taken under load now waits too, in the groups whose leader has the newest. A write-off of its peers ends that. The command must name all that it waits for, also one on a good disk, which has less than the leader.
 
 ## What is left
 

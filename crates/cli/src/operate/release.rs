@@ -316,6 +316,10 @@ fn way_out(survey: &Survey, groups: &BTreeSet<GroupId>, write_off: &[u32]) -> St
     if let Some(advice) = survey.old_files(groups.iter().copied()) {
         return format!("the time masters do not bear the disks out.\n{advice}");
     }
+    // Those wait for each other, and the write-off below would name them all.
+    if let Some(advice) = survey.old_leaders(groups.iter().copied()) {
+        return format!("the nodes wait for each other.\n{advice}");
+    }
     let is_silent = |&node: &NodeId| survey.nodes[usize::from(node)].is_err();
     let mut lost: BTreeSet<_> = (0..survey.nodes.len() as NodeId).filter(is_silent).collect();
     let is_active = |&node: &NodeId| survey.cluster.nodes[usize::from(node)].retired.is_none();

@@ -113,7 +113,7 @@ pub fn words_for(
 
 /// Whom to stop and write off where releases have not ended a restored leader's wait: the peers that it waits for, if
 /// their disks are old too. Or else that leader, if half the voters are others with good disks, and so have each commit.
-/// If they are not, the leader may have the last copy, and it is those of the peers whose disks are old.
+/// If they are not, the leader may have the last copy, and it is the peers again. `meridian release` takes a write-off only of them all.
 pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<NodeId> {
     let replicas = replicas(world, group);
     let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
@@ -136,8 +136,10 @@ pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<Node
         vec![]
     } else if 2 * voters.iter().filter(|&&it| is_good(it)).count() >= voters.len() {
         vec![leader]
+    } else if awaited.iter().any(|&it| waits_too(it) && is_damaged(it, group)) {
+        awaited.into_iter().filter(|&it| waits_too(it)).collect()
     } else {
-        awaited.into_iter().filter(|&it| waits_too(it) && is_damaged(it, group)).collect()
+        vec![]
     }
 }
 

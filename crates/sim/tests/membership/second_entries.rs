@@ -1219,7 +1219,8 @@ fn a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail() -> Ending
 /// All three reboot, and only the leader's backup has the transfer. The third node's disk is old too, or it missed that.
 #[test]
 fn so_does_a_write_off_of_the_old_disks_when_all_have_rebooted() -> Ending {
-    for count in [1, 2] {
+    // The command names every voter that is waited for, although a replica needs only the old disks named.
+    for (count, named) in [(1, 1), (1, 2), (2, 2)] {
         let mut story = Story::begin_in(one_group(), Options::default())?;
         let [leader, peers @ ..] = story.nodes::<3>();
         let (old, good) = peers.split_at(count);
@@ -1235,11 +1236,12 @@ fn so_does_a_write_off_of_the_old_disks_when_all_have_rebooted() -> Ending {
         good.iter().for_each(|&node| story.restart(node, Loss::Unsynced));
         story.then(Fault::Mend);
         story.wait(secs(10))?;
-        old.iter().for_each(|&node| story.stop(node));
+        let lost = &peers[..named];
+        lost.iter().for_each(|&node| story.stop(node));
         story.wait(secs(10))?;
         assert_eq!(story.replica(leader).unwrap().waiting_for, peers);
-        assert!(story.write_off(&[leader], old)?);
-        old.iter().for_each(|&node| story.start(node));
+        assert!(story.write_off(&[leader], lost)?);
+        lost.iter().for_each(|&node| story.start(node));
         story.end(&[])?;
     }
     Ok(())
@@ -1270,6 +1272,28 @@ fn so_it_does_when_all_lose_power() -> Ending {
     assert!(last_index(leader) > last_index(second).max(last_index(third)));
     story.then(Fault::Mend);
     assert!(story.wait_until(secs(5), |it| leads(it, leader))?);
+    story.end(&[])
+}
+
+/// Only its masters are silent, so it shows the same wait as a leader on an old disk. But it has the last copy of a transfer.
+#[test]
+fn so_it_does_beside_a_peer_on_an_old_disk_if_nobody_writes_it_off() -> Ending {
+    let mut story = Story::begin_in(one_group(), Options::default())?;
+    let [leader, second, third] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::BackUp { node: second });
+    story.part(&[third], &[leader, second]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.then(Fault::SlowTime { node: leader, lag: secs(-60), length: secs(20) });
+    story.restart(second, Loss::SinceBackup);
+    [leader, third].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [second, third]);
+    for peer in [second, third].map(|it| story.replica(it).unwrap()) {
+        assert_eq!((peer.role, peer.waiting_for), (Role::CatchingUp, vec![leader]));
+    }
     story.end(&[])
 }
 

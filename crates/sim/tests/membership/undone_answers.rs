@@ -5,6 +5,7 @@ use meridian_model::*;
 use meridian_sim::{Cut, Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
 
+use crate::steps_or_restores::restart_masters;
 use crate::story::{Ending, Story, secs};
 
 const UNDONE: Span = secs(2);
@@ -170,7 +171,7 @@ fn known_bug_a_follower_that_was_frozen_for_the_undone_time_takes_a_second_entry
 
 /// In the undone time only the participant heard of the attempt. The second one of that name has other legs.
 /// It is hasty, so the need of a third clock keeps it out of the log.
-fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool) -> Ending {
+fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool, forget: bool) -> Ending {
     let leader_of = |story: &Story, wallet| {
         let topology = story.world.topology();
         topology.placement[topology.sharding.group_of(wallet) as usize].wanted.clone()
@@ -196,13 +197,16 @@ fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool) -> Ending {
     if restarts {
         story.restart(owner, Loss::Unsynced);
     }
+    if forget {
+        restart_masters(&mut story, 5, true);
+    }
     story.wait(secs(3))?;
     // The participant's inquiry must not be the first to arrive.
     story.then(Fault::Mend);
     story.mute(&others, &[owner]);
     own[1..].iter().for_each(|&node| story.start(node));
     story.wait(secs(6))?;
-    if restarts && has_logged {
+    if restarts && has_logged && !forget {
         story.do_without(owner, &own[1..])?;
     }
     story.end(&[])
@@ -210,12 +214,18 @@ fn with_two_attempts_of_one_name(restarts: bool, third_clock: bool) -> Ending {
 
 #[test]
 fn a_restored_leader_drops_entries_that_nobody_can_have_counted() -> Ending {
-    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(false, it))
+    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(false, it, false))
 }
 
 #[test]
 fn a_prepare_from_the_undone_time_is_no_vote_for_another_transfer() -> Ending {
-    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(true, it))
+    [false, true].into_iter().try_for_each(|it| with_two_attempts_of_one_name(true, it, false))
+}
+
+/// The write-off above drops the second Begin. Here it is kept, and the next leader asks the participant about it.
+#[test]
+fn nor_is_it_when_the_masters_have_forgotten_that_time() -> Ending {
+    with_two_attempts_of_one_name(true, false, true)
 }
 
 /// Its frames are held until its masters have borne it out, which must not stop the group.
