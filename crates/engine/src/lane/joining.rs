@@ -553,7 +553,7 @@ impl Lane {
         }
         let heard = Heard {
             asked_at,
-            hidden: self.hidden_by(own, answer),
+            hidden: self.hidden_by(from, own, answer),
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,
@@ -655,19 +655,24 @@ impl Lane {
     /// A slow answer passes the check across a step that is smaller than its round trip. If we have seen
     /// such a step, it counts only when its sender, if it hears its masters, must have followed that step too.
     /// Until then it leaves a doubt in any case, since we may have been down during one.
-    fn hidden_by(&self, own: Interval, answer: &ClockAnswer) -> Option<Span> {
+    ///
+    /// A quick answer always counts. It leaves no doubt if both ends hear the same masters, or if it took
+    /// less than the width of our interval.
+    fn hidden_by(&self, from: NodeId, own: Interval, answer: &ClockAnswer) -> Option<Span> {
         let (asked, run) = (answer.question.asker, self.joining.run);
         let theirs = answer.reading_if_alike(own)?;
         let took = self.counter() - answer.question.asked_at;
         let are_fresh = answer.is_fresh && self.is_fresh();
         let has_lasted = self.now - took - self.joining.run_began >= run.apart;
-        if took <= timing::QUICK_ANSWER || are_fresh && has_lasted {
+        let is_quick = took <= timing::QUICK_ANSWER;
+        let is_near = self.is_in_our_region(from);
+        if is_quick && (took <= own.width() || are_fresh && is_near) || are_fresh && has_lasted {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();
         let step = if run.step == Span::MAX { timing::JOINING_ROUND } else { run.step };
         let hidden = (theirs.latest - asked.earliest).max(own.latest - theirs.earliest);
-        (are_fresh && could_hide < step).then_some(hidden)
+        (is_quick || are_fresh && could_hide < step).then_some(hidden)
     }
 
     /// The least doubt that any of the rules leaves, if one is met.

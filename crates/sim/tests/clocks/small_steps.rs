@@ -40,3 +40,39 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
     }
     Ok(())
 }
+
+/// The regions are so near that their answers count as quick. Region 0's masters step 4 s before the rest.
+#[test]
+fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Result<(), Violation> {
+    let mut misordered = vec![];
+    for (by, restarts) in
+        [2, -2, 3, -3].into_iter().flat_map(|it| [(ms(it), false), (ms(it), true)])
+    {
+        let clock_width = Span::from_micros(250);
+        let shape =
+            Shape { regions: 3, nodes: 6, wan_delay: ms(4), clock_width, ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
+        bank.world.run_for(ms(3_000))?;
+        bank.step_regions(&[0], by, Span::ZERO);
+        bank.step_regions(&[1, 2], by, ms(4_000));
+        if restarts {
+            bank.restart([0, 3])?;
+        }
+        let (end, mut said) = (bank.world.now() + ms(13_000), None);
+        bank.world.run_for(ms(1_000))?;
+        'asking: while bank.world.now() < end {
+            for node in [1, 0, 1] {
+                let told = bank.try_for(ms(1), node, &Request::Now)?;
+                if told.is_some() && told <= said {
+                    misordered.push((by, restarts));
+                    break 'asking;
+                }
+                said = said.max(told);
+            }
+            bank.world.run_for(ms(20))?;
+        }
+        bank.insist(0, &bank.payment(1, 2))?;
+    }
+    assert_eq!(misordered, [], "two lines are served");
+    Ok(())
+}
