@@ -66,10 +66,13 @@ fn within_reach(time: Duration) -> anyhow::Result<Duration> {
 pub struct Usage(pub String);
 
 pub fn exit_code(error: &anyhow::Error) -> ExitCode {
-    use meridian_cluster::Error::{Exposed, Faulty, NoSuch};
+    use meridian_cluster::Error::{BadChange, Exposed, Faulty, NoSuch};
     let misuse = |cause: &(dyn std::error::Error + 'static)| {
         cause.is::<Usage>()
-            || matches!(cause.downcast_ref(), Some(Faulty { .. } | NoSuch { .. } | Exposed(_)))
+            || matches!(
+                cause.downcast_ref(),
+                Some(Faulty { .. } | BadChange { .. } | NoSuch { .. } | Exposed(_))
+            )
     };
     if let Some(meridian_node::OpenError::Failed { .. }) = error.downcast_ref() {
         return ExitCode::from(meridian_node::EXIT_DISK_FAILED as u8);

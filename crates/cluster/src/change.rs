@@ -105,7 +105,7 @@ impl ClusterFile {
             let node = next.nodes.get(usize::from(node)).ok_or_else(unknown)?.name.clone();
             next.pins.push(Pin { epoch, group, node, extra_load });
         }
-        next.validate()?;
+        crate::validate::check(&next).map_err(|problem| Error::BadChange { problem })?;
         Ok(next)
     }
 

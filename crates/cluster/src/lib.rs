@@ -34,6 +34,8 @@ pub enum Error {
     Io { action: &'static str, path: PathBuf, cause: std::io::Error },
     #[error("the cluster file {} is faulty: {problem}", path.display())]
     Faulty { path: PathBuf, problem: String },
+    #[error("that change would make the cluster file faulty: {problem}")]
+    BadChange { problem: String },
     #[error("two copies of the cluster file disagree: {problem}")]
     Parted { problem: String },
     #[error("the cluster has no {kind} named `{name}`")]

@@ -28,9 +28,9 @@ impl Survey<'_> {
             format!(
                 "Groups are held on {holders}, whose time masters have heard of a newer cluster file, or \
                  do not answer. Start the masters, and give those nodes the newest file: that is always \
-                 safe. If that file is lost, and no held disk was restored from an older copy, `meridian \
-                 release` ends the wait. If one was, or if that is refused, see the runbook, under \
-                 \"Shards have no leader\"."
+                 safe. If that file is lost, and no held disk was emptied or restored from an older \
+                 copy, `meridian release` ends the wait. If one was, or if that is refused, see the \
+                 runbook, under \"Shards have no leader\"."
             )
         })
     }
@@ -104,10 +104,10 @@ impl Survey<'_> {
             format!(
                 "{groups} groups are held on {holders}, and wait for {awaited}, which may know of later \
                  transfers. Start those with their data and the newest cluster file: that is always \
-                 safe. If you cannot, and no held disk was restored from an older copy, `meridian \
-                 release` ends the wait. If one was, or if that is refused, it takes `meridian release \
-                 --write-off` of the nodes that are switched off or have lost their data. A retired \
-                 node may be named here only because that command must name it too."
+                 safe. If you cannot, and no held disk was emptied or restored from an older copy, \
+                 `meridian release` ends the wait. If one was, or if that is refused, it takes \
+                 `meridian release --write-off` of the nodes that are switched off or have lost their \
+                 data. A retired node may be named here only because that command must name it too."
             )
         })
     }

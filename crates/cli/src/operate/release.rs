@@ -188,10 +188,12 @@ pub fn run(args: Args) -> Result<()> {
             0 if !write_off.is_empty() && write_off.iter().all(is_retired) => {
                 "The nodes that are gone were retired already.".into()
             }
-            0 => "Now `meridian replace` the node that is gone.".into(),
+            0 => "If a node is gone for good, `meridian replace` it.".into(),
             count => format!("{count} still have no leader."),
         };
-        format!("Released {} groups. {next} Then run `meridian audit --transfers`.", released.len())
+        let audit =
+            if released.is_empty() { "" } else { " Then run `meridian audit --transfers`." };
+        format!("Released {} groups. {next}{audit}", released.len())
     })?;
     let is_elected =
         |&&group: &&GroupId| survey.replicas(group).any(|it| it.1.role() == Role::Elected);
@@ -451,7 +453,7 @@ fn warning(holders: &str, awaited: &str, writing_off: bool) -> String {
         false => format!(
             "because {holders} restarted and {awaited} cannot say what was forgotten.\n\
              If the disk of {holders} is as it was left, releasing loses nothing.\n\
-             If it is an older copy, confirmed transfers that it shared only with {awaited} are lost for"
+             If it is an older copy or was emptied, confirmed transfers that it shared only with {awaited} are lost for"
         ),
         true => format!(
             "because they cannot go on without {awaited}.\n\
@@ -461,6 +463,6 @@ fn warning(holders: &str, awaited: &str, writing_off: bool) -> String {
     };
     format!(
         "{risk}\ngood, and one that spans shards may be left half applied: `meridian audit --transfers` names those.\n\
-         If {awaited} can be started with its data, do that instead: it is always safe."
+         If {awaited} or a time master is down and can be started with its data, do that instead: it is always safe."
     )
 }

@@ -240,7 +240,10 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         healing: survey.healing(),
         waits: survey.waits(),
         parted_leaders: survey.parted_leaders()?,
-        trouble: survey.shortfall(Goal::Settled).or(timeless),
+        trouble: [survey.shortfall(Goal::Settled), timeless]
+            .into_iter()
+            .flatten()
+            .reduce(|first, cause| first + "\n" + &cause),
         groups: (0..cluster.groups).filter(|_| groups).map(|it| survey.describe(it)).collect(),
     })
 }
