@@ -16,5 +16,7 @@ at about 200,000 a second. One reading now serves all the attempts on a wallet. 
 
 **What is left.** If the survivor lacks the first Begin too, or a participant never prepared it, the owner's group has lost the transfer. It is then
 [half applied](../docs/runbook.md#half-applied-transfers), and sending it again posts the other groups' legs twice.
+That takes the loss of committed entries with a majority of the owner's disks, which is outside [the assumptions](../docs/promises.md#what-is-assumed). `known_bug_a_transfer_that_was_written_off_is_posted_again_by_a_resend` shows it.
+To the owner the resend is a new transfer. Only the owner keeps an index of outcomes, so a participant would have to read its wallet's whole history for every later transfer of that group. That was not built.
 
 **The tests** are `an_attempt_whose_abort_was_missed_is_not_posted_beside_its_successor` and the one after it, in `crates/sim/tests/commit/missed_aborts.rs`. `commit.pml` finds the two faults with `OPEN_IGNORES_HISTORY` and `ANSWER_PRECEDES_ABORT`.

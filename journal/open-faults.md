@@ -16,19 +16,16 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
 ## Left by a fix, by argument and with no test
-These could give a wrong answer, or lose data:
+The README names each in the row of its family. These could give a wrong answer, or lose data:
 
 - A leader is restored as its stock servers step back by as much, its follower's servers step later, and [the link back is slow by just that time](second-entry-after-a-step.md).
 - A machine is restored while enough of its referees are [restored or frozen by the same amount](proof-thrown-away.md#what-is-left). Across regions, a step can hide a restore of up to 300 ms.
 - A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
 - Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
-- A write-off loses a transfer in its owner's group. It is then half applied, and [a resend posts the other legs twice](missed-abort.md).
-- A book goes wrong, and [is copied before the next comparison](copy-from-a-wrong-follower.md).
 
 These could stop a group or a node:
 
-- Syncs take over a second, and a lane [writes more than its limit](slow-disks-full-log.md) in two of them.
-- A disk [fails to read but still writes](quiet-hung-disk.md).
+- A disk [hangs on reads but still writes](quiet-hung-disk.md).
 - A written-off voter [catches up after 64 more elections](caught-up-and-written-off.md), and is not refilled until its folder is emptied.
 
 ## Checks that are missing or weak

@@ -8,6 +8,6 @@ although two healthy replicas had it.
 **The fix.** When a read has waited for over 50 ms and no write is under way, the lane writes and syncs a record that changes nothing (`probe_disk` in `crates/engine/src/lane/unsynced.rs`).
 The rule for late writes does the rest.
 
-**What it costs.** Up to 20 syncs a second on a lane that only reads, while its reads are that slow. A disk that fails to read but still writes is not caught by this.
+**What it costs.** Up to 20 syncs a second on a lane that only reads, while its reads are that slow. A disk whose reads hang while it still writes is not caught by this, and the simulator has no such fault. A read that fails is [damage](../docs/storage.md#when-the-disk-fails), and is repaired.
 
 **The test** is `a_quiet_leader_whose_disk_hangs_hands_over_for_a_read_of_old_history` in `crates/sim/tests/sick_disk.rs`.

@@ -345,3 +345,19 @@ fn a_follower_gives_no_copy_that_a_majority_has_not_borne_out() -> Result<(), Vi
     }
     Ok(())
 }
+
+/// The wrong replica leads again before its first comparison, and the third has just lost its disk.
+#[test]
+#[should_panic(expected = "a wrong copy outvoted the right replica")]
+fn known_bug_a_copy_of_a_wrong_leader_outvotes_the_right_replica() {
+    let mut scene = Scene::new(1, Limits::default()).unwrap();
+    let [wrong, right, empty] = scene.nodes;
+    scene.rejoin_with_another_log(wrong).unwrap();
+    while scene.world.leader_of(0) != Some(wrong) {
+        assert_eq!(scene.count(wrong, "flawed_ledgers"), 0, "it was found before it led");
+        scene.world.run_for(Span::from_millis(1)).unwrap();
+    }
+    scene.restart(empty, Loss::Everything);
+    scene.keep_paying(12).unwrap();
+    assert_eq!(scene.count(right, "flawed_ledgers"), 0, "a wrong copy outvoted the right replica");
+}

@@ -77,6 +77,14 @@ fn also_if_two_syncs_hold_more_than_a_stalled_disk_may() -> Result<(), Violation
     Ok(())
 }
 
+/// The memory that waits for a disk must be bounded somewhere, so each leader steps down before it commits.
+#[test]
+#[should_panic(expected = " elections")]
+fn known_bug_syncs_of_seconds_that_hold_more_than_the_limit_stop_payments() {
+    let limits = Limits { unsaved_bytes: 500, ..Limits::default() };
+    payments_go_on_within(limits, 1, &[0, 1, 2].map(|node| slow(node, 2_500))).unwrap();
+}
+
 #[test]
 fn and_while_one_stays_slow_beside_a_dead_node() -> Result<(), Violation> {
     for (seed, millis) in (1..).zip([300, 500, 800, 1_000]) {

@@ -208,7 +208,7 @@ impl Run {
     }
 
     /// Cuts the machines in `side`, as bits, from all the others.
-    fn split(&mut self, side: u8) {
+    pub(super) fn split(&mut self, side: u8) {
         self.hosts.narrate(format_args!("the sides are {side:07b}"));
         for (index, machine) in self.hosts.machines.iter_mut().enumerate() {
             machine.cut_from = if side & (1 << index) == 0 { side } else { !side };

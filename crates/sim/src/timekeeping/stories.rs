@@ -5,7 +5,7 @@ use meridian_clock::reference::{Status, TICK};
 use meridian_clock::{Fault, Lie};
 use meridian_time::{Interval, Span};
 
-use super::hosts::{MACHINES, MASTERS, REFERENCES};
+use super::hosts::{MACHINES, MASTERS, REFERENCES, SPARE};
 use super::{LOOK, Run};
 use crate::dice::{micros, millis, secs};
 use crate::{Options, Violation};
@@ -269,5 +269,25 @@ fn a_cold_start_is_not_begun_again_for_a_reference_that_comes_late() {
         run.until_founded()?;
         assert!(run.hosts.now - began < secs(30), "it took {}", run.hosts.now - began);
         Ok(())
+    });
+}
+
+/// A running machine is cloned, so the copy is in the same boot. Each other reference hears one of the
+/// two, and reads what it would if the third were dead.
+#[test]
+#[should_panic(expected = "said had passed")]
+fn known_bug_a_clone_of_a_running_reference_behind_a_partition_makes_a_second_line() {
+    tell(1, |run| {
+        let [active, cloned, beside_copy] = run.cast();
+        run.split(1 << SPARE | 1 << beside_copy | 0b011000);
+        let (raw, hosts) = (run.hosts.raw(), &mut run.hosts);
+        hosts.machines[SPARE].disk = hosts.machines[cloned].disk.clone();
+        hosts.machines[SPARE].oscillator = hosts.machines[cloned].oscillator;
+        hosts.copy_of = Some(cloned);
+        hosts.start(SPARE);
+        for (machine, ppm) in [(active, 200), (cloned, 200), (SPARE, -200), (beside_copy, -200)] {
+            hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+        }
+        run.run_for(secs(60))
     });
 }
