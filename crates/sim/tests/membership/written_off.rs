@@ -237,6 +237,123 @@ fn nor_if_the_masters_have_answered_after_that_jump() -> Ending {
     written_off_with_a_stalled_counter(jump, |_, _| Ok(()))
 }
 
+/// The counter gains 10 s with no gap while its clock hears no masters.
+fn run_ahead(story: &mut Story, node: NodeId) -> Ending {
+    story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
+    story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
+    story.wait(secs(10))
+}
+
+#[test]
+fn a_counter_that_ran_ahead_before_the_end_does_not_hide_an_absence() -> Ending {
+    written_off_with_a_stalled_counter(run_ahead, |_, _| Ok(()))
+}
+
+/// What a counter does to gain or to lose so much. Its clock hears no masters meanwhile.
+type Slip = fn(&mut Story, NodeId, Span) -> Ending;
+
+const SLIPS: [Slip; 3] = [
+    |story, node, by| {
+        story.then(Fault::Jump { node, by });
+        story.wait(BRIEFLY)
+    },
+    |story, node, by| {
+        let length = by.max(by * -1);
+        story.then(Fault::SlowTime { node, lag: LONG, length });
+        story.then(Fault::Drift { node, ppb: by.as_nanos().signum() * 1_000_000_000, length });
+        story.wait(length)
+    },
+    |story, node, by| {
+        story.then(Fault::SlowTime { node, lag: LONG, length: secs(5) });
+        (0..100).try_for_each(|_| {
+            story.then(Fault::Jump { node, by: Span::from_nanos(by.as_nanos() / 100) });
+            story.wait(Span::from_millis(50))
+        })
+    },
+];
+
+/// Most voters are written off. One's counter slips by so many seconds before its end, while it is down, and
+/// after its start.
+fn written_off_with_slips(shape: Shape, slip: Slip, [before, down, after]: [i64; 3]) -> Ending {
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let voters = story.world.topology().placement[0].wanted.clone();
+    let (survivors, gone) = voters.split_at(voters.len() / 2);
+    slip(&mut story, gone[0], secs(before))?;
+    kill(&mut story, gone);
+    story.then(Fault::Jump { node: gone[0], by: secs(down) });
+    story.wait(secs(11))?;
+    story.write_off(survivors, gone)?;
+    assert!(survivors.iter().any(|&it| story.replica(it).unwrap().ruling.unwrap().has_acted));
+    story.part(survivors, gone);
+    gone.iter().for_each(|&node| story.start(node));
+    slip(&mut story, gone[0], secs(after))?;
+    story.wait(secs(5))?;
+    gone.iter().for_each(|&node| story.then(Fault::Release { node, group: 0 }));
+    story.wait(secs(3))?;
+    assert!(gone.iter().all(|&it| story.replica(it).unwrap().role == Role::Recovering));
+    story.end(&[])
+}
+
+/// The slips cancel, so the time shows no break.
+#[test]
+fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
+    for (nodes, replicas, stock_masters) in
+        [(3, 3, false), (4, 3, true), (5, 5, false), (5, 5, true)]
+    {
+        let shape = Shape { nodes, replicas, groups: 1, stock_masters, ..Shape::default() };
+        for slip in SLIPS {
+            for slips in [[10, -10, 0], [10, 0, -10], [-5, -5, 10]] {
+                written_off_with_slips(shape, slip, slips)?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One counter loses as much as the sources step back while the two are down, so its node sees no step. It gains
+/// that back in small jumps, before the end or after the start, while the peers that are its referees are cut off.
+fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Ending {
+    let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [survivor, gone @ ..] = story.nodes::<3>();
+    let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != gone[0]));
+    let (each, jumps) = (Span::from_millis(90), 60);
+    let gain = |story: &mut Story| {
+        (0..jumps).try_for_each(|_| {
+            story.then(Fault::Jump { node: gone[0], by: each });
+            story.wait(secs(1))
+        })
+    };
+    story.part(&gone[..1], &others);
+    if gains_first {
+        gain(&mut story)?;
+    }
+    let (early, late) = gone.split_at(if dies_later { 1 } else { 2 });
+    kill(&mut story, early);
+    story.then(Fault::Jump { node: gone[0], by: each * -jumps });
+    story.then(Fault::StepSources { offset: each * -jumps, within: Span::ZERO });
+    story.wait(secs(1))?;
+    kill(&mut story, late);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.part(&[survivor], &gone);
+    gone.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(1))?;
+    if !gains_first {
+        gain(&mut story)?;
+    }
+    story.then(Fault::Mend);
+    stay_held(story, survivor, gone)
+}
+
+#[test]
+fn nor_does_a_counter_that_hides_a_step_back() -> Ending {
+    for (gains_first, dies_later) in [(true, false), (true, true), (false, false), (false, true)] {
+        with_a_step_that_a_counter_hides(gains_first, dies_later)?;
+    }
+    Ok(())
+}
+
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
 #[test]
 fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Ending {
@@ -695,8 +812,7 @@ fn a_learner_that_followed_two_takeovers_has_not_parted_from_the_survivor() -> E
 
 /// Both survivors skip terms, so the one that takes over is elected far above the term of its takeover. It is cut
 /// off as it commits the last removal. The other is elected with the vote of that very replica, and sends it the log.
-#[test]
-fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
+fn sent_its_own_write_off() -> Result<(Story, u64), Violation> {
     let mut story = Story::begin(5, 5, Options::default())?;
     let [survivor, second, gone @ ..] = story.nodes::<5>();
     let back = gone[2];
@@ -717,47 +833,76 @@ fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending
     assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
     assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
     story.mute(&[survivor], &[second, back]);
+    Ok((story, takeover))
+}
+
+#[test]
+fn a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner() -> Ending {
+    let (mut story, takeover) = sent_its_own_write_off()?;
+    let [_, _, gone @ .., back] = story.nodes::<5>();
     let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
     assert!(story.wait_until(secs(5), knows)?);
-    assert!(term(&story, back) > takeover + 1_000);
+    assert!(story.replica(back).unwrap().term > takeover + 1_000);
 
-    gone[..2].iter().for_each(|&node| story.start(node));
+    gone.into_iter().for_each(|node| story.start(node));
     story.end(&[])
 }
 
-/// The counter gains 10 s with no gap while its clock hears no masters, and then loses as much.
+/// It has the entry, and misses the one message that tells of the commit.
 #[test]
-#[should_panic(expected = "check: WriteOff")]
-fn known_bug_a_counter_that_ran_ahead_before_the_end_hides_an_absence() {
-    let before = |story: &mut Story, node| {
-        story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
-        story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
-        story.wait(secs(10))
+fn so_does_one_that_has_only_logged_it() -> Ending {
+    let (mut story, takeover) = sent_its_own_write_off()?;
+    let [_, second, gone @ .., back] = story.nodes::<5>();
+    let has_logged = |it: &Story| {
+        let [ours, leaders] = [back, second].map(|node| it.replica(node).unwrap());
+        leaders.leader == Some(second) && ours.last_term == leaders.term
     };
-    written_off_with_a_stalled_counter(before, |_, _| Ok(())).unwrap();
+    let limit = story.world.now() + secs(5);
+    while !has_logged(&story) && story.world.now() < limit {
+        story.wait(Span::from_micros(20))?;
+    }
+    story.mute(&[second], &[back]);
+    story.wait(secs(1))?;
+    let it = story.replica(back).unwrap();
+    assert!(it.last_term > takeover + 1_000 && it.voters.contains(&back));
+    assert!(story.replica(second).unwrap().written_off.contains(&back));
+
+    gone.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
+
+/// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
+/// applies a write-off. Its own skip has put the survivor's election far above the takeover.
+#[test]
+fn a_replica_that_is_moved_away_during_a_takeover_is_dropped() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [gone @ .., moved] = story.nodes::<3>();
+    let survivor = story.replace(moved);
+    assert!(story.wait_for(gone[0], Step::Removes(moved), secs(10))?);
+    story.mute(&gone[..1], &[gone[1], moved]);
+    story.wait(Span::from_millis(20))?;
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.restart(moved, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    assert!(story.write_off(&[survivor], &gone)?);
+    story.wait(Span::from_millis(200))?;
+    assert!(story.write_off(&[moved], &gone)?);
+    assert!(story.wait_until(secs(5), |it| it.replica(survivor).unwrap().voters == [survivor])?);
+    let it = story.replica(moved).unwrap();
+    assert!(it.written_off.is_empty() && it.last_term == story.replica(survivor).unwrap().term);
+
+    gone.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
 }
 
 /// As in `a_replica_that_has_applied_its_own_write_off_goes_on_as_a_learner`, and the second survivor then reboots.
 fn with_a_reboot_after_an_own_write_off(
     then: impl Fn(&mut Story, NodeId, NodeId) -> Ending,
 ) -> Ending {
-    let mut story = Story::begin(5, 5, Options::default())?;
-    let [survivor, second, gone @ ..] = story.nodes::<5>();
+    let (mut story, _) = sent_its_own_write_off()?;
+    let [_, second, gone @ ..] = story.nodes::<5>();
     let back = gone[2];
-    gone[..2].iter().for_each(|&node| story.stop(node));
-    kill(&mut story, &[back]);
-    story.restart(second, Loss::Unsynced);
-    story.wait(secs(8))?;
-    let term = |it: &Story, node| it.replica(node).unwrap().term;
-    let before = term(&story, survivor);
-    story.then(Fault::WriteOff { node: survivor, group: 0, lost: gone.to_vec() });
-    assert!(story.wait_until(secs(3), |it| term(it, survivor) > before)?);
-    assert!(story.write_off(&[second], &gone)?);
-    story.delay(second, survivor, secs(3));
-    story.start(back);
-    assert!(story.wait_for(survivor, Step::Removes(back), secs(10))?);
-    assert!(story.wait_for(survivor, Step::CommitsChange, secs(1))?);
-    story.mute(&[survivor], &[second, back]);
     let knows = |it: &Story| it.replica(back).unwrap().written_off.contains(&back);
     assert!(story.wait_until(secs(5), knows)?);
     story.restart(second, Loss::Unsynced);
