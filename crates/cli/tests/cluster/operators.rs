@@ -6,7 +6,7 @@ use meridian_model::limits::CONNECTION_BYTES;
 use prost::Message;
 
 use crate::access::{call, token};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 use crate::raw::*;
 
 /// For the node's own work meanwhile, and for the allocator's.
@@ -32,10 +32,14 @@ fn a_list_that_repeats_its_nodes_is_not_logged_whole() {
     call(&cluster, "/meridian.v1.Admin/Release", Some(&operator), release).unwrap();
     let cut = pb::CutLinksRequest { drop_to: many(), drop_from: many(), ..Default::default() };
     call(&cluster, "/meridian.v1.Admin/CutLinks", Some(&operator), cut).unwrap();
-    let log = std::fs::read_to_string(cluster.fleet.log_path("node0")).unwrap();
-    let longest = log.lines().map(str::len).max().unwrap();
+    // A line may be written after the answer has left.
+    let log = || std::fs::read_to_string(cluster.fleet.log_path("node0")).unwrap();
+    eventually("both calls are logged", || {
+        let log = log();
+        log.contains("write_off=[2]") && log.contains("to=[2] from=[2]")
+    });
+    let longest = log().lines().map(str::len).max().unwrap();
     assert!(longest < 2 << 10, "a line of {longest} bytes");
-    assert!(log.contains("write_off=[2]") && log.contains("to=[2] from=[2]"));
 }
 
 #[test]
