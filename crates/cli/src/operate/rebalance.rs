@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use meridian_api::pb::group_status::Role;
 use meridian_api::pb::{GroupStatus, NodeStatus};
 use meridian_cluster::{Change, ClusterFile, Lead};
@@ -60,13 +60,15 @@ pub fn run(args: Args) -> Result<()> {
     let cluster = Canvass::of(&args.follow.cluster.load()?)?.newest;
     let seconds = args.seconds.unwrap_or(10);
     eprintln!("Measuring the load for {seconds} s.");
-    let Advice { pins, rates, .. } = measure(&cluster, seconds, args.limit)?;
-    // The pins are for the nodes and places that were measured.
-    let now = Canvass::of(&args.follow.cluster.load()?)?;
-    ensure!(
-        now.newest.epoch == cluster.epoch,
-        "the cluster was changed while its load was measured. No group was moved: try again"
-    );
+    let advice = measure(&cluster, seconds, args.limit);
+    // The pins are for the nodes and places that were measured. A change may also be why a group could not be.
+    let unchanged = |now: Canvass| {
+        let why =
+            "the cluster was changed while its load was measured. No group was moved: try again";
+        (now.newest.epoch == cluster.epoch).then_some(now).context(why)
+    };
+    let now = unchanged(Canvass::of(&args.follow.cluster.load()?)?)?;
+    let Advice { pins, rates, .. } = advice?;
     let moves = describe(&cluster, &pins, &rates);
     if pins.is_empty() || args.dry_run {
         let name = |lead: &Lead| &cluster.nodes[usize::from(lead.node)].name;
@@ -77,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
         });
     }
     eprint!("{moves}");
-    args.follow.carry_out(&now.catch_up()?, Change { pin: pins, ..Change::default() })
+    args.follow.carry_out(&unchanged(now.catch_up()?)?, Change { pin: pins, ..Change::default() })
 }
 
 fn watch(args: &Args) -> Result<()> {
