@@ -208,7 +208,8 @@ pub fn run(args: Args) -> Result<()> {
         ),
         refused => bail!(
             "{refused} groups were not released, since a better copy may exist. If a group had a \
-             leader or a restart a few seconds ago, just try again. Otherwise {}",
+             leader or a restart a few seconds ago, or its survivor was once written off itself, just \
+             try again. Otherwise {}",
             way_out(&survey, &leaderless, &write_off)
         ),
     }

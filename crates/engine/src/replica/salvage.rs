@@ -109,6 +109,7 @@ impl Replica {
         if !self.is_removing_the_lost() || !self.is_established() {
             return;
         }
+        // It had only logged that when it took over.
         if self.members.has_written_off(self.id) {
             self.take_unused_id(lane);
         } else if let Some((change, replica)) = self.next_change(lane) {
@@ -231,6 +232,11 @@ impl Replica {
             return false;
         }
         drop(rivals);
+        // Before it commits anything under that id, which the lost would replace if they returned.
+        if self.members.has_written_off(self.id) {
+            self.take_unused_id(lane);
+            return true;
+        }
         lane.counters.write_offs += 1;
         lane.note(self.group, self.term(), "told by an operator to do without a lost majority");
         self.skip_lost_terms(lane);

@@ -871,27 +871,34 @@ fn so_does_one_that_has_only_logged_it() -> Ending {
     story.end(&[])
 }
 
+/// The last node has logged its own write-off, and all the others are down.
+fn left_with_its_own_write_off(has_applied: bool) -> Result<Story, Violation> {
+    let (mut story, _) = sent_its_own_write_off()?;
+    let [lost @ .., back] = story.nodes::<5>();
+    let is_due = |it: &Story| {
+        let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
+        let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
+        has_logged && ours.written_off.contains(&back) == has_applied
+    };
+    let limit = story.world.now() + secs(5);
+    while !is_due(&story) {
+        assert!(story.world.now() < limit);
+        story.wait(Span::from_micros(20))?;
+    }
+    story.mute(&lost, &[back]);
+    lost[..2].iter().for_each(|&node| story.stop(node));
+    story.wait(secs(1))?;
+    story.then(Fault::Mend);
+    Ok(story)
+}
+
 /// Both survivors are lost too, so the best copy is one that its own log writes off. It must not lead under that id.
 #[test]
 fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
     for (has_applied, is_restarted) in [(true, true), (true, false), (false, true), (false, false)]
     {
-        let (mut story, _) = sent_its_own_write_off()?;
+        let mut story = left_with_its_own_write_off(has_applied)?;
         let [lost @ .., back] = story.nodes::<5>();
-        let is_due = |it: &Story| {
-            let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
-            let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
-            has_logged && ours.written_off.contains(&back) == has_applied
-        };
-        let limit = story.world.now() + secs(5);
-        while !is_due(&story) {
-            assert!(story.world.now() < limit);
-            story.wait(Span::from_micros(20))?;
-        }
-        story.mute(&lost, &[back]);
-        lost[..2].iter().for_each(|&node| story.stop(node));
-        story.wait(secs(1))?;
-        story.then(Fault::Mend);
         lost.into_iter().for_each(|node| story.restart(node, Loss::Everything));
         story.wait(secs(8))?;
         assert!(story.write_off(&[back], &lost)?);
@@ -910,6 +917,35 @@ fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
         story.end(&[])?;
     }
     Ok(())
+}
+
+/// The operator has said the write-off once, and then finds that the lost can be started after all.
+fn the_lost_return_before_the_second_write_off(has_applied: bool, is_restarted: bool) -> Ending {
+    let mut story = left_with_its_own_write_off(has_applied)?;
+    let [lost @ .., back] = story.nodes::<5>();
+    story.wait(secs(8))?;
+    story.write_off(&[back], &lost)?;
+    story.wait(secs(3))?;
+    if is_restarted {
+        story.restart(back, Loss::Unsynced);
+    }
+    lost.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(15))?;
+    assert!(story.pay(lost[1], 2, secs(5))?);
+    story.end(&[])
+}
+
+#[test]
+fn a_survivor_that_has_applied_its_own_write_off_follows_the_lost_if_they_return() -> Ending {
+    the_lost_return_before_the_second_write_off(true, false)?;
+    the_lost_return_before_the_second_write_off(true, true)
+}
+
+/// It learns of its write-off only by committing an entry of its own, which the lost then replace.
+#[test]
+#[should_panic(expected = "which was not written off, has them up to")]
+fn known_bug_a_survivor_that_has_only_logged_its_own_write_off_cannot_follow_the_lost() {
+    the_lost_return_before_the_second_write_off(false, false).unwrap();
 }
 
 /// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
