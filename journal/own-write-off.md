@@ -21,5 +21,5 @@ The other conditions stay. The tests are `so_does_one_that_has_only_logged_it` a
 
 **What is left.** By reading, such a replica still ignores its group if it is cut off for 64 more elections or another write-off.
 
-If the second survivor reboots just then, it and the written-off replica wait for each other, with or without this fix. A release does not help. To stop that replica and write it off again does.
+If the second survivor reboots just then, it and the written-off replica wait for each other, with or without this fix. A release does not help. Nor does a write-off of the other nodes. To stop that replica and write it off again does.
 The test is `known_bug_a_survivor_that_reboots_waits_for_a_replica_that_has_applied_its_own_write_off`.
