@@ -15,12 +15,13 @@ Every area's mends were attacked by someone who had not written them, and most o
 - A replica that asks for pre-votes at every tick can win them just before its time is up, and then wastes that election. That was seen three times in 18 simulated restarts with 36 groups, and changed the longest wait by under 40 ms.
 
 ## Left by a fix, by argument and with no test
-The README names each in the row of its family. These could give a wrong answer, or lose data:
+These could give a wrong answer, or lose data:
 
 - A leader is restored as its stock servers step back by as much, its follower's servers step later, and [the link back is slow by just that time](second-entry-after-a-step.md).
 - A machine is restored while enough of its referees are [restored or frozen by the same amount](proof-thrown-away.md#what-is-left). Across regions, a step can hide a restore of up to 300 ms.
 - A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
 - Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
+- A wrong counter and two steps hide the absence of a written-off node [whose referees are peers, from one whose are masters](step-that-both-missed.md). Or the two share that counter.
 
 These could stop a group or a node:
 

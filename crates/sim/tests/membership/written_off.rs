@@ -310,6 +310,16 @@ fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
     Ok(())
 }
 
+const GAIN: Span = Span::from_millis(5_400);
+
+/// Each jump is too small to be a break.
+fn gain(story: &mut Story, node: NodeId) -> Ending {
+    (0..60).try_for_each(|_| {
+        story.then(Fault::Jump { node, by: Span::from_nanos(GAIN.as_nanos() / 60) });
+        story.wait(secs(1))
+    })
+}
+
 /// One counter loses as much as the sources step back while the two are down, so its node sees no step. It gains
 /// that back in small jumps, before the end or after the start, while the peers that are its referees are cut off.
 fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Ending {
@@ -317,21 +327,14 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
     let mut story = Story::begin_in(shape, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
     let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != gone[0]));
-    let (each, jumps) = (Span::from_millis(90), 60);
-    let gain = |story: &mut Story| {
-        (0..jumps).try_for_each(|_| {
-            story.then(Fault::Jump { node: gone[0], by: each });
-            story.wait(secs(1))
-        })
-    };
     story.part(&gone[..1], &others);
     if gains_first {
-        gain(&mut story)?;
+        gain(&mut story, gone[0])?;
     }
     let (early, late) = gone.split_at(if dies_later { 1 } else { 2 });
     kill(&mut story, early);
-    story.then(Fault::Jump { node: gone[0], by: each * -jumps });
-    story.then(Fault::StepSources { offset: each * -jumps, within: Span::ZERO });
+    story.then(Fault::Jump { node: gone[0], by: GAIN * -1 });
+    story.then(Fault::StepSources { offset: GAIN * -1, within: Span::ZERO });
     story.wait(secs(1))?;
     kill(&mut story, late);
     story.wait(secs(7))?;
@@ -340,7 +343,7 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
     gone.into_iter().for_each(|node| story.start(node));
     story.wait(secs(1))?;
     if !gains_first {
-        gain(&mut story)?;
+        gain(&mut story, gone[0])?;
     }
     story.then(Fault::Mend);
     stay_held(story, survivor, gone)
@@ -350,6 +353,34 @@ fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Endi
 fn nor_does_a_counter_that_hides_a_step_back() -> Ending {
     for (gains_first, dies_later) in [(true, false), (true, true), (false, false), (false, true)] {
         with_a_step_that_a_counter_hides(gains_first, dies_later)?;
+    }
+    Ok(())
+}
+
+/// The sources step forward and back while the node with the good counter is down, so it sees no step either.
+#[test]
+fn nor_if_the_other_node_has_missed_that_step() -> Ending {
+    for stock_masters in [false, true] {
+        let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
+        let mut story = Story::begin_in(shape, Options::default())?;
+        let [survivor, wrong, good] = story.nodes();
+        let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != wrong));
+        story.part(&[wrong], &others);
+        gain(&mut story, wrong)?;
+        kill(&mut story, &[good]);
+        story.then(Fault::StepSources { offset: GAIN, within: Span::ZERO });
+        story.wait(secs(1))?;
+        kill(&mut story, &[wrong]);
+        story.then(Fault::Jump { node: wrong, by: GAIN * -1 });
+        story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
+        story.wait(secs(7))?;
+        let gone = [wrong, good];
+        assert!(story.write_off(&[survivor], &gone)?);
+        story.part(&[survivor], &gone);
+        gone.into_iter().for_each(|node| story.start(node));
+        story.wait(secs(1))?;
+        story.then(Fault::Mend);
+        stay_held(story, survivor, gone)?;
     }
     Ok(())
 }
@@ -871,27 +902,34 @@ fn so_does_one_that_has_only_logged_it() -> Ending {
     story.end(&[])
 }
 
+/// The last node has logged its own write-off, and all the others are down.
+fn left_with_its_own_write_off(has_applied: bool) -> Result<Story, Violation> {
+    let (mut story, _) = sent_its_own_write_off()?;
+    let [lost @ .., back] = story.nodes::<5>();
+    let is_due = |it: &Story| {
+        let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
+        let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
+        has_logged && ours.written_off.contains(&back) == has_applied
+    };
+    let limit = story.world.now() + secs(5);
+    while !is_due(&story) {
+        assert!(story.world.now() < limit);
+        story.wait(Span::from_micros(20))?;
+    }
+    story.mute(&lost, &[back]);
+    lost[..2].iter().for_each(|&node| story.stop(node));
+    story.wait(secs(1))?;
+    story.then(Fault::Mend);
+    Ok(story)
+}
+
 /// Both survivors are lost too, so the best copy is one that its own log writes off. It must not lead under that id.
 #[test]
 fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
     for (has_applied, is_restarted) in [(true, true), (true, false), (false, true), (false, false)]
     {
-        let (mut story, _) = sent_its_own_write_off()?;
+        let mut story = left_with_its_own_write_off(has_applied)?;
         let [lost @ .., back] = story.nodes::<5>();
-        let is_due = |it: &Story| {
-            let [ours, leaders] = [back, lost[1]].map(|node| it.replica(node).unwrap());
-            let has_logged = leaders.leader == Some(lost[1]) && ours.last_term == leaders.term;
-            has_logged && ours.written_off.contains(&back) == has_applied
-        };
-        let limit = story.world.now() + secs(5);
-        while !is_due(&story) {
-            assert!(story.world.now() < limit);
-            story.wait(Span::from_micros(20))?;
-        }
-        story.mute(&lost, &[back]);
-        lost[..2].iter().for_each(|&node| story.stop(node));
-        story.wait(secs(1))?;
-        story.then(Fault::Mend);
         lost.into_iter().for_each(|node| story.restart(node, Loss::Everything));
         story.wait(secs(8))?;
         assert!(story.write_off(&[back], &lost)?);
@@ -910,6 +948,35 @@ fn a_replica_that_its_own_log_writes_off_can_be_the_next_survivor() -> Ending {
         story.end(&[])?;
     }
     Ok(())
+}
+
+/// The operator has said the write-off once, and then finds that the lost can be started after all.
+fn the_lost_return_before_the_second_write_off(has_applied: bool, is_restarted: bool) -> Ending {
+    let mut story = left_with_its_own_write_off(has_applied)?;
+    let [lost @ .., back] = story.nodes::<5>();
+    story.wait(secs(8))?;
+    story.write_off(&[back], &lost)?;
+    story.wait(secs(3))?;
+    if is_restarted {
+        story.restart(back, Loss::Unsynced);
+    }
+    lost.into_iter().for_each(|node| story.start(node));
+    story.wait(secs(15))?;
+    assert!(story.pay(lost[1], 2, secs(5))?);
+    story.end(&[])
+}
+
+#[test]
+fn a_survivor_that_has_applied_its_own_write_off_follows_the_lost_if_they_return() -> Ending {
+    the_lost_return_before_the_second_write_off(true, false)?;
+    the_lost_return_before_the_second_write_off(true, true)
+}
+
+/// It learns of its write-off only by committing an entry of its own, which the lost then replace.
+#[test]
+#[should_panic(expected = "which was not written off, has them up to")]
+fn known_bug_a_survivor_that_has_only_logged_its_own_write_off_cannot_follow_the_lost() {
+    the_lost_return_before_the_second_write_off(false, false).unwrap();
 }
 
 /// The survivor commits the last step of a move before it removes the lost, so the replica that has moved never
