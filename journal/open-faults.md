@@ -22,13 +22,10 @@ These could give a wrong answer, or lose data:
 - A snapshot is taken just after a node [met a peer without its referees' word](peer-with-no-old-line.md#what-is-left), and a step hides its restore.
 - Both machines that told a time [come back on old disks](old-disk-begins-a-line.md#what-is-suspected), and the sources have stepped back.
 - A wrong counter and two steps hide the absence of a written-off node [whose referees are peers, from one whose are masters](step-that-both-missed.md). Or the two share that counter.
-- A write-off loses a transfer in its owner's group. It is then half applied, and [a resend posts the other legs twice](missed-abort.md).
-- A book goes wrong, and [is copied before the next comparison](copy-from-a-wrong-follower.md).
 
 These could stop a group or a node:
 
-- Syncs take over a second, and a lane [writes more than its limit](slow-disks-full-log.md) in two of them.
-- A disk [fails to read but still writes](quiet-hung-disk.md).
+- A disk [hangs on reads but still writes](quiet-hung-disk.md).
 - A written-off voter [catches up after 64 more elections](caught-up-and-written-off.md), and is not refilled until its folder is emptied.
 
 ## Checks that are missing or weak
