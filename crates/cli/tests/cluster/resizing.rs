@@ -101,3 +101,19 @@ fn rebalance_gives_up_what_it_measured_before_a_change() {
     assert!(said.contains("was changed while its load was measured"), "{said}");
     assert_eq!(child.wait().unwrap().code(), Some(1));
 }
+
+/// A write-off must name every silent node, such as one that was drained earlier.
+#[test]
+fn the_write_off_that_a_drain_of_silent_nodes_suggests_is_taken() {
+    let mut layout = LocalLayout { nodes: 7, lanes: 1, ..small() };
+    (layout.shape.shards, layout.shape.groups) = (1, Some(1));
+    let mut cluster = Cluster::start_with(&layout);
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    cluster.run("drain node6 --timeout-s 120").succeeds();
+    for name in ["node3", "node4", "node5"] {
+        cluster.fleet.kill(name).unwrap();
+    }
+    let said = cluster.run("drain node3 node4 node5 --without-majority --timeout-s 120").succeeds();
+    let suggested = said.split('`').find(|it| it.contains("--write-off")).unwrap();
+    cluster.run(suggested.strip_prefix("meridian ").unwrap()).succeeds();
+}

@@ -9,6 +9,7 @@ mod known_bugs;
 mod old_disks;
 mod old_lines;
 mod pauses;
+mod retiring;
 mod slow_links;
 mod small_steps;
 mod support;

@@ -1,0 +1,170 @@
+//! Nodes that were drained in the ordinary way are not waited for at a later power cut or step.
+
+use meridian_model::*;
+use meridian_sim::{Fault, Loss, Shape, Violation};
+
+use crate::bank::{Bank, ms};
+
+fn active(bank: &Bank) -> Vec<NodeId> {
+    let nodes = (0..).zip(&bank.world.topology().nodes);
+    nodes.filter(|it| !it.1.retired).map(|it| it.0).collect()
+}
+
+/// As the commands do, it hands the file to all at once. The old nodes are switched off when every group is in place.
+fn retire(bank: &mut Bank, nodes: &[NodeId], is_replaced: bool) -> Result<(), Violation> {
+    for &node in nodes {
+        if is_replaced {
+            let region = bank.world.topology().nodes[usize::from(node)].region;
+            bank.world.inject(Fault::AddNode { region: region as _ });
+        }
+        bank.world.inject(Fault::Retire { node });
+    }
+    bank.world.node_ids().for_each(|node| bank.world.inject(Fault::CopyFile { node }));
+    for _ in 0..1_200 {
+        bank.world.run_for(ms(50))?;
+        let has_moved = |&node: &NodeId| bank.world.replicas_on(node).is_empty();
+        if nodes.iter().all(has_moved) {
+            break;
+        }
+    }
+    bank.kill(nodes.iter().copied());
+    bank.world.run_for(ms(5_000))
+}
+
+fn needs_no_operator(mut bank: Bank) -> Result<(), Violation> {
+    let nodes = active(&bank);
+    bank.step(ms(-1_000));
+    bank.world.run_for(ms(25_000))?;
+    for &node in &nodes {
+        for lane in bank.world.lanes_of(node) {
+            assert_eq!(lane.clock_waits_for, None, "node {node}, after a step");
+        }
+    }
+    bank.restart(nodes.iter().copied())?;
+    assert!(bank.try_for(ms(25_000), nodes[0], &Request::Now)?.is_some(), "after a power cut");
+    Ok(())
+}
+
+fn open(regions: u16, nodes: u16) -> Result<Bank, Violation> {
+    Bank::open(Shape { regions, nodes, lanes: 2, ..Shape::default() }, None)
+}
+
+#[test]
+fn all_nodes_are_replaced() -> Result<(), Violation> {
+    for at_once in 1..=3 {
+        let mut bank = open(1, 3)?;
+        [0, 1, 2].chunks(at_once).try_for_each(|nodes| retire(&mut bank, nodes, true))?;
+        needs_no_operator(bank)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn half_of_the_nodes_are_drained() -> Result<(), Violation> {
+    let mut bank = open(1, 6)?;
+    retire(&mut bank, &[0, 1, 2], false)?;
+    needs_no_operator(bank)
+}
+
+#[test]
+fn dead_nodes_are_replaced_in_turn() -> Result<(), Violation> {
+    for restarts in [false, true] {
+        let mut bank = open(1, 3)?;
+        for node in 0..3 {
+            bank.kill([node]);
+            retire(&mut bank, &[node], true)?;
+            bank.world.run_for(ms(10_000))?;
+            bank.restart_processes(active(&bank).into_iter().filter(|_| restarts))?;
+            bank.world.run_for(ms(3_000))?;
+        }
+        needs_no_operator(bank)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_is_replaced_while_another_is_down() -> Result<(), Violation> {
+    for (is_dead, loss) in [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
+    {
+        let mut bank = open(1, 5)?;
+        bank.end_processes([1]);
+        bank.kill([0].into_iter().filter(|_| is_dead));
+        retire(&mut bank, &[0], true)?;
+        bank.restart_processes(2..6)?;
+        bank.world.run_for(ms(3_000))?;
+        bank.world.inject(Fault::Start { node: 1, loss });
+        bank.world.run_for(ms(25_000))?;
+        if loss == Loss::Everything {
+            // The two may have told a time by themselves, and neither disk is here.
+            assert!(bank.world.lanes_of(2).all(|it| it.clock_waits_for == Some(vec![0])));
+            (1..6).for_each(|node| bank.world.inject(Fault::ClockWord { node, lost: vec![0] }));
+            bank.world.run_for(ms(10_000))?;
+        }
+        needs_no_operator(bank)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_region_is_drained() -> Result<(), Violation> {
+    for (regions, lost) in [(3, &[2, 5][..]), (2, &[1, 3, 5])] {
+        let mut bank = open(regions, 6)?;
+        bank.kill(lost.iter().copied());
+        if regions == 2 {
+            bank.write_off(lost)?;
+            for node in [0, 2, 4] {
+                bank.world.inject(Fault::ClockWord { node, lost: lost.to_vec() });
+            }
+        }
+        bank.world.run_for(ms(10_000))?;
+        retire(&mut bank, lost, true)?;
+        bank.world.run_for(ms(15_000))?;
+        needs_no_operator(bank)?;
+    }
+    Ok(())
+}
+
+/// In the end no disk is left that was there when the first two were drained.
+#[test]
+fn empty_and_old_disks_learn_which_files_are_closed() -> Result<(), Violation> {
+    let mut bank = open(1, 5)?;
+    bank.world.inject(Fault::BackUp { node: 2 });
+    retire(&mut bank, &[0, 1], false)?;
+    for (node, loss) in [(2, Loss::SinceBackup), (3, Loss::Everything), (4, Loss::Everything)] {
+        bank.world.inject(Fault::Crash { node, loss, length: ms(1) });
+        bank.world.run_for(ms(15_000))?;
+    }
+    retire(&mut bank, &[2, 3, 4], true)?;
+    needs_no_operator(bank)
+}
+
+#[test]
+fn the_anchors_of_a_large_cluster_are_drained() -> Result<(), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 68, groups: 2, ..Shape::default() }, None)?;
+    for _ in 0..2 {
+        let first = bank.world.topology().placement[0].wanted.to_vec();
+        retire(&mut bank, &first, false)?;
+    }
+    needs_no_operator(bank)
+}
+
+/// They hold no replica, so every group is in place at once. They take the file just after the others have asked them.
+/// This is why `drain` gives the others two seconds to ask again.
+#[test]
+fn idle_nodes_that_are_drained_must_run_until_they_have_been_asked() -> Result<(), Violation> {
+    for (lag, stays) in [(5, 20), (5, 2_000), (1_500, 2_000)] {
+        let mut bank = Bank::open(Shape { nodes: 6, groups: 1, ..Shape::default() }, None)?;
+        (3..6).for_each(|node| bank.world.inject(Fault::StaleFile { node, length: ms(600_000) }));
+        (3..6).for_each(|node| bank.world.inject(Fault::Retire { node }));
+        for (nodes, wait) in [(0..3, lag), (3..6, stays)] {
+            nodes.for_each(|node| bank.world.inject(Fault::CopyFile { node }));
+            bank.world.run_for(ms(wait))?;
+        }
+        bank.kill(3..6);
+        bank.world.run_for(ms(10_000))?;
+        bank.restart(0..3)?;
+        let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
+        assert_eq!(told.is_some(), stays == 2_000, "{lag} ms late, for {stays} ms");
+    }
+    Ok(())
+}
