@@ -22,6 +22,9 @@ A node that is written off does not count, nor does a successor that no other no
 
 The first version counted successors that had never joined. Three stories of a restart during a replacement then stopped.
 
+Two faults of the commands were found later. Drained nodes that hold no replica could be switched off before they had been asked, and were then waited for, so `drain` of two or more now lasts at least 2 s.
+And the write-off that `drain` printed was refused if any other node was silent, even one that was retired long ago. It now names them all.
+
 ## What it costs
 If the clocks wait for two machines, `drain` no longer ends that without a write-off. Where a group has lost its majority that was needed anyway. It must be repeated if the survivors restart before they serve.
 `with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written_off` used to end with the drain alone.
@@ -39,3 +42,5 @@ By the source, and with no test: a successor that is let in on an old file after
 ## The tests
 `draining_two_missing_machines_that_held_half_a_group_forgets_no_time`, `machines_that_are_drained_while_cut_off_tell_no_time_that_is_forgotten`, `only_a_write_off_ends_the_wait_for_two_drained_machines` and `no_restart_waits_for_drained_machines_that_were_written_off`
 are in `sim/tests/clocks/old_disks.rs`. `models/memory.pml` finds the bug with `DRAIN_ENDS_THE_WAIT`. It has the rule for one file, and not the asking.
+`sim/tests/clocks/retiring.rs` has the ordinary drains and replacements. Its last story shows the need for the 2 s, but no test fails if the command omits them.
+`the_write_off_that_a_drain_of_silent_nodes_suggests_is_taken` is in `cli/tests/cluster/resizing.rs`.

@@ -12,6 +12,10 @@ use serde_json::json;
 
 use crate::common::{ClusterArg, Output, Usage};
 
+/// The others ask a drained node at least once a second whether it has the new file. If it is switched off before it
+/// has said so, their clocks may wait for it at the next restart.
+const ASKING_WAIT: Duration = Duration::from_secs(2);
+
 #[derive(clap::Args)]
 pub struct Follow {
     #[command(flatten)]
@@ -138,7 +142,9 @@ impl Follow {
 
     pub fn carry_out(&self, canvass: &Canvass, change: Change) -> Result<()> {
         let next = canvass.newest.with(&change)?.topology();
-        if let Some(lack) = Surveyor::new(&canvass.newest)?.survey().lack_of_room(&next) {
+        let surveyor = Surveyor::new(&canvass.newest)?;
+        let before = surveyor.survey();
+        if let Some(lack) = before.lack_of_room(&next) {
             // More nodes are the way out of a move that waits for room, even if they come one by one.
             ensure!(
                 change.retire.is_empty() && change.pin.is_empty(),
@@ -149,12 +155,17 @@ impl Follow {
         let (cluster, missed) = canvass.publish_by(&change, quorum)?;
         let added: Vec<_> = change.add.iter().map(|node| node.name.as_str()).collect();
         eprintln!("Wrote epoch {} of {}.", cluster.epoch, cluster.path.display());
-        let silent = Vec::from_iter(change.retire.iter().filter(|it| missed.contains(it)).cloned());
-        if !silent.is_empty() && missed.len() > 1 {
+        let asked_by = Instant::now() + ASKING_WAIT;
+        if change.retire.iter().any(|it| missed.contains(it)) && missed.len() > 1 {
+            // A write-off must name them all, even those that were retired long ago.
+            let nodes = canvass.newest.nodes.iter().zip(&before.nodes);
+            let silent =
+                nodes.filter(|(node, answer)| answer.is_err() || missed.contains(&node.name));
+            let silent = Vec::from_iter(silent.map(|it| it.0.name.as_str()));
             eprintln!(
                 "The nodes that did not answer may still be telling the time, so the next restart of \
-                 the cluster may wait for them. If they are switched off for good, run `meridian \
-                 release --write-off {} --accept-data-loss`.",
+                 the cluster may wait for them. Start any that you can. If all are switched off for good, \
+                 run `meridian release --write-off {} --accept-data-loss`.",
                 silent.join(",")
             );
         }
@@ -181,6 +192,9 @@ impl Follow {
             Surveyor::new(&cluster)?
                 .wait_for(Goal::Settled, patience, progress())
                 .context("the move goes on; follow it with `meridian status --wait settled`")?;
+            if !change.retire.is_empty() && change.retire.len() + missed.len() > 1 {
+                std::thread::sleep(asked_by.saturating_duration_since(Instant::now()));
+            }
             if local {
                 change.retire.iter().try_for_each(|name| fleet.dismiss(name))?;
             }

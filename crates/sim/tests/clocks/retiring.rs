@@ -84,7 +84,8 @@ fn dead_nodes_are_replaced_in_turn() -> Result<(), Violation> {
 
 #[test]
 fn a_node_is_replaced_while_another_is_down() -> Result<(), Violation> {
-    for (is_dead, loss) in [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
+    for (is_dead, loss) in
+        [(false, Loss::Unsynced), (true, Loss::Unsynced), (true, Loss::Everything)]
     {
         let mut bank = open(1, 5)?;
         bank.end_processes([1]);
