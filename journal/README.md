@@ -136,7 +136,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [hang-during-an-install](hang-during-an-install.md): a disk that hung during an install paused its node.
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
-- [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md): a copy of a wrong follower outvoted a right leader.
+- [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
 
@@ -156,6 +156,7 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
+- [cloned-reference](cloned-reference.md) †: a clone of a running reference makes a second line.
 
 ### Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../docs/design.md#joining).
@@ -177,6 +178,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [drained-tellers](drained-tellers.md) †: draining two missing machines forgot a time.
 - [forgetful-sponsors](forgetful-sponsors.md): a sponsor that forgets lets the time go back.
 - [operator-and-the-founding-entry](operator-and-the-founding-entry.md) †: the simulated operator passed over a replica that had only the founding entry.
+- [step-in-a-quick-answer](step-in-a-quick-answer.md): a step hid in a quick answer between near regions.
 
 ### Clocks that did not serve
 - [time-far-ahead](time-far-ahead.md): a step far forward and back stopped all payments until that time.
@@ -293,7 +295,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
 - [prepares-after-write-off](prepares-after-write-off.md): Prepares that stayed open after a write-off.
 - [abort-after-write-off](abort-after-write-off.md): an aborted transfer that a write-off confirmed.
-- [missed-abort](missed-abort.md): a write-off posted a transfer twice.
+- [missed-abort](missed-abort.md) †: a write-off posted a transfer twice.
 - [terms-that-go-back](terms-that-go-back.md): a group whose terms had gone back could not pay into others.
 - [learner-after-write-off](learner-after-write-off.md): a learner ignored its leader for ever after a write-off.
 - [damaged-learner-after-write-off](damaged-learner-after-write-off.md): a damaged learner kept its node from being filled after a write-off.
@@ -301,7 +303,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
-- [survivor-that-was-written-off](survivor-that-was-written-off.md): a survivor that its own log had written off kept the only copy, and then set it aside.
+- [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -335,7 +337,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 
 ### Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
-- [slow-disks-full-log](slow-disks-full-log.md): slow disks that kept up counted as full.
+- [slow-disks-full-log](slow-disks-full-log.md) †: slow disks that kept up counted as full.
 - [silent-slow-follower](silent-slow-follower.md): a leader gave up on followers that were only slow.
 - [slow-votes](slow-votes.md): candidates on slow disks gave up just before their votes came.
 - [elections-on-idle-slow-disks](elections-on-idle-slow-disks.md): an idle group on slow disks wasted elections, and lost its leaders.
