@@ -24,6 +24,10 @@ That is so even if they had rejoined meanwhile, without a time.
 
 ## What is left
 
-By reading, the wait is still cut short if the new machine's counter runs fast while the sources step forward again and again. Each step takes up to 5 s off it, and 10 s are to spare.
+That cost falls short of [a promise](../docs/promises.md#one-sick-node-or-link): beside a dead voter, a restart within eight minutes should cost only 2 s once the process can tell the time.
+If the masters are silent until the mark has expired, the group waits for that voter or for `release`, even after they are back. The node reads the same counter and the same times as in the run above, so the wait stays.
+`known_bug_a_restart_that_hears_no_master_for_long_waits_for_a_dead_voter` shows it, and the test after it that either ends the wait.
+
+By reading, the wait after a move is still cut short if the new machine's counter runs fast while the sources step forward again and again. Each step takes up to 5 s off it, and 10 s are to spare.
 
 **The tests** are in `sim/tests/membership/old_marks.rs` and in `moved.rs`. The run above is `the_machine_that_a_released_folder_has_left_loses_no_transfer`. `models/moved.pml` has no wrong counters, and is unchanged.

@@ -170,3 +170,49 @@ fn long_absences_that_are_over_do_not_stop_later_restarts_beside_a_dead_node() -
     }
     Ok(())
 }
+
+/// Beside a dead voter a process restarts at once, and hears no master for `silence`. Its clock gets a second for its
+/// pause, and the group the 2 s that are promised.
+fn restarted_in_a_silence(stock_masters: bool, silence: Span) -> Result<Story, Violation> {
+    let shape = Shape { nodes: 3, groups: 1, stock_masters, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [_, node, dead] = story.nodes();
+    // Drift would end the proof by itself.
+    story.then(Fault::Wander { node, ppb: 0 });
+    story.stop(dead);
+    story.wait(secs(3))?;
+    story.then(Fault::Kill { node, loss: Loss::Unsynced, length: Span::MAX });
+    story.then(Fault::SlowTime { node, lag: LONG, length: silence });
+    story.start(node);
+    story.wait(silence + secs(3))?;
+    Ok(story)
+}
+
+#[test]
+#[should_panic(expected = "the group waits for the dead voter")]
+fn known_bug_a_restart_that_hears_no_master_for_long_waits_for_a_dead_voter() {
+    let story = restarted_in_a_silence(false, secs(510)).unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits for the dead voter");
+}
+
+#[test]
+fn a_release_or_that_voter_ends_the_wait_and_a_shorter_silence_needs_neither() -> Ending {
+    for stock_masters in [false, true] {
+        assert!(restarted_in_a_silence(stock_masters, secs(490))?.world.leader_of(0).is_some());
+        for is_released in [true, false] {
+            let mut story = restarted_in_a_silence(stock_masters, secs(510))?;
+            let [peer, node, dead] = story.nodes();
+            story.wait(secs(10))?;
+            assert_eq!(story.replica(node).unwrap().waiting_for, [dead]);
+            match is_released {
+                true => story.then(Fault::Release { node, group: 0 }),
+                false => story.start(dead),
+            }
+            story.wait(secs(3))?;
+            assert!(story.pay(peer, 2, secs(2))?, "{stock_masters} {is_released}");
+            story.start(dead);
+            story.end(&[])?;
+        }
+    }
+    Ok(())
+}
