@@ -54,6 +54,8 @@ We have not tried a real hypervisor's snapshots. The simulator and the model sta
 - A start that has a mark waits for its clock, for a second at most.
 - The two clocks may drift apart by 100 ms in eight minutes at the worst, so a process that was down for longer may have no proof. It then waits as before.
   After 500 s it has none, because [a release on another machine](reviews-of-replication.md#eighth-round) must be able to wait a mark out.
+- Under stock servers the referees are peers, and two counters can drift 100 ms apart in 250 s. The peer then [looks new](new-referees.md). Beside a dead voter, a process that was down meanwhile then recovers, and its groups wait for that voter or for `release`.
+  That falls short of the promised eight minutes: `known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter`. No mend was tried, since to allow for more drift [has hidden a restore](new-referees.md#found-later).
 - A mark takes one page of memory. `meridian down` removes a local cluster's, and any start removes those that have not been written for a day.
 
 ## How it was checked

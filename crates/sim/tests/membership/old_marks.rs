@@ -216,3 +216,38 @@ fn a_release_or_that_voter_ends_the_wait_and_a_shorter_silence_needs_neither() -
     }
     Ok(())
 }
+
+/// Under stock servers and beside a dead voter, a process has been `down` while its counter and its peer's drifted apart.
+fn restarted_after_drift(down: Span) -> Result<Story, Violation> {
+    let shape = Shape { nodes: 3, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [peer, node, dead] = story.nodes();
+    story.then(Fault::Wander { node, ppb: 200_000 });
+    story.then(Fault::Wander { node: peer, ppb: -200_000 });
+    story.stop(dead);
+    story.wait(secs(3))?;
+    story.then(Fault::Kill { node, loss: Loss::Unsynced, length: down });
+    story.wait(down + secs(3))?;
+    Ok(story)
+}
+
+#[test]
+#[should_panic(expected = "the group waits for the dead voter")]
+fn known_bug_a_restart_after_minutes_of_drift_waits_for_a_dead_voter() {
+    let story = restarted_after_drift(secs(300)).unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits for the dead voter");
+}
+
+#[test]
+fn a_release_ends_that_wait_too_and_less_drift_needs_none() -> Ending {
+    assert!(restarted_after_drift(secs(240))?.world.leader_of(0).is_some());
+    let mut story = restarted_after_drift(secs(300))?;
+    let [peer, node, dead] = story.nodes();
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(node).unwrap().waiting_for, [dead]);
+    story.then(Fault::Release { node, group: 0 });
+    story.wait(secs(3))?;
+    assert!(story.pay(peer, 2, secs(2))?);
+    story.start(dead);
+    story.end(&[])
+}
