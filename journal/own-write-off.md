@@ -18,6 +18,7 @@ It then has no history of its own to defend. How the others judge its reports is
 In both the survivor led far above its takeover's term, so the replica ignored its group for good.
 So a replica also gives way to a reporter that has removed it, if that one's log ends within 64 terms above its own and its term is no lower. Two histories come so close only by the chance that [two write-offs](skips-from-one-term.md) always have of passing for one.
 The other conditions stay. The tests are `so_does_one_that_has_only_logged_it` and `a_replica_that_is_moved_away_during_a_takeover_is_dropped`.
+`a_voter_that_has_skipped_listens_to_its_own_write_off_only_from_a_term_just_above` in `engine/src/replica/tests/changes.rs` holds it to those bounds.
 
 **What is left.** By reading, such a replica still ignores its group if it is cut off for 64 more elections or another write-off.
 

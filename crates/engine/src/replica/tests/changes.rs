@@ -135,3 +135,30 @@ fn a_deposed_leader_does_not_overrule_a_commit_that_a_report_told_of() {
     let append = Message { msg_type: MessageType::MsgAppend, term: deposed, ..its_own };
     assert!(!scene.replica.is_overruled_by(&append));
 }
+
+/// We have gone on by a skip that changed no members, and C has written us off. So only the terms tell
+/// whether we have followed C, or hold commits that it has never had.
+#[test]
+fn a_voter_that_has_skipped_listens_to_its_own_write_off_only_from_a_term_just_above() {
+    let ours = LogEnd { term: 1 << 20, ..after_base(1) };
+    let listens = |their_log_term, our_term| {
+        let mut scene = Scene::new(&[ME, B, C], &[]);
+        scene.rejoin();
+        let entry = Entry { term: ours.term, index: ours.index, ..Entry::default() };
+        let append = Message { entries: vec![entry], commit: ours.index, ..at(BASE) };
+        scene.step(B, MessageType::MsgAppend, our_term, append);
+        scene.sent();
+        assert_eq!(scene.replica.log_end(), ours);
+
+        let theirs = LogEnd { term: their_log_term, ..after_base(3) };
+        let takeover = wire::Takeover { kept: BASE, term: 1 << 18 };
+        let written_off = vec![(ME, takeover), (B, takeover)];
+        let members = Members { written_off, ..members_at(theirs, &[C], &[]) };
+        scene.hear(Report { members, ..scene.report(C, theirs.term, theirs) });
+        scene.replica.answers.report_of(C, scene.lane.now).is_some_and(|it| it.log == theirs)
+    };
+    assert!(listens(ours.term, ours.term) && listens(ours.term + 63, ours.term));
+    assert!(!listens(ours.term + 64, ours.term), "it may have skipped past us");
+    assert!(!listens(ours.term - 1, ours.term), "we may have gone on without it");
+    assert!(!listens(ours.term, ours.term + 1), "we may be about to");
+}
