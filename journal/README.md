@@ -186,6 +186,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
 - [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [polls-that-kept-a-queue](polls-that-kept-a-queue.md) †: starved nodes kept their own queue full, and never joined.
+- [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
 
 ### A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../docs/design.md#restored-machines).
@@ -341,6 +342,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [split-vote-far-apart](split-vote-far-apart.md) †: far-apart voters on slow disks split their vote.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [freed-for-a-learner](freed-for-a-learner.md) †: a voter that a write-off had freed showed the same wait.
 
 ### Failover and cut links
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.

@@ -13,7 +13,7 @@ Meanwhile it answers only the peers that are still recovering, so each then name
 To drop the entry on the masters' word needs no operator, and mended the first story. But a leader that was restored from a backup, beside a peer on an older one, then dropped the last copy of a confirmed transfer.
 The masters also speak of the node and not of one replica, and one of them is believed. That is good enough for a wait only.
 
-**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. If only one of five has not rebooted, too few back a release: stop the leader and write that off. A release can still be refused during a move, and the way out is the same. The disk counts as old until all its replicas have caught up, so a group that it has led since may wait too, as in seed 1800. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
+**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. If only one of five has not rebooted, too few back a release: stop the leader and write that off. A release can still be refused during a move, and the way out is the same. If the other voters are all on retired nodes, that leader must be replaced first, as in seed 16002198, which the simulated operator does not do (`or_else_a_write_off_does_once_that_leader_is_replaced`). The disk counts as old until all its replicas have caught up, so a group that it has led since may wait too, as in seed 1800. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
 Six of 12,000 seeds needed a node to be stopped and written off. The simulated operator does that 30 s after the last fault (`a_write_off_ends_the_waits_of_restored_leaders`).
 
 **The tests** are `a_restored_leader_that_reboots_with_a_peer_commits_nothing_below_a_read` and `…_does_not_differ_from_a_backup` in `sim/tests/membership/second_entries.rs`.

@@ -40,3 +40,30 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
     }
     Ok(())
 }
+
+/// The sources step back, and forward again 5 s later. Returns how long node 0 then refuses.
+fn pause_after_a_step_is_undone(clock_width: Span) -> Result<Span, Violation> {
+    let shape = Shape { regions: 3, wan_delay: ms(10), clock_width, ..Shape::default() };
+    let mut bank = Bank::open(shape, None)?;
+    bank.step(ms(-600));
+    bank.world.run_for(ms(5_500))?;
+    bank.step(Span::ZERO);
+    let stepped = bank.world.now();
+    bank.world.run_for(ms(400))?;
+    bank.insist(0, &Request::Now)?;
+    Ok(bank.world.now() - stepped)
+}
+
+/// The line that they return to has grown too wide to show how far it is from the new one.
+#[test]
+#[should_panic(expected = "the pause is too long")]
+fn known_bug_a_step_that_is_undone_stops_wide_clocks_for_six_seconds() {
+    assert!(pause_after_a_step_is_undone(ms(19)).unwrap() < ms(1_000), "the pause is too long");
+}
+
+#[test]
+fn that_pause_ends_by_itself_and_narrow_clocks_have_none() -> Result<(), Violation> {
+    assert!(pause_after_a_step_is_undone(ms(19))? < ms(7_100));
+    assert!(pause_after_a_step_is_undone(ms(10))? < ms(1_000));
+    Ok(())
+}

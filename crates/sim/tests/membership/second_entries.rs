@@ -1333,3 +1333,33 @@ fn a_release_ends_the_wait_of_a_restored_leader_during_a_move() -> Ending {
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?, "it is refused");
     story.end(&[])
 }
+
+/// A node that the group was sent to is gone, so the release is refused. And with no other voter in the file to tell of it,
+/// a drained node writes off only nodes that are retired.
+#[test]
+fn or_else_a_write_off_does_once_that_leader_is_replaced() -> Ending {
+    let mut story = with_second_entries(Shape { nodes: 4, ..one_group() }, |_| Ok(()))?;
+    let [leader, second, third] = story.nodes();
+    let spare = (0..4).find(|it| ![leader, second, third].contains(it)).unwrap();
+    story.part(&[second], &[third]);
+    [leader, second].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
+    [second, third].into_iter().for_each(|node| _ = story.replace(node));
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    story.stop(spare);
+    story.replace(spare);
+    story.wait(secs(10))?;
+    story.then(Fault::Release { node: second, group: 0 });
+    assert!(!story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    assert!(story.replica(second).unwrap().waiting_for.contains(&leader));
+
+    story.stop(leader);
+    story.wait(secs(10))?;
+    assert!(!story.write_off(&[second], &[leader, spare])?);
+    story.replace(leader);
+    story.wait(secs(10))?;
+    assert!(story.write_off(&[second], &[leader, spare])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(leader);
+    story.end(&[spare])
+}

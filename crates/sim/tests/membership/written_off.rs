@@ -930,3 +930,50 @@ fn to_stop_that_replica_and_write_it_off_again_ends_the_wait() -> Ending {
         Ok(())
     })
 }
+
+/// A voter waits to catch up with the log of the lost leader. A learner has less than that, and more than any voter.
+fn behind_a_learner_that_is_behind_the_lost() -> Result<(Story, [NodeId; 3]), Violation> {
+    // The node that is left over is the leader's witness.
+    let mut story = Story::begin(5, 3, Options::default())?;
+    let [lost, voter, replaced] = story.nodes();
+    story.part(&[replaced], &[lost, voter]);
+    story.then(Fault::Retire { node: replaced });
+    let learner = story.nodes::<3>().into_iter().find(|it| ![lost, voter].contains(it)).unwrap();
+    assert!(story.wait_for(learner, Step::Fetches { from: lost }, secs(10))?);
+    story.mute(&[lost], &[voter]);
+    let last = |it: &Story, node| it.replica(node).unwrap().last_index;
+    assert!(story.wait_until(secs(1), |it| last(it, learner) > last(it, voter))?);
+    story.part(&[lost], &[learner]);
+    story.pay(lost, 2, secs(3))?;
+    story.restart(voter, Loss::Unsynced);
+    assert!(last(&story, lost) > last(&story, learner));
+    story.then(Fault::Mend);
+    story.part(&[lost], &[learner, replaced]);
+    story.wait_until(secs(5), |it| it.replica(voter).unwrap().role == Role::CatchingUp)?;
+    story.stop(lost);
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(voter).unwrap().waiting_for, [lost]);
+    Ok((story, [lost, voter, learner]))
+}
+
+/// It may now vote for the learner, but its status does not show that.
+#[test]
+#[should_panic(expected = "it says that it was released")]
+fn known_bug_a_voter_that_a_write_off_frees_for_a_learner_shows_the_same_wait() {
+    let (mut story, [lost, voter, _]) = behind_a_learner_that_is_behind_the_lost().unwrap();
+    story.write_off(&[voter], &[lost]).unwrap();
+}
+
+/// The check objects on the way, as above.
+#[test]
+fn the_learner_takes_over_from_there_with_that_vote() -> Ending {
+    let (mut story, [lost, voter, learner]) = behind_a_learner_that_is_behind_the_lost()?;
+    let before = story.replica(voter).unwrap().ruling;
+    let objection = story.write_off(&[voter], &[lost]).unwrap_err();
+    assert!(objection.what.contains("it says that it was released"));
+    assert_ne!(story.replica(voter).unwrap().ruling, before);
+    assert!(story.write_off(&[learner], &[lost])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(lost);
+    story.end(&[])
+}
