@@ -1006,3 +1006,27 @@ fn a_gain_that_passes_for_drift_does_not_pass_a_restore_off_as_a_step() {
         assert_eq!(has_waited, Ok(true), "alone for {alone} s, with a gain of {gain}");
     }
 }
+
+/// A node that gives up its proof is doubted too, and so counts as missing beside the dead one. Two of four are no quorum.
+#[test]
+fn a_release_ends_the_wait_of_the_clocks_after_a_step_beside_a_peer_that_was_down() -> Ending {
+    let mut story = begin(4, 1, true)?;
+    let [_, peer, absent] = story.nodes();
+    story.stop(absent);
+    story.wait(secs(5))?;
+    story.then(Fault::Kill { node: peer, loss: Loss::Unsynced, length: millis(1_900) });
+    story.wait(millis(900))?;
+    step(&mut story, millis(-557));
+    story.wait(secs(40))?;
+    let waits = |it: &Story| it.world.lanes_of(peer).find_map(|it| it.clock_waits_for);
+    assert_eq!(waits(&story), Some(vec![absent]));
+
+    for node in story.world.node_ids().filter(|&it| it != absent) {
+        story.then(Fault::ClockWord { node, lost: vec![] });
+        story.then(Fault::Release { node, group: 0 });
+    }
+    assert!(story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
+    assert!(waits(&story).is_none() && story.pay(peer, 2, secs(5))?);
+    story.start(absent);
+    story.end(&[])
+}
