@@ -267,6 +267,7 @@ For the rules as they stand, see [Moving](../docs/design.md#moving).
 - [masters-remember-the-epoch](masters-remember-the-epoch.md) †: restored hosts formed a second group, although their masters knew better.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
+- [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
 
 ### Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../docs/design.md#the-operators-word).
@@ -287,6 +288,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
 - [step-that-a-counter-hides](step-that-a-counter-hides.md): a counter hid a step back, and with it an absence.
+- [step-that-both-missed](step-that-both-missed.md): two written-off nodes both missed a step back.
 
 ### What a write-off left behind
 - [rider-after-write-off](rider-after-write-off.md): a write-off that cost a whole group.
@@ -300,7 +302,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [learner-that-nobody-named](learner-that-nobody-named.md): a learner that the survivor never knew lost what a write-off gave up.
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
-- [survivor-that-was-written-off](survivor-that-was-written-off.md): a survivor that its own log had written off kept the only copy, and then set it aside.
+- [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -391,6 +393,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [late-messages](late-messages.md): the two ways of a unary call differed.
 - [silent-long-answers](silent-long-answers.md) †: a long answer was silent while it waited for its timestamp.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
+- [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
