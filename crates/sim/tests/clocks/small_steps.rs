@@ -41,7 +41,6 @@ fn nodes_that_restart_keep_order_across_a_step_that_hides_in_a_round_trip() -> R
     Ok(())
 }
 
-<<<<<<< HEAD
 /// The regions are so near that their answers count as quick. Region 0's masters step 4 s before the rest.
 #[test]
 fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Result<(), Violation> {
@@ -75,7 +74,9 @@ fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Resul
         bank.insist(0, &bank.payment(1, 2))?;
     }
     assert_eq!(misordered, [], "two lines are served");
-=======
+    Ok(())
+}
+
 /// The sources step back, and forward again 5 s later. Returns how long node 0 then refuses.
 fn pause_after_a_step_is_undone(clock_width: Span) -> Result<Span, Violation> {
     let shape = Shape { regions: 3, wan_delay: ms(10), clock_width, ..Shape::default() };
@@ -100,6 +101,5 @@ fn known_bug_a_step_that_is_undone_stops_wide_clocks_for_six_seconds() {
 fn that_pause_ends_by_itself_and_narrow_clocks_have_none() -> Result<(), Violation> {
     assert!(pause_after_a_step_is_undone(ms(19))? < ms(7_100));
     assert!(pause_after_a_step_is_undone(ms(10))? < ms(1_000));
->>>>>>> ready/trace
     Ok(())
 }
