@@ -78,7 +78,11 @@ impl ClusterFile {
     /// Votes are never deleted, so a command with an old copy of the file learns what was decided.
     pub fn vote(&self, folder: &Path, ballot: u64, change: Option<&Change>) -> Result<Vote> {
         // One that was taken could never be withdrawn, and would block every later change.
-        change.map(|change| self.with(change)).transpose()?;
+        if let Some(change) = change {
+            let (next, text) =
+                (self.with(change)?, change.to_text().map_err(|it| self.faulty(it))?);
+            self.check_fits_a_message(next.to_text()?.len() + text.len())?;
+        }
         folder.metadata().map_err(Error::io("find", folder))?;
         let votes = folder.join(VOTES);
         crate::create_folder(&votes, 0o700).map_err(Error::io("create", &votes))?;

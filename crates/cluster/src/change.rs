@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ClusterFile, Error, Node, Pin, Result, pieces};
 
+/// A file and a change travel in one message of 4 MiB. Other hosts' copies of the file may be a little longer.
+const TEXT_BYTES_MAX: usize = (4 << 20) - (64 << 10);
+
 /// What one epoch changes.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -100,13 +103,22 @@ impl ClusterFile {
             let (id, _) = next.node(name)?;
             next.nodes[usize::from(id)].survivor.get_or_insert(epoch);
         }
+        let mut names_bytes = 0;
         for &Lead { group, node, extra_load } in &change.pin {
             let unknown = || Error::NoSuch { kind: "node", name: node.to_string() };
             let node = next.nodes.get(usize::from(node)).ok_or_else(unknown)?.name.clone();
+            // A short change can repeat a long name.
+            names_bytes += node.len();
+            self.check_fits_a_message(names_bytes)?;
             next.pins.push(Pin { epoch, group, node, extra_load });
         }
         crate::validate::check(&next).map_err(|problem| Error::BadChange { problem })?;
         Ok(next)
+    }
+
+    pub(crate) fn check_fits_a_message(&self, bytes: usize) -> Result<()> {
+        let problem = "with this change it would be too long to pass between nodes";
+        (bytes <= TEXT_BYTES_MAX).then_some(()).ok_or_else(|| self.faulty(problem.into()))
     }
 
     /// Applies `change` to the file as it now is on disk, and asks no node. That is sound only for

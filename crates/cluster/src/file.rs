@@ -329,7 +329,7 @@ impl ClusterFile {
         }
     }
 
-    fn faulty(&self, problem: String) -> Error {
+    pub(crate) fn faulty(&self, problem: String) -> Error {
         Error::Faulty { path: self.path.clone(), problem }
     }
 }

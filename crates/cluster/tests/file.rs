@@ -261,3 +261,29 @@ fn a_ballot_that_leaves_no_room_to_outbid_it_is_refused() {
         assert_eq!(promise(ballot).unwrap(), ballot);
     }
 }
+
+#[test]
+fn pins_do_not_multiply_a_long_name_without_bound() {
+    let (_folder, founding) = created();
+    let mut node = founding.next_node(0, meridian_cluster::LOOPBACK);
+    node.name = "n".repeat(100_000);
+    let lead = Lead { group: 0, node: founding.nodes.len() as u16, extra_load: 0 };
+    let change = Change { add: vec![node], pin: vec![lead; 1_000], ..Change::default() };
+    let error = founding.with(&change).map(drop).unwrap_err().to_string();
+    assert!(error.contains("too long"), "{error}");
+}
+
+#[test]
+fn a_change_that_could_not_be_passed_on_is_not_accepted() {
+    let (folder, founding) = created();
+    let mut node = founding.next_node(0, meridian_cluster::LOOPBACK);
+    node.name = "n".repeat(1_100_000);
+    let lead = Lead { group: 0, node: founding.nodes.len() as u16, extra_load: 0 };
+    // It fits a message, and the file that it makes does not.
+    let mut change = Change { add: vec![node], pin: vec![lead; 3], ..Change::default() };
+    let cast = founding.vote(folder.path(), 1, Some(&change)).map(drop);
+    assert!(founding.vote(folder.path(), 2, None).unwrap().change.is_none());
+    assert!(cast.unwrap_err().to_string().contains("too long"));
+    change.pin.truncate(1);
+    assert_eq!(founding.vote(folder.path(), 3, Some(&change)).unwrap().accepted, 3);
+}
