@@ -318,6 +318,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
 - [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
+- [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -394,6 +395,8 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [silent-long-answers](silent-long-answers.md) †: a long answer was silent while it waited for its timestamp.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
+- [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
+- [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.

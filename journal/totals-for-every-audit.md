@@ -4,7 +4,7 @@
 
 **The cause.** Such audits share a scan, and so do not count as long reads. Their one part was taken to be small, and was charged only once it had been encoded. But it has an entry for each currency, and when the scan ended every audit made its own copy before the first was sent.
 
-**The fix.** Every audit is charged for its totals before its last part is made, and is refused if its connection has no room. Those that shared a scan make their parts one at a time, and other tasks run in between (`crates/node/src/service/totals.rs`).
+**The fix.** Every audit is charged for its totals before its last part is made, and is refused if its connection has no room. Those that shared a scan make their parts one at a time [for each token](one-line-for-all-audits.md), and other tasks run in between (`crates/node/src/service/answering.rs`).
 The charge alone would not do, since a connection that is closed for its memory frees it only when its own task runs.
 
 The same attack then cost about 340 MiB, and one with all 17,576 currencies on 200 connections about 500.

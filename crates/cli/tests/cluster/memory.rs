@@ -5,8 +5,9 @@ use std::io;
 
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, MESSAGE_BYTES_MAX, OPEN_WALLETS_PER_CALL_MAX, failure_of, pb};
+use meridian_client::Courier;
 use meridian_cluster::{LocalLayout, Role};
-use meridian_fleet::block_on;
+use meridian_fleet::{PATIENCE, block_on};
 use meridian_model::limits::{CALL_BYTES, CONNECTION_BYTES, FRAME_BYTES, Limit, TOKEN_BYTES};
 use meridian_model::{Invalid, ReadAt, Refusal};
 use prost::Message;
@@ -400,6 +401,36 @@ fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
     });
     let grown = most_resident(&cluster).saturating_sub(before);
     assert!(grown < TOKEN_BYTES, "the audits took {} MiB", grown >> 20);
+    assert_pays(&cluster);
+}
+
+#[test]
+fn a_long_cluster_file_is_not_copied_for_all_who_ask_at_once() {
+    const FILE_BYTES: usize = 3 << 20;
+    const CALLS: u32 = 20;
+    let cluster = start();
+    let mut file = cluster.fleet.cluster().clone();
+    // No node uses this, so it is the quickest way to a long file.
+    file.references[0].state_file = "x".repeat(FILE_BYTES).into();
+    file.save().unwrap();
+    let courier = Courier::new(&file, Role::Auditor, PATIENCE).unwrap();
+    let is_given = || block_on(courier.fetch_any(0)).is_ok_and(|it| it.unwrap().len() > FILE_BYTES);
+    eventually("node0 has the long file", is_given);
+
+    let (head, before) =
+        (head(&cluster, Role::Auditor, "/meridian.v1.Admin/GetClusterFile"), resident(&cluster));
+    let begin = |_| {
+        let mut raw = Raw::connect(&cluster, 0);
+        streams(CALLS).try_for_each(|it| raw.begin(it, &head)).and_then(|()| raw.settle()).unwrap();
+        raw
+    };
+    let mut crowd = Vec::from_iter((0..16).map(begin));
+    let ends = streams(CALLS).flat_map(|stream| frame(DATA, END_STREAM, stream, &message(&[])));
+    let ends = Vec::from_iter(ends);
+    crowd.iter_mut().for_each(|raw| raw.send(&ends).unwrap());
+    eventually("a call behind those is answered", is_given);
+    let grown = most_resident(&cluster).saturating_sub(before);
+    assert!(grown < TOKEN_BYTES, "the calls took {} MiB", grown >> 20);
     assert_pays(&cluster);
 }
 

@@ -13,12 +13,13 @@ use meridian_store::sickness::{Sickness, sicken};
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
-use super::access::require;
+use super::access::{caller, require};
+use super::answering::Answering;
 use super::deadline::Deadline;
 use crate::Node;
 
 /// The lock is for [`Admin::in_turn`].
-pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>);
+pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>, pub Answering);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
@@ -184,8 +185,11 @@ impl pb::admin_server::Admin for Admin {
         &self,
         call: Request<pb::GetClusterFileRequest>,
     ) -> Result<Response<pb::GetClusterFileReply>, Status> {
-        let (ours, theirs) = (self.0.cluster.load(), call.get_ref());
+        let (ours, theirs, caller) = (self.0.cluster.load_full(), call.get_ref(), caller(&call));
         let is_news = ours.epoch >= theirs.epoch && ours.history_digest() != theirs.digest;
+        // A file is as long as its history. Its text is charged as it is encoded, before another task runs.
+        let _turn = if is_news { Some(self.2.turn(caller.role).await) } else { None };
+        super::check_room(&caller.place, 0)?;
         let text = is_news.then(|| ours.to_text()).transpose();
         let text = text.map_err(|error| Status::internal(error.to_string()))?;
         Ok(Response::new(pb::GetClusterFileReply { text, is_behind: ours.epoch < theirs.epoch }))

@@ -145,11 +145,7 @@ impl pb::ledger_server::Ledger for Ledger {
         let pb::AuditRequest { at, every_balance } = call.into_inner();
         let at = ReadAt::try_from(at.unwrap_or_default())?;
         if at == ReadAt::Strong && !every_balance {
-            return self
-                .totals
-                .audit(caller.place, &self.long_reads.thread)
-                .await
-                .map(Response::new);
+            return self.totals.audit(caller, &self.long_reads.thread).await.map(Response::new);
         }
         let read = self.long_reads.begin(Some(caller), None, at).await?;
         Ok(Response::new(

@@ -8,6 +8,7 @@
 
 mod access;
 mod admin;
+mod answering;
 mod bodies;
 mod connection;
 mod deadline;
@@ -130,7 +131,11 @@ pub fn start(
     let meters = Meters::new(node.lanes.clone(), node.clock.clone(), 2 * long_reads.pages_at_once);
     let ledger = LedgerServer::new(ledger::Ledger::new(node.clone(), long_reads));
     let routes = Routes::new(ledger.max_decoding_message_size(MESSAGE_BYTES_MAX))
-        .add_service(AdminServer::new(admin::Admin(node.clone(), Arc::default())))
+        .add_service(AdminServer::new(admin::Admin(
+            node.clone(),
+            Arc::default(),
+            Default::default(),
+        )))
         .add_service(health)
         .add_service(reflection().build_v1()?)
         .add_service(reflection().build_v1alpha()?);

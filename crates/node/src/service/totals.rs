@@ -17,11 +17,12 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
+use super::answering::Answering;
 use super::long::{
     LongReads, Parts, SIGN_OF_LIFE, TIMESTAMP_WAIT, empty_audit_part, in_time, last_audit_part,
     stream_parts,
 };
-use crate::port::Place;
+use super::meters::Caller;
 
 /// After a scan the next waits twice as long as that one took, within these bounds. So audits take
 /// a small share of a node, however many come.
@@ -49,8 +50,7 @@ pub struct Totals {
     scanner: Arc<Semaphore>,
     extra_scanners: Arc<Semaphore>,
     gathering: Mutex<Option<Task<Scan>>>,
-    /// Held while one audit's answer is made.
-    answering: tokio::sync::Mutex<()>,
+    answering: Answering,
 }
 
 impl Totals {
@@ -71,13 +71,13 @@ impl Totals {
             scanner,
             extra_scanners,
             gathering: Mutex::new(None),
-            answering: ().into(),
+            answering: Answering::default(),
         })
     }
 
     pub async fn audit(
         self: &Arc<Self>,
-        place: Arc<Place>,
+        Caller { role, place, .. }: Caller,
         thread: &Handle,
     ) -> Result<Parts<pb::AuditPart>, Status> {
         let began = tokio::time::Instant::now();
@@ -91,10 +91,8 @@ impl Totals {
             empty_audit_part,
             move |out| async move {
                 let totals = totals.await?;
-                // All who shared the scan wake together. A connection that is closed for its memory frees
-                // it only when its own task runs, so other tasks must run between two answers.
-                let turn = this.answering.lock().await;
-                tokio::task::yield_now().await;
+                // All who shared the scan wake together.
+                let turn = this.answering.turn(role).await;
                 out.make_room_for(&totals)?;
                 let part = last_audit_part(at, totals.to_vec(), 0);
                 drop(turn);
