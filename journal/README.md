@@ -188,6 +188,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
 - [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [polls-that-kept-a-queue](polls-that-kept-a-queue.md) †: starved nodes kept their own queue full, and never joined.
+- [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
 
 ### A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../docs/design.md#restored-machines).
@@ -268,7 +269,7 @@ For the rules as they stand, see [Moving](../docs/design.md#moving).
 - [masters-remember-the-epoch](masters-remember-the-epoch.md) †: restored hosts formed a second group, although their masters knew better.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
-- [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
+- [mark-that-outlived-its-life](mark-that-outlived-its-life.md): a wrong counter kept a mark alive for longer than a release waits.
 
 ### Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../docs/design.md#the-operators-word).
@@ -347,6 +348,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [split-vote-far-apart](split-vote-far-apart.md) †: far-apart voters on slow disks split their vote.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [freed-for-a-learner](freed-for-a-learner.md) †: a voter that a write-off had freed showed the same wait.
 
 ### Failover and cut links
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
