@@ -188,6 +188,7 @@ For the rules as they stand, see [Joining](../docs/design.md#joining).
 - [bar-with-no-vote](bar-with-no-vote.md): a node that got no vote stayed below its bar for good.
 - [lane-below-a-rising-bar](lane-below-a-rising-bar.md): a lane stayed below a bar that another lane kept raising.
 - [polls-that-kept-a-queue](polls-that-kept-a-queue.md) †: starved nodes kept their own queue full, and never joined.
+- [undone-step-on-wide-clocks](undone-step-on-wide-clocks.md) †: a step that was undone stopped a wide clock for six seconds.
 
 ### A restored machine that went unnoticed
 For the rules as they stand, see [Restored machines](../docs/design.md#restored-machines).
@@ -318,6 +319,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [stays-on-one-machine](stays-on-one-machine.md): groups kept a majority on one machine.
 - [huge-epoch](huge-epoch.md): a cluster file could have any epoch.
 - [unreadable-vote](unreadable-vote.md): one odd vote could block every later change.
+- [change-too-long-to-pass-on](change-too-long-to-pass-on.md): a short change could make a cluster file of any length.
 
 ### Commands that misled or refused
 - [whole-while-cut-off](whole-while-cut-off.md): a group was called whole while a voter was cut off.
@@ -346,6 +348,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [split-vote-after-a-hang](split-vote-after-a-hang.md): a split vote waited for a disk that no longer hung.
 - [split-vote-far-apart](split-vote-far-apart.md) †: far-apart voters on slow disks split their vote.
 - [quiet-hung-disk](quiet-hung-disk.md): a quiet leader kept its groups on a hung disk.
+- [freed-for-a-learner](freed-for-a-learner.md) †: a voter that a write-off had freed showed the same wait.
 
 ### Failover and cut links
 - [killed-again](killed-again.md): a kill soon after a pause cost more than promised.
@@ -394,6 +397,8 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [silent-long-answers](silent-long-answers.md) †: a long answer was silent while it waited for its timestamp.
 - [timestamp-named-too-soon](timestamp-named-too-soon.md): a long answer named a timestamp that had not passed.
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
+- [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
+- [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
