@@ -11,12 +11,12 @@ A running clock measures a step against its old line, and waits if an answer's r
 Such an answer still shows how far apart the two lines can be, which is about half its round trip. The lane keeps that as its *doubt*. Its front waits so long before it asks for a stamp, and as long again
 before a reply leaves. Its answers are then in order on either line. A lane that joins by one in doubt adds that doubt to its own.
 
-The doubt does not end by a timer, since the other side may have gone deaf on the old line. The lane goes on asking until it could join on [quick answers](step-in-a-quick-answer.md) from its own region, or on fresh ones from 6.1 s into its run.
+The doubt does not end by a timer, since the other side may have gone deaf on the old line. The lane goes on asking until it could join on [answers that are quicker than its interval is wide](step-in-a-quick-answer.md), or on fresh ones from 6.1 s into its run.
 
 To refuse for those 6.1 s would be simpler, but would stop payments at every restart of a region's only node beside a dead one.
 
 ## What it costs
-For about 6 s after a start or a step, each request to a node takes one round trip between regions longer, unless two other machines of its region and within 10 ms serve without doubt. A new cluster across regions pays that too.
+For about 6 s after a start or a step, each request to a node takes one round trip between regions longer, unless two other machines that answer so quickly serve without doubt. A new cluster across regions pays that too.
 No transfer is hasty meanwhile, and the lane asks its peers every 350 ms, or every second in a large cluster.
 
 ## The test

@@ -5,12 +5,15 @@ Until then `Now` went back when it was asked of one region and then another, whe
 
 **The cause.** An answer to a joining clock [leaves a doubt](small-step-after-a-restart.md) if it can hide a step. But one that took under 10 ms left none, although a healthy interval is far narrower than that.
 
-**The fix.** Such an answer still counts at once, but leaves a doubt like any other (`hidden_by` in `engine/src/lane/joining.rs`). It leaves none if it took less than the width of the node's interval,
-or if both nodes are in one region and have just heard their masters, since those have then moved both.
+**The fix.** Such an answer still counts at once, but leaves a doubt like any other (`hidden_by` in `engine/src/lane/joining.rs`). It leaves none if it took less than the width of the node's interval.
 
-**The cost.** For 6 s after a start or a step, a request to a node that joined by a near region takes about a round trip to it longer, which is at most 10 ms. A cluster in one region pays only while a node hears no masters.
+**It came back within one region.** At first an answer also left no doubt if both nodes were in one region and had just heard their masters. But an agreement may rest on samples that are eight polls old, which is longer than the pause.
+Two nodes whose path to the masters turned slow at the step stayed fresh on the old line. Two others, some milliseconds away, joined by them, and `Now` went back. So that exception is gone.
 
-**What is left.** A round trip that is shorter than the interval's width adds that much to the step that cannot be seen. And by argument, a region with `2 * liars + 2` masters or more can have two agreements while they step.
-Nodes that hear different ones are then guarded only by the clock's pause, against a step that is smaller than their round trip.
+**The cost.** For 6 s after a start or a step, a request to a node takes about a round trip to its peers longer, which is at most 10 ms, and no transfer is hasty. That ends as soon as they answer within the width of its interval.
+The error bound does not grow. A node that has only lost its support counts such an answer for the fourth rule only if both ends hear their masters.
 
-**The test** is `near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer` in `sim/tests/clocks/small_steps.rs`. `models/late.pml` already gives a doubt to every answer that hides a step, and has not changed.
+**What is left.** A round trip that is shorter than the interval's width adds that much to the step that cannot be seen.
+
+**The tests** are `near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer` and the one after it, in `sim/tests/clocks/small_steps.rs`.
+`models/late.pml` already gives a doubt to every answer that hides a step, and has not changed. It has no step that hides within a region.

@@ -644,7 +644,7 @@ impl Lane {
         }
         let heard = Heard {
             asked_at,
-            hidden: self.hidden_by(from, own, answer),
+            hidden: self.hidden_by(own, answer),
             has_joined: answer.has_joined,
             has_kept_line: answer.has_kept_line,
             memory: answer.memory,
@@ -752,17 +752,16 @@ impl Lane {
     /// such a step, it counts only when its sender, if it hears its masters, must have followed that step too.
     /// Until then it leaves a doubt in any case, since we may have been down during one.
     ///
-    /// A quick answer always counts. It leaves no doubt if both ends hear the same masters, or if it took
-    /// less than the width of our interval.
-    fn hidden_by(&self, from: NodeId, own: Interval, answer: &ClockAnswer) -> Option<Span> {
+    /// A quick answer always counts. It leaves no doubt if it took less than the width of our interval.
+    /// To share our masters is not enough: the sender may still go by their answers from before the step.
+    fn hidden_by(&self, own: Interval, answer: &ClockAnswer) -> Option<Span> {
         let (asked, run) = (answer.question.asker, self.joining.run);
         let theirs = answer.reading_if_alike(own)?;
         let took = self.counter() - answer.question.asked_at;
         let are_fresh = answer.is_fresh && self.is_fresh();
         let has_lasted = self.now - took - self.joining.run_began >= run.apart;
         let is_quick = took <= timing::QUICK_ANSWER;
-        let is_near = self.is_in_our_region(from);
-        if is_quick && (took <= own.width() || are_fresh && is_near) || are_fresh && has_lasted {
+        if is_quick && took <= own.width() || are_fresh && has_lasted {
             return Some(Span::ZERO);
         }
         let could_hide = (own.latest - asked.earliest) + theirs.width();

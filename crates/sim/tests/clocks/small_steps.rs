@@ -1,7 +1,7 @@
 //! A step that is smaller than the round trip between regions, for nodes that have no old line to measure it by.
 
 use meridian_model::*;
-use meridian_sim::{Shape, Violation};
+use meridian_sim::{Cut, Fault, Shape, Violation};
 use meridian_time::Span;
 
 use crate::bank::{Bank, ms};
@@ -65,6 +65,47 @@ fn near_regions_keep_order_across_a_step_that_hides_in_a_quick_answer() -> Resul
                 let told = bank.try_for(ms(1), node, &Request::Now)?;
                 if told.is_some() && told <= said {
                     misordered.push((by, restarts));
+                    break 'asking;
+                }
+                said = said.max(told);
+            }
+            bank.world.run_for(ms(20))?;
+        }
+        bank.insist(0, &bank.payment(1, 2))?;
+    }
+    assert_eq!(misordered, [], "two lines are served");
+    Ok(())
+}
+
+/// Two racks of one region are some milliseconds apart. The masters step just as one rack's path to them turns slow.
+/// Its new samples then allow both lines, so it passes for fresh on the old one while its earlier samples last.
+#[test]
+fn one_region_keeps_order_across_a_step_that_only_some_nodes_have_heard() -> Result<(), Violation> {
+    let mut misordered = vec![];
+    for (by, lag) in [(3, -8), (3, -90), (-3, 8), (-3, 90)].map(|it| (ms(it.0), ms(it.1))) {
+        let shape = Shape { nodes: 4, clock_width: Span::from_micros(250), ..Shape::default() };
+        let mut bank = Bank::open(shape, None)?;
+        bank.world.run_for(ms(7_000))?;
+        let (region, length) = (0, ms(4_000));
+        for node in [2, 3] {
+            bank.world.inject(Fault::SlowTime { node, lag, length });
+        }
+        bank.world.run_for(ms(5))?;
+        bank.world.inject(Fault::StepMasters { region, masters: (0..5).collect(), offset: by });
+        // Frames between the racks are held for up to 5 ms each way.
+        for round in 0..500 {
+            for (from, to) in [(vec![0, 1], vec![2, 3]), (vec![2, 3], vec![0, 1])] {
+                let cut = Cut { from, to, delays: true };
+                let fault = Box::new(Fault::Cut { cut, length: Span::from_micros(4_999) });
+                bank.world.inject(Fault::Later { after: ms(5) * round, fault });
+            }
+        }
+        let (end, mut said) = (bank.world.now() + ms(2_500), None);
+        'asking: while bank.world.now() < end {
+            for node in [0, 2, 0, 1, 3, 1] {
+                let told = bank.try_for(ms(1), node, &Request::Now)?;
+                if told.is_some() && told <= said {
+                    misordered.push((by, lag));
                     break 'asking;
                 }
                 said = said.max(told);
