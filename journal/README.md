@@ -269,7 +269,7 @@ For the rules as they stand, see [Moving](../docs/design.md#moving).
 - [masters-remember-the-epoch](masters-remember-the-epoch.md) †: restored hosts formed a second group, although their masters knew better.
 - [waits-for-retired](waits-for-retired.md): a group waited for a node that had been retired properly.
 - [power-cut-during-a-drain](power-cut-during-a-drain.md) †: a power cut during a drain waited for a node that was retired long before.
-- [mark-that-outlived-its-life](mark-that-outlived-its-life.md): a wrong counter kept a mark alive for longer than a release waits.
+- [mark-that-outlived-its-life](mark-that-outlived-its-life.md) †: a wrong counter kept a mark alive for longer than a release waits.
 
 ### Write-offs that left two groups, or passed over a copy
 For the rules as they stand, see [The operator's word](../docs/design.md#the-operators-word).

@@ -136,6 +136,8 @@ var beyondModel = []episode{
 		for _, node := range s.nodes {
 			s.forget(node)
 		}
+		// Masters that remember the later disks would hold some groups back, and so hide the loss.
+		s.rebootMasters()
 		s.start(s.nodes...)
 	}},
 }

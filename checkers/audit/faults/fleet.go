@@ -149,6 +149,18 @@ func (f *fleet) awaitMasters() {
 	}
 }
 
+// rebootMasters restarts them without what they have heard of the nodes' disks.
+func (f *fleet) rebootMasters() {
+	file, err := f.cluster.File()
+	must(err)
+	f.kill(f.masters...)
+	for _, m := range f.masters {
+		must(os.Remove(fmt.Sprintf("/dev/shm/meridian-%s-%s.tallies", file.ID, m.Name)))
+	}
+	f.start(f.masters...)
+	f.awaitMasters()
+}
+
 // backUp copies a stopped node's folder, which is what a snapshot of its disk would hold.
 func (f *fleet) backUp(m *member) {
 	f.whileStopped(m, func() { must(exec.Command("cp", "-a", m.DataDir, m.DataDir+".old").Run()) })
