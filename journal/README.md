@@ -336,6 +336,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [start-limit](start-limit.md): systemd could give up on a node.
+- [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
 
 ### Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -410,3 +411,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
 - [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
+- [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.

@@ -38,7 +38,7 @@ const GROUPS_SHOWN: usize = 10;
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
-    /// Only these groups. [default: every group that has a recovering replica and no leader]
+    /// Only these groups. [default: every group that has no leader]
     #[arg(long = "group", value_name = "GROUP", value_delimiter = ',')]
     groups: Vec<GroupId>,
     /// Instead, let groups go on without these nodes, even if they were a majority. They must be
@@ -172,9 +172,11 @@ pub fn run(args: Args) -> Result<()> {
     if groups.is_empty() {
         return await_clocks(&surveyor, &args.output);
     }
-    let survey = await_leaders(&surveyor, &released);
-    // A write-off answers for every group that was stuck, also one that had no survivor to tell.
-    let asked_for = if write_off.is_empty() { groups } else { stuck.into_iter().collect() };
+    // The command answers for every group that was stuck, also one that had no replica to tell.
+    let asked_for = BTreeSet::from_iter(stuck);
+    // A release reaches the clocks too, and so may free groups that waited only for those.
+    let may_free_others = write_off.is_empty() && !released.is_empty();
+    let survey = await_leaders(&surveyor, if may_free_others { &asked_for } else { &released });
     let leaderless: BTreeSet<_> =
         asked_for.into_iter().filter(|&it| !is_led(&survey, it)).collect();
     if !write_off.is_empty() {
@@ -202,11 +204,11 @@ pub fn run(args: Args) -> Result<()> {
         format!("Released {} groups. {next}{audit}", released.len())
     })?;
     let is_elected =
-        |&&group: &&GroupId| survey.replicas(group).any(|it| it.1.role() == Role::Elected);
-    let unserved = Vec::from_iter(leaderless.difference(&released));
-    match unserved.len() {
+        |&group: &GroupId| survey.replicas(group).any(|it| it.1.role() == Role::Elected);
+    let refused = leaderless.difference(&released).count();
+    match leaderless.len() {
         0 => Ok(()),
-        count if unserved.iter().all(is_elected) => bail!(
+        count if leaderless.iter().all(is_elected) => bail!(
             "{count} groups have elected a leader that cannot serve yet, and `meridian status` says why. \
              If its clock waits for the nodes that are gone, `meridian replace` those"
         ),
@@ -214,7 +216,12 @@ pub fn run(args: Args) -> Result<()> {
             "{count} groups still have no leader, but {} may have acted, or may yet; try again",
             names(&survey, unsure)
         ),
-        refused => bail!(
+        count if refused == 0 => bail!(
+            "{count} groups still have no leader, although a replica of each was released. Where another \
+             is still held, mend what made its node refuse, and try again. Otherwise the election may \
+             just be slow; see `meridian status --wait led`"
+        ),
+        _ => bail!(
             "{refused} groups were not released, since a better copy may exist. If a group had a \
              leader or a restart a few seconds ago, or its survivor was once written off itself, just \
              try again. Otherwise {}",

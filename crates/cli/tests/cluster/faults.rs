@@ -182,8 +182,7 @@ fn with_one_node_gone_and_another_rebooted_only_the_operator_brings_shards_back(
     cluster.run("release").fails(1, "shared only with node2 are lost");
     assert!(all_wait());
 
-    let released = cluster.run("release --accept-data-loss --json").json();
-    assert_eq!(released["released"].as_array().unwrap().len() as u32, groups);
+    assert_eq!(cluster.release().len() as u32, groups);
     assert_paid(&cluster, 1);
     cluster.run("replace node2 --timeout-s 120").succeeds();
     pay_all(&cluster, 2);
@@ -210,9 +209,14 @@ fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
     for _ in 0..2 {
         cluster.fleet.start("node1").unwrap();
         eventually("every group waits for node2", all_wait);
-        cluster.run("release --accept-data-loss").fails(1, "node1 refuses: its data has moved");
-        let refusal = || cluster.run("release --accept-data-loss").fails(1, "its data has moved");
-        eventually("the wait runs down", || !refusal().contains("in 560 s"));
+        let seconds_left = || {
+            let ran = cluster.run("release --accept-data-loss");
+            let said = ran.fails(1, "node1 refuses: its data has moved");
+            let (_, rest) = said.split_once("repeat the command in ").unwrap();
+            rest.split_once(" s").unwrap().0.parse::<u32>().unwrap()
+        };
+        let at_first = seconds_left();
+        eventually("the wait runs down", || seconds_left() < at_first);
         assert!(all_wait());
         cluster.fleet.kill_process("node1").unwrap();
     }
@@ -220,7 +224,7 @@ fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
     std::fs::remove_file(cluster.fleet.data_dir("node1").unwrap().join("mark-machine")).unwrap();
     cluster.fleet.start("node1").unwrap();
     eventually("every group waits for node2", all_wait);
-    cluster.run("release --accept-data-loss").succeeds();
+    cluster.release();
     assert_paid(&cluster, 1);
 }
 

@@ -6,8 +6,10 @@ use std::time::{Duration, Instant};
 
 use meridian_client::{Client, Options};
 use meridian_cluster::{LocalLayout, Shape};
-use meridian_fleet::{Fleet, Lifetime, Load, PATIENCE, Surveyor, Traffic, Workload, block_on};
-use meridian_model::{Leg, Outcome, ReadAt, Terms, Transfer, WalletId};
+use meridian_fleet::{
+    Fleet, Goal, Lifetime, Load, PATIENCE, Surveyor, Traffic, Workload, block_on,
+};
+use meridian_model::{GroupId, Leg, Outcome, ReadAt, Terms, Transfer, WalletId};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_meridian");
@@ -57,6 +59,19 @@ impl Cluster {
     pub fn run(&self, line: &str) -> Ran {
         let mut words = line.split_whitespace();
         Ran(self.fleet.command(words.next().unwrap()).args(words).output().unwrap())
+    }
+
+    /// A release that no leaderless group may refuse. Returns the groups released, once all have leaders.
+    /// On a busy host an election can outlast the command, which must then fail.
+    #[track_caller]
+    pub fn release(&self) -> Vec<GroupId> {
+        let ran = self.run("release --accept-data-loss --json");
+        let (released, leaderless) = (ran.groups("released"), ran.groups("leaderless"));
+        assert!(leaderless.iter().all(|it| released.contains(it)), "{}", ran.said());
+        assert_eq!(ran.0.status.success(), leaderless.is_empty(), "{}", ran.said());
+        let surveyor = self.surveyor();
+        eventually("all have leaders", || surveyor.survey().groups_short_of(Goal::Led).is_empty());
+        released
     }
 
     /// Opens wallets 1 to `count`, in euros.
@@ -137,6 +152,14 @@ impl Ran {
     pub fn json(self) -> serde_json::Value {
         assert!(self.0.status.success(), "{}: {}", self.0.status, self.said());
         serde_json::from_slice(&self.0.stdout).unwrap()
+    }
+
+    /// A list in its JSON, whether or not it succeeded.
+    #[track_caller]
+    pub fn groups(&self, key: &str) -> Vec<GroupId> {
+        let json = serde_json::from_slice::<serde_json::Value>(&self.0.stdout);
+        let list = json.and_then(|it| serde_json::from_value(it[key].clone()));
+        list.unwrap_or_else(|error| panic!("{error}: {}", self.said()))
     }
 
     #[track_caller]

@@ -1,5 +1,6 @@
 //! A group that restarts cannot rule out that it has moved to a node which is gone.
 
+use meridian_api::pb::group_status::Role;
 use meridian_cluster::LocalLayout;
 use meridian_fleet::{Goal, disk};
 
@@ -35,8 +36,59 @@ fn status_names_the_spare_that_a_group_waits_for_and_a_release_ends_the_wait() {
     let said = String::from_utf8(cluster.run("status").0.stdout).unwrap();
     assert!(said.contains(&format!("wait for {spare},")), "{said}");
     assert!(said.contains("`meridian release` ends the wait"), "{said}");
-    cluster.run("release --accept-data-loss").succeeds();
+    cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// The folders of two voters have come from other machines, so those refuse, and one is no majority.
+#[test]
+fn a_release_that_only_one_voter_accepts_fails() {
+    let (mut cluster, voters, spare) = begin();
+    for voter in &voters[1..] {
+        let folder = cluster.fleet.data_dir(voter).unwrap();
+        std::fs::write(folder.join("mark-machine"), "another machine\n").unwrap();
+    }
+    cut_the_power(&mut cluster, &voters, &spare);
+    let surveyor = cluster.surveyor();
+    eventually("each voter waits only for the spare", || {
+        surveyor.survey().describe(0).matches(&format!("waiting for {spare}")).count() == 3
+    });
+    eventually("one voter accepts", || {
+        let ran = cluster.run("release --accept-data-loss --json");
+        let is_accepted = ran.groups("released") == [0];
+        assert_eq!(ran.groups("leaderless"), [0]);
+        ran.fails(1, if is_accepted { "1 groups still have no leader" } else { "" });
+        is_accepted
+    });
+    cluster.fleet.start(&spare).unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+}
+
+/// One group has a held replica. The other has lost its majority, so there is nobody to release.
+#[test]
+fn a_release_fails_for_a_group_that_it_cannot_help() {
+    let mut cluster = Cluster::start_with(&LocalLayout { nodes: 5, lanes: 1, ..small() });
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let placement = cluster.fleet.cluster().topology().placement;
+    let first = &placement[0].wanted;
+    let is_elsewhere = |wanted: &[u16]| wanted.iter().any(|it| !first.contains(it));
+    let (lost, other) = (0..).zip(&placement).find(|it| is_elsewhere(&it.1.wanted)).unwrap();
+    let rebooted = *first.iter().find(|it| !other.wanted.contains(it)).unwrap();
+    for is_shared in [true, false] {
+        let node = other.wanted.iter().find(|it| first.contains(it) == is_shared).unwrap();
+        cluster.fleet.kill(&format!("node{node}")).unwrap();
+    }
+    cluster.fleet.kill(&format!("node{rebooted}")).unwrap();
+    cluster.fleet.start(&format!("node{rebooted}")).unwrap();
+    let surveyor = cluster.surveyor();
+    eventually("both groups wait", || {
+        let survey = surveyor.survey();
+        survey.replica(rebooted, 0).is_some_and(|it| it.role() == Role::Held && it.stalled)
+            && [0, lost].iter().all(|&group| survey.leader(group).is_none())
+    });
+    let ran = cluster.run(&format!("release --accept-data-loss --json --group 0,{lost}"));
+    assert!(ran.groups("leaderless").contains(&lost), "{:?}", ran.0);
+    ran.fails(1, "still has no leader");
 }
 
 #[test]
@@ -73,6 +125,6 @@ fn a_release_right_after_a_power_cut_frees_the_voters_beside_an_empty_one() {
     voters.iter().for_each(|it| cluster.fleet.start(it).unwrap());
     let (surveyor, waiting) = (cluster.surveyor(), format!("waiting for {}", voters[0]));
     eventually("both wait for it", || surveyor.survey().describe(0).matches(&waiting).count() == 2);
-    cluster.run("release --accept-data-loss").succeeds();
+    cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }

@@ -120,7 +120,7 @@ fn a_move_to_real_servers_beside_a_dead_node_waits_for_it_or_for_a_release() {
     let Some(servers) = Chronyds::start(cluster.folder(), 1, 2_000) else { return };
     switch_to(&mut cluster, &servers);
     crate::marks::await_held(&cluster);
-    cluster.run("release --accept-data-loss").succeeds();
+    cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
