@@ -7,10 +7,10 @@
 - The time masters remembered the later disks, and rightly held some groups back. So the closing read of the journal never ended.
 
 **The fix.**
-- The audit releases once the nodes are up, which must take under 10 s. All must serve within 10 s after it, which was not demanded there before.
+- The audit releases once each node serves, or is up while a clock waits for a node which is in fact not running. That must take under 10 s. All must serve within 10 s after it, which was not demanded there before.
 - The control reboots the masters too.
 
 **What it costs.** The control is as strict as it was: it must still be reported as breaking P1, and it only removes a defence that lies outside what it tests.
-The release is checked as strictly for its outcome. One demand is gone: in the three episodes that release, a clock that waited for the release without need would now pass. Every episode without a release still demands service with no operator.
+The release is checked as strictly for its outcome. In the three episodes that release, a clock may now wait beside a missing node, which is [a price](../docs/costs.md) of the mends. Every episode without a release still demands service with no operator.
 
 **The tests** are `checkers/audit/run self-test`, and the episodes `empty-disk-kill-all`, `lost-then-restart` and `down-and-reboot`.
