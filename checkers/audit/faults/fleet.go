@@ -23,6 +23,7 @@ type member struct {
 	DataDir string `json:"data_dir"`
 	Retired bool
 	State   string // Of a reference.
+	killed  bool   // Its Pid may since have gone to another process.
 }
 
 // A fleet's methods panic with a failure, which ends the faults and is recorded.
@@ -95,6 +96,7 @@ func (f *fleet) kill(members ...*member) {
 		for !m.hasEnded() {
 			time.Sleep(5 * time.Millisecond)
 		}
+		m.killed = true
 	}
 }
 
@@ -102,7 +104,7 @@ func (f *fleet) kill(members ...*member) {
 func (m *member) hasEnded() bool {
 	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", m.Pid))
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", m.Pid))
-	return len(threads) == 0 || (len(threads) == 1 && strings.Contains(string(stat), ") Z "))
+	return m.killed || len(threads) == 0 || (len(threads) == 1 && strings.Contains(string(stat), ") Z "))
 }
 
 func (f *fleet) start(members ...*member) {
@@ -135,7 +137,7 @@ func (f *fleet) startFrom(file string, m *member) {
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	must(command.Start())
 	must(log.Close())
-	m.Pid = command.Process.Pid
+	m.Pid, m.killed = command.Process.Pid, false
 	go command.Wait()
 }
 
