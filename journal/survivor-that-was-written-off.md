@@ -15,6 +15,8 @@ If it has only logged its write-off, it does so once it is elected and has appli
 **It came back.** At first every such survivor was elected before it took its new id, and so committed an empty entry. If the lost returned before the second write-off, they elected a leader as usual, who replaced that entry.
 The survivor then never caught up, and could even be made a voter. So one that has applied its write-off now takes the id first, and logs nothing. The test is `a_survivor_that_has_applied_its_own_write_off_follows_the_lost_if_they_return`.
 
+One that had already gone on as a new learner [goes back to its former id](survivor-under-a-new-id.md).
+
 ## What is left
 One that has only logged its write-off is still left behind in that way. The entry is empty, and the group serves, but it is a copy short until that folder is emptied.
 Such a survivor is still a voter as far as it knows. If it gave up that id first, voters that return could wait for its report for ever.

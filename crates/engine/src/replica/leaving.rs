@@ -7,6 +7,9 @@ use crate::lane::Lane;
 use crate::ports::{Incarnation, Safeguard};
 use crate::wire::{Members, ReplicaId, Report};
 
+/// A replica forgets the starts of its former id, and a peer that remembers a later one would make it recover again.
+const STARTS_SKIPPED: u64 = 1 << 16;
+
 impl Replica {
     /// Whether they have gone on without us and our last entries. The survivor may never have heard of us,
     /// and then they neither remove us nor name us as written off.
@@ -87,6 +90,22 @@ impl Replica {
             (self.id, self.raft.raft.id) = (new, new.0);
             self.start_anew(lane, Incarnation::default());
         }
+    }
+
+    /// For a new learner that is told of a write-off while its log still counts its node's former id as a voter.
+    /// Nobody else can give that vote, so it goes back to that id, under which it is an old disk like any other.
+    /// Returns whether it did, and then the operator must repeat the write-off.
+    pub(super) fn take_former_id(&mut self, lane: &mut Lane) -> bool {
+        let newest = self.newest_members(lane);
+        let is_former = |it: &ReplicaId| it.node() == self.id.node() && newest.voters.contains(it);
+        let former = self.members.voters.iter().copied().find(is_former);
+        let Some(former) = former.filter(|_| newest.all().all(|it| it != self.id)) else {
+            return false;
+        };
+        lane.note(self.group, self.term(), "going back to its id as a voter: repeat the write-off");
+        (self.id, self.raft.raft.id) = (former, former.0);
+        self.start_anew(lane, Incarnation { count: STARTS_SKIPPED, salt: 0 });
+        true
     }
 
     /// For a survivor that its own log has written off. Whoever applied that log would ignore it for good, so

@@ -71,6 +71,10 @@ impl Replica {
             word.epoch <= lane.config.topology.epoch || !lane.keeps(Safeguard::BestCopy);
         if applies && !word.lost.is_empty() && has_the_file && self.is_orphaned(lane) {
             self.words.refuse_pending();
+            if self.take_former_id(lane) {
+                self.words.ruling = Some(Ruling { word: word.id, has_acted: false });
+                return;
+            }
             self.round += 1;
             let (first_round, refused_at) = (self.round, lane.now + timing::WRITE_OFF);
             self.words.pending =

@@ -5,6 +5,7 @@
 
 mod blurred;
 mod filling;
+mod former_ids;
 mod ghosts;
 mod healing;
 mod in_turn;

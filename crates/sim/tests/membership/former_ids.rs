@@ -1,0 +1,228 @@
+//! A written-off replica comes back and goes on as a new learner, and its leader is lost before it has sent an
+//! entry. Its log still counts its former id as a voter.
+
+use meridian_model::NodeId;
+use meridian_sim::{Fault, Loss, Options, Step, Violation};
+use meridian_time::Span;
+
+use crate::story::*;
+
+/// All have a transfer. The first takes over, and is stopped as soon as so many others have their new ids.
+fn left_under_new_ids(count: usize) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let nodes @ [first, second, third] = story.nodes();
+    assert!(story.pay(first, 2, secs(1))?);
+    // So that the others know of a later start of it than its first.
+    story.restart(second, Loss::Unsynced);
+    story.wait(secs(3))?;
+    [second, third].into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[first], &[second, third])?);
+    assert!(story.wait_until(secs(10), |it| it.replica(first).unwrap().learners.len() == 2)?);
+    story.wait(secs(1))?;
+    for (before, &node) in nodes[1..=count].iter().enumerate() {
+        story.start(node);
+        let limit = story.world.now() + secs(10);
+        while story.world.coverage().get("replicas_reused").is_none_or(|&it| it <= before as u64) {
+            assert!(story.world.now() < limit);
+            story.wait(Span::from_micros(50))?;
+        }
+        story.part(&[first], &[node]);
+        assert_eq!(story.replica(node).unwrap().voters.len(), 3, "it has had no entry");
+    }
+    story.stop(first);
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    Ok((story, nodes))
+}
+
+/// As the runbook says, the write-off is repeated for a survivor that was once written off itself.
+fn take_over(story: &mut Story, survivors: &[NodeId], lost: &[NodeId]) -> Ending {
+    for _ in 0..2 {
+        story.write_off(survivors, lost)?;
+        story.wait(secs(8))?;
+    }
+    // One machine alone does not serve, so it is enough that it is elected.
+    let leads = |&node: &NodeId| story.replica(node).unwrap().leader == Some(node);
+    assert!(survivors.iter().any(leads), "the last copy is up, and nobody leads");
+    Ok(())
+}
+
+/// Wallet 2 has the money for both only by the first transfer. The survivor's disk is lost once the group is whole.
+fn serve_and_refill(mut story: Story, survivor: NodeId) -> Ending {
+    story.wait(secs(20))?;
+    assert!(story.pay_from(survivor, (2, 3), secs(5))?);
+    assert!(story.pay_from(survivor, (2, 1), secs(5))?);
+    assert!(story.wait_until(secs(60), |it| it.world.unsettled().is_none())?);
+    assert_eq!(story.replica(survivor).unwrap().voters.len(), 3);
+    story.restart(survivor, Loss::Everything);
+    story.end(&[])
+}
+
+#[test]
+fn a_new_learner_that_has_had_no_entry_can_be_the_next_survivor() -> Ending {
+    for loss in [Loss::Everything, Loss::Unsynced] {
+        for is_restarted in [false, true] {
+            let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+            if is_restarted {
+                story.restart(second, Loss::Unsynced);
+                story.wait(secs(8))?;
+            }
+            take_over(&mut story, &[second], &[first, third])?;
+            story.then(Fault::Start { node: first, loss: Loss::Everything });
+            story.then(Fault::Start { node: third, loss });
+            serve_and_refill(story, second)?;
+        }
+    }
+    Ok(())
+}
+
+/// Each would wait for the other's former id, and neither can be named as lost while it shows a copy.
+#[test]
+fn so_can_one_of_two() -> Ending {
+    for count in [1, 2] {
+        let (mut story, [first, second, third]) = left_under_new_ids(count)?;
+        story.start(third);
+        story.wait(secs(8))?;
+        take_over(&mut story, &[second, third], &[first])?;
+        story.then(Fault::Start { node: first, loss: Loss::Everything });
+        serve_and_refill(story, second)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn it_follows_the_lost_if_they_return_before_the_second_write_off() -> Ending {
+    for is_restarted in [false, true] {
+        let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+        story.write_off(&[second], &[first, third])?;
+        story.wait(secs(3))?;
+        if is_restarted {
+            story.restart(second, Loss::Unsynced);
+        }
+        [first, third].into_iter().for_each(|node| story.start(node));
+        serve_and_refill(story, first)?;
+    }
+    Ok(())
+}
+
+/// The former ids would be a majority of the old voters, while the first survivor is back and out of reach.
+#[test]
+fn former_ids_form_no_group_by_a_restart_or_a_release() -> Ending {
+    let (mut story, [first, second, third]) = left_under_new_ids(2)?;
+    story.write_off(&[second, third], &[first])?;
+    story.part(&[first], &[second, third]);
+    story.start(first);
+    for _ in 0..2 {
+        story.wait(secs(8))?;
+        for node in [second, third] {
+            story.then(Fault::Release { node, group: 0 });
+        }
+        story.wait(secs(5))?;
+        for node in [second, third] {
+            assert_eq!(story.replica(node).unwrap().leader, None);
+            story.then(Fault::Kill { node, loss: Loss::Unsynced, length: BRIEFLY });
+        }
+    }
+    story.then(Fault::Mend);
+    serve_and_refill(story, first)
+}
+
+#[test]
+fn the_first_survivor_may_return_with_its_data_after_that_takeover() -> Ending {
+    let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+    take_over(&mut story, &[second], &[first, third])?;
+    story.start(third);
+    story.wait(secs(20))?;
+    assert!(story.pay_from(second, (2, 3), secs(5))?);
+    story.start(first);
+    story.wait(secs(20))?;
+    assert!(story.replica(first).unwrap().written_off.contains(&first), "it was filled anew");
+    story.read(first);
+    serve_and_refill(story, second)
+}
+
+/// They start at each stage of the takeover under the former id.
+#[test]
+fn so_may_the_others_while_it_is_under_way() -> Ending {
+    for step in [None, Some(Step::Elected), Some(Step::CommitsChange)] {
+        for loss in [Loss::Everything, Loss::Unsynced] {
+            let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+            story.write_off(&[second], &[first, third])?;
+            story.wait(secs(8))?;
+            assert!(story.write_off(&[second], &[first, third])?);
+            if let Some(step) = step {
+                assert!(story.wait_for(second, step, secs(5))?);
+            }
+            story.then(Fault::Start { node: first, loss });
+            story.start(third);
+            story.wait(secs(20))?;
+            story.read(first);
+            story.wait(secs(2))?;
+            story.restart(first, Loss::Everything);
+            serve_and_refill(story, second)?;
+        }
+    }
+    Ok(())
+}
+
+/// Its disk is put back between the two write-offs, and perhaps again once the group is whole.
+#[test]
+fn an_old_disk_with_the_new_id_changes_nothing() -> Ending {
+    for is_late in [false, true] {
+        let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+        story.then(Fault::BackUp { node: second });
+        story.write_off(&[second], &[first, third])?;
+        story.wait(secs(1))?;
+        story.restart(second, Loss::SinceBackup);
+        story.wait(secs(8))?;
+        take_over(&mut story, &[second], &[first, third])?;
+        story.then(Fault::Start { node: first, loss: Loss::Everything });
+        story.start(third);
+        assert!(story.wait_until(secs(60), |it| it.world.unsettled().is_none())?);
+        if is_late {
+            story.restart(second, Loss::SinceBackup);
+        }
+        serve_and_refill(story, first)?;
+    }
+    Ok(())
+}
+
+/// The word is for the other survivor too, whose log has the new id.
+#[test]
+fn it_keeps_its_new_id_beside_a_survivor_that_knows_it() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [first, second, gone @ ..] = story.nodes::<5>();
+    assert!(story.pay(first, 2, secs(1))?);
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(8))?;
+    story.write_off(&[first, second], &gone)?;
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    assert_eq!(story.replica(second).unwrap().leader, Some(first));
+    story.part(&[first], &gone);
+    story.start(gone[0]);
+    let reused = |it: &Story| it.world.coverage().get("replicas_reused").copied();
+    assert!(story.wait_until(secs(10), |it| reused(it) == Some(1))?);
+    story.stop(first);
+    story.then(Fault::Mend);
+    story.wait(secs(8))?;
+    story.write_off(&[gone[0], second], &[first, gone[1], gone[2]])?;
+    story.wait(secs(10))?;
+    assert_eq!(story.replica(gone[0]).unwrap().leader, Some(second));
+    assert_eq!(reused(&story), Some(1));
+    story.then(Fault::Start { node: first, loss: Loss::Everything });
+    gone[1..].iter().for_each(|&node| story.start(node));
+    story.end(&[])
+}
+
+/// The third remembers the former id's starts, and must not make the sole voter recover and wait for the first.
+#[test]
+fn it_is_not_taken_for_a_twin_of_its_former_self() -> Ending {
+    let (mut story, [first, second, third]) = left_under_new_ids(1)?;
+    take_over(&mut story, &[second], &[first, third])?;
+    story.start(third);
+    story.wait(secs(10))?;
+    assert_eq!(story.world.coverage().get("superseded").copied().unwrap_or(0), 0);
+    story.replace(first);
+    serve_and_refill(story, second)
+}
