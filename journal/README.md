@@ -305,6 +305,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
 - [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
+- [survivor-under-a-new-id](survivor-under-a-new-id.md): a survivor waited for the vote of its own former self.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
