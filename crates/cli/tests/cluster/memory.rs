@@ -9,7 +9,7 @@ use meridian_client::Courier;
 use meridian_cluster::{LocalLayout, Role};
 use meridian_fleet::{PATIENCE, block_on};
 use meridian_model::limits::{CALL_BYTES, CONNECTION_BYTES, FRAME_BYTES, Limit, TOKEN_BYTES};
-use meridian_model::{Invalid, ReadAt, Refusal};
+use meridian_model::{Invalid, ReadAt, Refusal, Terms};
 use prost::Message;
 use tonic::Code;
 
@@ -358,15 +358,13 @@ fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
     const CURRENCIES: u64 = 26 * 26 * 26;
     const AUDITS: u32 = 40;
     let cluster = start();
-    let bearer = Bearer::new(&token(&cluster, Role::Operator)).unwrap();
-    let connect = async || LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
     block_on(async {
-        let ledger = connect().await;
+        // The client tries again if a busy node refuses.
         let open = async |number: u64| {
             let letters = [676, 26, 1].map(|unit| char::from(b'A' + (number / unit % 26) as u8));
-            let (currency, wallets) = (String::from_iter(letters), vec![10 + number]);
-            let call = pb::OpenWalletsRequest { currency, wallets, ..Default::default() };
-            ledger.clone().open_wallets(call).await.unwrap();
+            let (currency, wallet) = (String::from_iter(letters).parse().unwrap(), 10 + number);
+            let terms = Terms { currency, opening_balance: 0, overdraft_limit: 0 };
+            cluster.client.open_wallets(terms, &[wallet..=wallet], drop).await.unwrap();
         };
         for some in Vec::from_iter(0..CURRENCIES).chunks(200) {
             futures_util::future::join_all(some.iter().copied().map(open)).await;
@@ -386,7 +384,9 @@ fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
     let ends = streams(AUDITS).flat_map(|stream| frame(DATA, END_STREAM, stream, &message(&[])));
     let ends = Vec::from_iter(ends);
     crowd.iter_mut().for_each(|raw| raw.send(&ends).unwrap());
-    // A busy node may refuse it. One that is answered was behind all of those.
+    // A busy node may refuse it. One that is answered was behind all of those, since it has their token.
+    let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
+    let connect = async || LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
     eventually("another audit is answered", || {
         block_on(async {
             let parts = connect().await.audit(pb::AuditRequest::default()).await;
