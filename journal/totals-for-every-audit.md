@@ -11,4 +11,4 @@ The same attack then cost about 340 MiB, and one with all 17,576 currencies on 2
 
 **What it costs.** One more round of the scheduler for each such audit. A payer's or operator's is now answered from the auditors' thread, as their other long reads are. Latency was not measured.
 
-**The test** is `the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once`, in `crates/cli/tests/cluster/memory.rs`.
+**The test** is `the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once`, in `crates/cli/tests/cluster/memory.rs`. It measures after one more audit, which must have the same token to be behind the others.

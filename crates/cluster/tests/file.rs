@@ -263,6 +263,14 @@ fn a_ballot_that_leaves_no_room_to_outbid_it_is_refused() {
 }
 
 #[test]
+fn a_change_that_is_refused_is_not_blamed_on_the_file() {
+    let (_folder, founding) = created();
+    let change = Change { retire: vec!["node0".into(), "node1".into()], ..Change::default() };
+    let error = founding.with(&change).map(drop).unwrap_err().to_string();
+    assert!(error.starts_with("that change would make"), "{error}");
+}
+
+#[test]
 fn pins_do_not_multiply_a_long_name_without_bound() {
     let (_folder, founding) = created();
     let mut node = founding.next_node(0, meridian_cluster::LOOPBACK);

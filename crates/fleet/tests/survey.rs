@@ -43,6 +43,11 @@ fn advice(change: impl FnOnce(&mut [NodeStatus])) -> String {
     Survey { cluster: &cluster, topology: &cluster.topology(), nodes }.waits().unwrap()
 }
 
+#[test]
+fn no_release_is_advised_of_an_emptied_disk() {
+    assert!(advice(|_| ()).contains("no held disk was emptied"));
+}
+
 const STOP: &str = "stop that node";
 
 #[test]
