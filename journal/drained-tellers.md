@@ -29,7 +29,9 @@ And the write-off that `drain` printed was refused if any other node was silent,
 If the clocks wait for two machines, `drain` no longer ends that without a write-off. Where a group has lost its majority that was needed anyway. It must be repeated if the survivors restart before they serve.
 `with_no_majority_a_step_waits_until_the_missing_nodes_are_retired_and_written_off` used to end with the drain alone.
 
-If two silent machines are drained, and had shared a group or were half of the cluster, the next power cut waits for them. That may be months later, so `drain` says so, and a write-off at any time prevents it.
+If two silent machines are drained, and had shared a group or were half of the cluster, the next power cut waits for them. So does the next step of all sources, although every active node is up, as in seed 16106452
+(`known_bug_a_step_after_two_dead_machines_were_replaced_stops_the_clocks`). That may be months later, so `drain` warns of it, though it names only the restart. A write-off at any time prevents or ends it
+(`a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step`).
 Until then each lane sends them a question a second. One dead machine that is replaced costs nothing, unless another is missing too, or all nodes stop within the round trip in which the file is closed.
 Of 1,900 seeds, 43 need a write-off for the clocks, against 34 without this.
 

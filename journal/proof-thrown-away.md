@@ -45,6 +45,9 @@ Under stock servers a step still costs each group [an election](elections-after-
 - A replica that was still catching up when its era fell into doubt starts its recovery again, and needs a leader or every voter.
 - A freeze or a jump of a node's own counter still makes it recover, so beside a dead voter its group waits for that voter or for `meridian release`. The [tally](counter-set-forward.md) cannot spare it that.
   In one run B is frozen for 3 s, and A dies. In the other B reaches only A for 3 s, they confirm a transfer, A dies, and B is put back. B, C and the masters read the same in both. So they do if A comes back with an empty disk: `known_bug_a_freeze_beside_a_lost_disk_stops_the_group`.
+- A freeze of 50 to 100 ms can cost the proof too, up to a minute later. All referees find the node behind, so none is outvoted, and no lead is renewed until a drift of one in a thousand could explain the loss.
+  What the counters part by meanwhile is added to it, and so is the error of a slow answer. In seed 16206330 a freeze of 72 ms came to over 100 for two peers, of which one had a fast counter and one was just starting.
+  `known_bug_a_short_freeze_and_some_drift_wait_for_a_dead_voter` in `old_marks.rs` has 90 ms and healthy counters, and `release` ends its wait. Renewing the leads sooner was not tried.
 - Leads are compared to within 50 ms and half their round trips. Across regions, a step could so hide a restore of up to 300 ms. A process that was down while two counters drifted apart by more than 50 ms cannot be borne out.
 - A peer that has missed the step [has no old line to tell](peer-with-no-old-line.md), so it is met first.
 

@@ -1,9 +1,11 @@
 //! Nodes that were drained in the ordinary way are not waited for at a later power cut or step.
+//! Two that were silent are, until they are written off.
 
 use meridian_model::*;
 use meridian_sim::{Fault, Loss, Shape, Violation};
+use meridian_time::Timestamp;
 
-use crate::bank::{Bank, ms};
+use crate::bank::{Bank, ms, read};
 
 fn active(bank: &Bank) -> Vec<NodeId> {
     let nodes = (0..).zip(&bank.world.topology().nodes);
@@ -166,6 +168,50 @@ fn idle_nodes_that_are_drained_must_run_until_they_have_been_asked() -> Result<(
         bank.restart(0..3)?;
         let told = bank.try_for(ms(65_000), 0, &Request::Now)?;
         assert_eq!(told.is_some(), stays == 2_000, "{lag} ms late, for {stays} ms");
+    }
+    Ok(())
+}
+
+/// Two of four machines die together and are replaced, and no group needs a write-off. Long after, all sources step back.
+pub fn after_a_step_since_two_were_replaced(
+    is_written_off: bool,
+) -> Result<(Bank, Timestamp), Violation> {
+    let mut bank = Bank::open(Shape { nodes: 4, groups: 1, lanes: 2, ..Shape::default() }, None)?;
+    bank.kill(DEAD);
+    retire(&mut bank, &DEAD, true)?;
+    if is_written_off {
+        write_off_the_dead(&mut bank);
+    }
+    bank.world.run_for(ms(30_000))?;
+    assert_eq!(bank.world.unsettled(), None);
+    let paid = bank.insist(0, &bank.payment(1, 2))?;
+    bank.step(ms(-1_000));
+    bank.world.run_for(ms(2_000))?;
+    Ok((bank, paid))
+}
+
+const DEAD: [NodeId; 2] = [2, 3];
+
+fn write_off_the_dead(bank: &mut Bank) {
+    for node in active(bank) {
+        bank.world.inject(Fault::ClockWord { node, lost: DEAD.to_vec() });
+    }
+}
+
+#[test]
+fn a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step()
+-> Result<(), Violation> {
+    for is_early in [true, false] {
+        let (mut bank, paid) = after_a_step_since_two_were_replaced(is_early)?;
+        if !is_early {
+            assert_eq!(bank.try_for(ms(65_000), 0, &Request::Now)?, None);
+            assert!(bank.world.lanes_of(0).all(|it| it.clock_waits_for == Some(DEAD.to_vec())));
+            write_off_the_dead(&mut bank);
+        }
+        assert!(bank.try_for(ms(1_000), 0, &Request::Now)? > Some(paid), "{is_early}");
+        bank.insist(0, &bank.payment(2, 3))?;
+        (1..=30).try_for_each(|wallet| bank.insist(1, &read(wallet)).map(drop))?;
+        bank.world.judge()?;
     }
     Ok(())
 }

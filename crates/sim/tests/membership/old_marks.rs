@@ -251,3 +251,55 @@ fn a_release_ends_that_wait_too_and_less_drift_needs_none() -> Ending {
     story.start(dead);
     story.end(&[])
 }
+
+/// Beside a dead voter a node freezes for under 100 ms. Its counter then runs slow and its referees' run fast, each by `ppb`.
+fn after_a_short_freeze(millis: i64, ppb: i64) -> Result<Story, Violation> {
+    let shape = Shape { nodes: 4, groups: 1, stock_masters: true, ..Shape::default() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let [peer, frozen, dead] = story.nodes();
+    for node in story.world.node_ids() {
+        story.then(Fault::Wander { node, ppb: if node == frozen { -ppb } else { ppb } });
+    }
+    assert!(story.pay_from(peer, (3, 1), secs(2))?);
+    story.stop(dead);
+    story.wait(secs(3))?;
+    story.then(Fault::Freeze { node: frozen, length: Span::from_millis(millis) });
+    story.wait(secs(10))?;
+    assert!(story.world.leader_of(0).is_some(), "the freeze alone is too long");
+    story.wait(secs(120)).map(|()| story)
+}
+
+#[test]
+#[should_panic(expected = "the group waits for the dead voter")]
+fn known_bug_a_short_freeze_and_some_drift_wait_for_a_dead_voter() {
+    let story = after_a_short_freeze(90, 200_000).unwrap();
+    assert!(story.world.leader_of(0).is_some(), "the group waits for the dead voter");
+}
+
+#[test]
+fn a_release_or_that_voter_ends_the_wait_after_a_short_freeze() -> Ending {
+    for is_released in [true, false] {
+        let mut story = after_a_short_freeze(90, 200_000)?;
+        let [peer, node, dead] = story.nodes();
+        assert_eq!(story.replica(node).unwrap().waiting_for, [dead]);
+        match is_released {
+            true => story.then(Fault::Release { node, group: 0 }),
+            false => story.start(dead),
+        }
+        story.wait(secs(3))?;
+        assert!(story.pay(peer, 2, secs(2))?, "{is_released}");
+        story.start(dead);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
+/// The leads are renewed as soon as drift could explain the loss. The second does not reach 100 ms before that.
+#[test]
+fn a_short_freeze_costs_no_proof_unless_the_rest_is_soon_made_up() -> Ending {
+    for (millis, ppb) in [(90, 0), (72, 200_000)] {
+        let story = after_a_short_freeze(millis, ppb)?;
+        assert!(story.world.leader_of(0).is_some(), "{millis} ms, {ppb} ppb");
+    }
+    Ok(())
+}

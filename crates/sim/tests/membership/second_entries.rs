@@ -1441,3 +1441,38 @@ fn or_else_a_write_off_does_once_that_leader_is_replaced() -> Ending {
     story.start(leader);
     story.end(&[spare])
 }
+
+/// Only the leader's backup has the transfer, and its peer's is older. A node that has no replica is gone and replaced,
+/// and the leader names that too. So the write-off does.
+#[test]
+fn a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader() -> Ending {
+    for is_peer_retired in [false, true] {
+        let mut story = Story::begin_in(Shape { nodes: 4, ..one_group() }, Options::default())?;
+        let [leader, second, third] = story.nodes();
+        let dead = (0..4).find(|it| ![leader, second, third].contains(it)).unwrap();
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.then(Fault::BackUp { node: second });
+        story.part(&[third], &[leader, second]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        [second, dead].into_iter().for_each(|node| story.stop(node));
+        story.then(Fault::BackUp { node: leader });
+        story.wait(secs(3))?;
+        if is_peer_retired {
+            story.replace(second);
+        }
+        story.replace(dead);
+        [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
+        story.then(Fault::Mend);
+        story.wait(secs(15))?;
+        assert_eq!(story.replica(leader).unwrap().waiting_for, [second, dead]);
+
+        story.stop(second);
+        story.wait(secs(10))?;
+        assert!(story.write_off(&[leader], &[second, dead])?);
+        assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+        story.start(second);
+        story.end(&[])?;
+    }
+    Ok(())
+}
