@@ -335,9 +335,9 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
-- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [start-limit](start-limit.md): systemd could give up on a node.
+- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
 
 ### Slow disks
