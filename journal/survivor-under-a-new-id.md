@@ -15,6 +15,6 @@ It has forgotten how often the former id had started, so it counts its starts on
 If it goes back to one id twice, that can still happen, and takes one more write-off.
 
 **What it costs.** The write-off must be said again. The first command exits with 1, and says to try again.
-The first survivor has then been [written off in turn](written-off-in-turn.md). Started with its data it may wait for ever, and keep the third node from being filled, until its folder is emptied. The group serves meanwhile.
+The first survivor has then been [written off in turn](written-off-in-turn.md#what-is-left). Started with its data it may wait for ever, and keep the third node from being filled, until its folder is emptied. The group serves meanwhile.
 
 **The tests** are in `sim/tests/membership/former_ids.rs`, first `a_new_learner_that_has_had_no_entry_can_be_the_next_survivor`. No model has this case: `takeover.pml` has no ids and one write-off, and in `new_id.pml` the node never takes over.

@@ -28,6 +28,15 @@ The same wait can come with no second history: a replica returns with a copy fro
 
 After a step back, only chance keeps the terms of two write-offs apart. They would have to be made within about 0.1 s of one reading of the time, or both [while the time is below an earlier write-off's](skips-from-one-term.md).
 
+## What is left
+
+The first survivor, started with its data, can keep a third node from being filled. Both sides have added that node again, each under an id of its own, and a blank replica has no log by which to tell the sides apart.
+If the first survivor's id for it is the higher, it takes that from the report. Its leader does not know that id, so it is dropped and started again, five times a second.
+Real processes showed it [after a takeover under a former id](survivor-under-a-new-id.md), but it does not need one.
+
+The group serves from one copy meanwhile, and stops if that node restarts. To empty the first survivor's folder ends the wait. To write off the second survivor instead loses what that has confirmed.
+No mend was tried. The test is `known_bug_a_survivor_that_was_written_off_in_turn_keeps_an_empty_node_from_being_filled` in `crates/sim/tests/membership/former_ids.rs`.
+
 ## Tests
 
 They are in `crates/sim/tests/membership/written_off.rs`, from `a_write_off_without_a_clock_takes_a_higher_term_than_an_earlier_one` on. No model has two write-offs that part.

@@ -1,6 +1,7 @@
 //! A written-off replica comes back and goes on as a new learner, and its leader is lost before it has sent an
 //! entry. Its log still counts its former id as a voter.
 
+use meridian_engine::Role;
 use meridian_model::NodeId;
 use meridian_sim::{Fault, Loss, Options, Step, Violation};
 use meridian_time::Span;
@@ -225,4 +226,150 @@ fn it_is_not_taken_for_a_twin_of_its_former_self() -> Ending {
     assert_eq!(story.world.coverage().get("superseded").copied().unwrap_or(0), 0);
     story.replace(first);
     serve_and_refill(story, second)
+}
+
+/// How often a replica has gone on under a new id.
+fn reused(story: &Story) -> u64 {
+    story.world.coverage().get("replicas_reused").copied().unwrap_or(0)
+}
+
+fn all_but(story: &Story, nodes: &[NodeId]) -> Vec<NodeId> {
+    story.world.node_ids().filter(|it| !nodes.contains(it)).collect()
+}
+
+/// Each is started, and is cut off from all others as soon as it has its new id.
+fn cut_off_under_new_ids(story: &mut Story, returning: &[NodeId]) -> Ending {
+    for &node in returning {
+        let (before, limit) = (reused(story), story.world.now() + secs(10));
+        story.start(node);
+        while reused(story) == before {
+            assert!(story.world.now() < limit);
+            story.wait(Span::from_micros(50))?;
+        }
+        story.part(&all_but(story, &[node]), &[node]);
+        assert!(story.replica(node).unwrap().written_off.is_empty(), "it has had no entry");
+    }
+    Ok(())
+}
+
+/// The first confirms a transfer with the third. The second hears neither when it goes back to its id.
+#[test]
+fn a_former_id_does_not_pass_over_what_the_first_survivor_confirmed() -> Ending {
+    for loss in [Loss::Everything, Loss::Unsynced] {
+        let mut story = Story::begin(7, 3, Options::default())?;
+        let [first, second, third] = story.nodes();
+        [second, third].into_iter().for_each(|node| story.stop(node));
+        story.wait(secs(7))?;
+        assert!(story.write_off(&[first], &[second, third])?);
+        story.wait(secs(3))?;
+        cut_off_under_new_ids(&mut story, &[second])?;
+        story.start(third);
+        assert!(story.wait_until(secs(30), |it| it.replica(first).unwrap().voters.len() == 2)?);
+        story.wait(secs(10))?;
+        assert!(story.pay(first, 2, secs(5))?);
+        story.stop(first);
+        story.wait(secs(8))?;
+        for _ in 0..2 {
+            story.then(Fault::WriteOff { node: second, group: 0, lost: vec![first] });
+            story.wait(secs(8))?;
+        }
+        let before = reused(&story);
+        story.then(Fault::Mend);
+        story.wait(secs(8))?;
+        assert_eq!(reused(&story), before + 1, "it had gone back, and has its new id again");
+        story.write_off(&[second, third], &[first])?;
+        story.wait(secs(8))?;
+        story.then(Fault::Start { node: first, loss });
+        serve_and_refill(story, third)?;
+    }
+    Ok(())
+}
+
+/// Two former ids and a voter that proves its disk would be a majority of five, while the survivors serve.
+#[test]
+fn former_ids_back_nobody_while_the_survivors_are_cut_off() -> Ending {
+    let mut story = Story::begin(9, 5, Options::default())?;
+    let [first, second, gone @ ..] = story.nodes::<5>();
+    gone.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(8))?;
+    story.write_off(&[first, second], &gone)?;
+    assert!(story.wait_until(secs(10), |it| it.replica(second).unwrap().learners.len() == 3)?);
+    cut_off_under_new_ids(&mut story, &gone[..2])?;
+    story.then(Fault::Mend);
+    story.part(&all_but(&story, &gone), &gone);
+    story.wait(secs(10))?;
+    assert!(story.pay(first, 2, secs(5))?);
+    for _ in 0..2 {
+        assert!(!story.write_off(&gone[..2], &gone[2..])?);
+        story.wait(secs(5))?;
+    }
+    story.start(gone[2]);
+    for _ in 0..2 {
+        story.wait(secs(8))?;
+        gone.into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
+        story.wait(secs(5))?;
+        story.read(gone[0]);
+        for node in gone {
+            assert_eq!(story.replica(node).unwrap().role, Role::Recovering);
+            story.then(Fault::Kill { node, loss: Loss::Unsynced, length: BRIEFLY });
+        }
+    }
+    story.then(Fault::Mend);
+    story.wait(secs(20))?;
+    assert_eq!(reused(&story), 5, "two had gone back, and all three have new ids");
+    assert!(story.pay_from(gone[0], (2, 3), secs(5))?);
+    assert!(story.pay_from(gone[0], (2, 1), secs(5))?);
+    story.end(&[])
+}
+
+/// Both survivors add the third again, in the order of the file, and so the first under the higher id.
+/// Then the first is started with its data, and the third on an empty disk.
+fn beside_the_first_survivor(has_new_id: bool) -> Result<(Story, [NodeId; 3]), Violation> {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [second, third, first] = story.nodes();
+    assert!(story.pay(first, 2, secs(1))?);
+    story.wait(secs(1))?;
+    [second, third].into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[first], &[second, third])?);
+    story.wait(secs(3))?;
+    if has_new_id {
+        cut_off_under_new_ids(&mut story, &[second])?;
+    }
+    story.stop(first);
+    story.then(Fault::Mend);
+    if !has_new_id {
+        story.start(second);
+    }
+    story.wait(secs(8))?;
+    for _ in 0..=usize::from(has_new_id) {
+        story.write_off(&[second], &[first, third])?;
+        story.wait(secs(8))?;
+    }
+    story.start(first);
+    story.wait(secs(10))?;
+    story.then(Fault::Start { node: third, loss: Loss::Everything });
+    story.wait(secs(60))?;
+    assert!(story.pay_from(second, (2, 3), secs(5))?);
+    Ok((story, [first, second, third]))
+}
+
+#[test]
+#[should_panic(expected = "the third is never filled")]
+fn known_bug_a_survivor_that_was_written_off_in_turn_keeps_an_empty_node_from_being_filled() {
+    let (story, [_, second, third]) = beside_the_first_survivor(true).unwrap();
+    assert!(story.replica(second).unwrap().voters.contains(&third), "the third is never filled");
+}
+
+/// The wait is the same if the second had never taken its new id.
+#[test]
+fn to_empty_that_survivors_folder_makes_the_group_whole() -> Ending {
+    for has_new_id in [false, true] {
+        let (mut story, [first, second, _]) = beside_the_first_survivor(has_new_id)?;
+        story.restart(first, Loss::Everything);
+        assert!(story.wait_until(secs(60), |it| it.world.unsettled().is_none())?);
+        assert!(story.pay_from(second, (2, 1), secs(5))?);
+        story.end(&[])?;
+    }
+    Ok(())
 }
