@@ -285,7 +285,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
 - [survivor-retired-afterwards](survivor-retired-afterwards.md): retiring a survivor hid it from those that it had taken over from.
-- [written-off-in-turn](written-off-in-turn.md): a survivor that was written off in turn came back and led.
+- [written-off-in-turn](written-off-in-turn.md) †: a survivor that was written off in turn came back and led.
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
