@@ -1476,3 +1476,38 @@ fn a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader
     }
     Ok(())
 }
+
+/// The peer's disk is good, but the leader confirmed the transfer with a voter that was put back too, and has then died.
+/// To write off the leader would lose it.
+#[test]
+fn beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader() -> Ending {
+    let mut story = Story::begin_in(Shape { nodes: 4, ..one_group() }, Options::default())?;
+    let [leader, dead, peer] = story.nodes();
+    story.read(leader);
+    story.wait(ms(20))?;
+    story.then(Fault::BackUp { node: dead });
+    story.part(&[peer], &[leader, dead]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    story.stop(dead);
+    story.then(Fault::BackUp { node: leader });
+    story.wait(secs(3))?;
+    [leader, dead].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
+    story.restart(peer, Loss::Unsynced);
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    story.stop(dead);
+    story.replace(dead);
+    story.wait(secs(15))?;
+    story.then(Fault::Release { node: peer, group: 0 });
+    story.wait(secs(5))?;
+    story.write_off(&[peer], &[dead])?;
+    assert!(!story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
+    assert_eq!(story.replica(leader).unwrap().waiting_for, [dead, peer]);
+
+    story.stop(peer);
+    story.wait(secs(10))?;
+    assert!(story.write_off(&[leader], &[dead, peer])?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    story.start(peer);
+    story.end(&[])
+}
