@@ -305,6 +305,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [caught-up-and-written-off](caught-up-and-written-off.md): a written-off voter that had caught up was never refilled.
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
 - [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
+- [survivor-under-a-new-id](survivor-under-a-new-id.md): a survivor waited for the vote of its own former self.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -334,8 +335,10 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
+- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [start-limit](start-limit.md): systemd could give up on a node.
+- [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
 
 ### Slow disks
 - [slow-disks-stop](slow-disks-stop.md): slow disks stopped all commits.
@@ -410,3 +413,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [two-tests-on-a-busy-machine](two-tests-on-a-busy-machine.md): two cluster tests that failed on a busy machine.
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
 - [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
+- [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
