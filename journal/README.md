@@ -285,7 +285,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [hold-write-off](hold-write-off.md): a write-off that passed over a better copy.
 - [survivor-on-a-retired-node](survivor-on-a-retired-node.md): written-off voters did not wait for a survivor on a retired node.
 - [survivor-retired-afterwards](survivor-retired-afterwards.md): retiring a survivor hid it from those that it had taken over from.
-- [written-off-in-turn](written-off-in-turn.md): a survivor that was written off in turn came back and led.
+- [written-off-in-turn](written-off-in-turn.md) †: a survivor that was written off in turn came back and led.
 - [passed-without-a-change](passed-without-a-change.md): a survivor that was written off in turn led beside replicas that it had never known.
 - [skips-from-one-term](skips-from-one-term.md): two write-offs that skipped from one term passed for one history.
 - [term-of-a-forgotten-takeover](term-of-a-forgotten-takeover.md): the term of a forgotten takeover.
@@ -335,9 +335,9 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [write-off-without-a-clock](write-off-without-a-clock.md): a write-off gave a false reason for its failure.
 - [removed-replicas-term](removed-replicas-term.md): a write-off that had worked was reported to have failed.
 - [rebalance-beside-a-change](rebalance-beside-a-change.md): `rebalance` called a sound cluster file faulty.
-- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [huge-arguments](huge-arguments.md): huge numbers on the command line ended in a panic.
 - [start-limit](start-limit.md): systemd could give up on a node.
+- [advice-that-misled](advice-that-misled.md): four messages of the commands misled.
 - [release-by-a-few](release-by-a-few.md): a release that succeeded beside groups with no leader.
 
 ### Slow disks
