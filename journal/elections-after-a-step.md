@@ -20,3 +20,6 @@ Beside a dead node a group needs both of its other voters, so the slower sets th
 It must neither send nor log meanwhile, or a restored one could [log a second entry](second-entry-after-a-step.md) in one place. So `models/era.pml` comes first. It has not been tried.
 
 **The test** is `known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second` in `sim/tests/clocks/known_bugs.rs`. Its longest wait is 1.29 s.
+
+**One clock was late too,** in seed 16227188. Three active nodes were on two machines, and a retired one still ran. It answered `Now` 1.7 s after the first source had stepped, half a second after the others, and with no operator.
+That is the length of a [meeting](peer-with-no-old-line.md), but the cause was not traced. `known_bug_a_retired_node_tells_the_time_late_after_a_step` in `sim/tests/seeds.rs` plays the seed.

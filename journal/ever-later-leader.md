@@ -31,3 +31,12 @@ Also, a late voter no longer buys time for slow disks. With syncs of 600 ms and 
 To go by the lag alone was not tried, since it would also unseat a leader that is only overloaded by a busy group, and then each of its successors.
 
 The seeds' lasting starvations have the whole range, 20 to 1,000 µs a byte, and allow 30 s.
+
+## What is left
+
+In seed 16229978 a leader that passed 5 kB/s kept its group, which served nothing for the 30 s that the seed allows. No answer was wrong.
+`is_hopeless` needs the leader's word that it is sick and a lag of over 1.5 s, both at once. This leader took 12 s to find itself sick, for a cause that was not found, and by then its queue was long.
+Its word came just after its round trips had passed 20 s. Those are taken for echoes from an earlier boot (`ROUND_TRIP_MS_MAX` in `lane/lag.rs`), so its lag faded to nothing, and its old heartbeats kept its followers loyal.
+
+Stopping the node ends the wait. No mend was tried. 240 stories of a starved leader did not come to this, so the test plays the seed:
+`known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` in `sim/tests/seeds.rs`.

@@ -75,6 +75,19 @@ fn a_write_off_ends_the_waits_of_restored_leaders() {
     }
 }
 
+/// No story has been found for these two. If one passes after a change, the seed may only tell another story.
+#[test]
+#[should_panic(expected = "while node 1 has Starved")]
+fn known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group() {
+    assert_eq!(run_seed(16229978, Options::default()).violation, None);
+}
+
+#[test]
+#[should_panic(expected = "the pause after a step")]
+fn known_bug_a_retired_node_tells_the_time_late_after_a_step() {
+    assert_eq!(run_seed(16227188, Options::default()).violation, None);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {
