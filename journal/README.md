@@ -370,7 +370,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 ### Sick and overloaded nodes
 For the rules as they stand, see [policy.md](../docs/policy.md#a-sick-node).
 - [starved-never-sick](starved-never-sick.md): a badly starved node never said that it was sick.
-- [ever-later-leader](ever-later-leader.md): a node whose frames were ever later stopped the others.
+- [ever-later-leader](ever-later-leader.md) †: a node whose frames were ever later stopped the others.
 - [starved-payers-test](starved-payers-test.md): a few starved payers blocked a merchant's reads.
 - [worst-symptom](worst-symptom.md): a starved node kept its leads across regions.
 - [one-lane-left-well](one-lane-left-well.md): one lane of a node that lost packets stayed well, and got its group back.
