@@ -2,7 +2,7 @@
 
 The bugs that have been shown, and are not mended, are in [the README](../README.md#known-issues), each with a test. Some lose confirmed transfers. This page has the rest.
 
-Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Few of the mends that came of that have been attacked in turn.
+Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Not all of the mends that came of that have been attacked in turn.
 
 ## Suspected, or seen once, with no test
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
@@ -39,7 +39,7 @@ These could stop a group or a node:
 - No model has two write-offs that part, slow links between a restored machine and its peers, or the length of an absence.
 
 ## Aims that are missed
-At `7162b4d`, strong reads at 120,000/s had [a p99 of 11 to 13 ms](../docs/costs.md#speed), where the aim is 10. The rest were measured before `a56edbc`.
+At `abe3501`, strong reads at 120,000/s had [a p99 of about 12 ms](../docs/costs.md#speed), where the aim is 10. The rest were measured before `a56edbc`.
 
 - Lending for load works only with the links' gap, which [came back for its sake](second-pruning.md#the-links-gap-came-back).
 - [On separate machines](sick-machines.md), a killed or paused node costs 655 to 852 ms across regions, a client's backlog outlasts an outage by seconds, and slow masters are ridden out for only 8 or 9 s under the references.
