@@ -33,6 +33,7 @@ If two silent machines are drained, and had shared a group or were half of the c
 (`known_bug_a_step_after_two_dead_machines_were_replaced_stops_the_clocks`). That may be months later, so `drain` warns of it, though it names only the restart. A write-off at any time prevents or ends it
 (`a_write_off_of_two_replaced_machines_prevents_or_ends_the_wait_after_a_step`).
 Until then each lane sends them a question a second. One dead machine that is replaced costs nothing, unless another is missing too, or all nodes stop within the round trip in which the file is closed.
+A node that has yet to take the new file counts as missing. In seed 16303652 one still answered by the old file when it died, 2 s after the first, so that file stayed open for the two.
 Of 1,900 seeds, 43 need a write-off for the clocks, against 34 without this.
 
 ## What is left

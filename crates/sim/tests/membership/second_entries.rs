@@ -1511,3 +1511,46 @@ fn beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader() 
     story.start(peer);
     story.end(&[])
 }
+
+/// The leader is being drained, and only its backup has the transfer. A retired node writes off only nodes that are retired too.
+#[test]
+fn a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced() -> Ending {
+    for is_third_retired in [false, true] {
+        let mut story = Story::begin_in(Shape { nodes: 5, ..one_group() }, Options::default())?;
+        let [leader, second, third] = story.nodes();
+        story.read(leader);
+        story.wait(ms(20))?;
+        story.then(Fault::BackUp { node: second });
+        story.part(&[third], &[leader, second]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        story.stop(second);
+        story.then(Fault::BackUp { node: leader });
+        story.wait(secs(3))?;
+        [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
+        story.restart(third, Loss::Unsynced);
+        story.replace(leader);
+        if is_third_retired {
+            story.replace(third);
+        }
+        story.then(Fault::Mend);
+        story.wait(secs(15))?;
+        story.then(Fault::Release { node: third, group: 0 });
+        assert!(!story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+        let peers = [second, third];
+        assert_eq!(story.replica(leader).unwrap().waiting_for, peers);
+
+        peers.into_iter().for_each(|node| story.stop(node));
+        story.wait(secs(10))?;
+        assert!(!story.write_off(&[leader], &peers)?);
+        story.replace(second);
+        if !is_third_retired {
+            story.replace(third);
+        }
+        story.wait(secs(10))?;
+        assert!(story.write_off(&[leader], &peers)?);
+        assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+        peers.into_iter().for_each(|node| story.start(node));
+        story.end(&[])?;
+    }
+    Ok(())
+}
