@@ -414,3 +414,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [chaos-met-a-wait](chaos-met-a-wait.md) †: a long run of `chaos` ended at a wait for an operator.
 - [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
 - [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
+- [pages-from-a-starved-node](pages-from-a-starved-node.md) †: a seed's own client kept asking a starved node.

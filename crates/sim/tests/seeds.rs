@@ -88,6 +88,13 @@ fn known_bug_a_retired_node_tells_the_time_late_after_a_step() {
     assert_eq!(run_seed(16227188, Options::default()).violation, None);
 }
 
+/// The fault is the simulator's: the healthy nodes answer every page, but its client draws a node anew for each.
+#[test]
+#[should_panic(expected = "}, Scan {")]
+fn known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time() {
+    assert_eq!(run_seed(16333074, Options::default()).violation, None);
+}
+
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {
