@@ -14,7 +14,7 @@ It also went on if no voter had rejoined, since all might be on backups. One res
 To drop the entry on the masters' word needs no operator, and mended the first story. But a leader that was restored from a backup, beside a peer on an older one, then dropped the last copy of a confirmed transfer.
 The masters also speak of the node and not of one replica, and one of them is believed. That is good enough for a wait only.
 
-**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. If all have rebooted, or all but one of five, too few back a release: stop the leader and write that off, as `status` says. So a leader from a backup can need an operator although its entries are first ones. A release can still be refused during a move, and the way out is the same. If the other voters are all on retired nodes, that leader must be replaced first, as in seed 16002198, which the simulated operator does not do (`or_else_a_write_off_does_once_that_leader_is_replaced`). Likewise a leader on a retired node writes off its peers only once they are replaced, as in seeds 16305001 and 16316307 (`a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced`). If a dead node is waited for as well, the write-off names it with the peer, which that operator does not do either, as in seed 16121133 (`a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader`). Beside a dead voter even a peer on a good disk is written off, since the leader may have the last copy, as in seed 16222609 (`beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader`). The disk counts as old until all its replicas have caught up, so a group that it has led since may wait too, as in seed 1800. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
+**The cost.** A leader that comes back on an old disk with such entries, while a peer reboots, needs `release`. If the peer's disk is old too, stop the peer and write it off. If all have rebooted, or all but one of five, too few back a release: stop the leader and write that off, as `status` says. So a leader from a backup can need an operator although its entries are first ones. A release can still be refused during a move, and the way out is the same. If the other voters are all on retired nodes, that leader must be replaced first, as in seed 16002198, which the simulated operator does not do (`or_else_a_write_off_does_once_that_leader_is_replaced`). Likewise a leader on a retired node writes off its peers only once they are replaced, as in seeds 16305001 and 16316307 (`a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced`). If a dead node is waited for as well, the write-off names it with the peer, which that operator does not do either, as in seed 16121133 (`a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader`). Seed 16337166 is the same with five replicas (`of_five_a_write_off_of_two_old_peers_and_a_dead_node_ends_the_wait`). Beside a dead voter even a peer on a good disk is written off, since the leader may have the last copy, as in seed 16222609 (`beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader`). The disk counts as old until all its replicas have caught up, so a group that it has led since may wait too, as in seed 1800. After a power cut with no old disk, such a leader only waits for its masters, unless its `proved-past` is damaged.
 Four of 1,900 seeds need a node to be stopped and written off, and one did with the exception for a reboot of all. The simulated operator does that 30 s after the last fault (`a_write_off_ends_the_waits_of_restored_leaders`).
 
 **The tests** are `a_restored_leader_that_reboots_with_a_peer_commits_nothing_below_a_read`, `…_does_not_differ_from_a_backup` and `…_with_all_its_peers_commits_nothing_below_a_read` in `sim/tests/membership/second_entries.rs`.

@@ -1554,3 +1554,35 @@ fn a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced() 
     }
     Ok(())
 }
+
+/// Three of five are on backups, and only the leader's has the transfer. A write-off of the dead node alone frees nobody.
+#[test]
+fn of_five_a_write_off_of_two_old_peers_and_a_dead_node_ends_the_wait() -> Ending {
+    let shape = Shape { nodes: 6, replicas: 5, ..one_group() };
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let nodes @ [leader, second, third, _, _] = story.nodes();
+    let (dead, old) = ((0..6).find(|it| !nodes.contains(it)).unwrap(), [second, third]);
+    story.read(leader);
+    story.wait(ms(20))?;
+    old.into_iter().for_each(|node| story.then(Fault::BackUp { node }));
+    story.part(&nodes[3..], &nodes[..3]);
+    assert!(story.pay(leader, 2, secs(1))?);
+    [second, third, dead].into_iter().for_each(|node| story.stop(node));
+    story.then(Fault::BackUp { node: leader });
+    story.wait(secs(3))?;
+    story.replace(dead);
+    nodes[..3].iter().for_each(|&node| story.restart(node, Loss::SinceBackup));
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    story.write_off(&old, &[dead])?;
+    assert!(!story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
+    let awaited = story.replica(leader).unwrap().waiting_for;
+    assert_eq!(awaited, [second, third, dead]);
+
+    old.into_iter().for_each(|node| story.stop(node));
+    story.wait(secs(10))?;
+    assert!(story.write_off(&[leader], &awaited)?);
+    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
+    old.into_iter().for_each(|node| story.start(node));
+    story.end(&[])
+}
