@@ -12,3 +12,6 @@ We made both fail again by stopping their nodes at random, for up to a few secon
 **What is left.** The second still fails if its nodes are stopped during its one flood. To repeat the flood would hide what the test is for: that wide reads themselves do not starve a node of its time or its witness.
 
 **What it costs.** Nothing on a quiet machine.
+
+**A third, later.** `a_successor_on_a_retired_nodes_address_does_not_answer_for_it` failed once with 180 threads waiting for 32 cores. It judged a single survey, which got no answer within its 3 s.
+It now surveys until the successor is named, and fails at once if any survey takes that answer for the retired node's.

@@ -107,7 +107,10 @@ fn a_successor_on_a_retired_nodes_address_does_not_answer_for_it() {
     hosts.wait_for(Goal::Whole);
     let file = hosts.file(OPERATOR);
     assert_eq!(file.nodes[2].api.port, file.nodes[3].api.port);
-    assert_eq!(hosts.surveyor().survey().nodes[2], Err("node3 has its address".into()));
+    // On a busy host a survey may get no answer in time. None may take node3's for node2's.
+    eventually("the successor is recognised", || {
+        hosts.surveyor().survey().nodes.swap_remove(2).unwrap_err() == "node3 has its address"
+    });
 
     ["node0", "node1"].into_iter().for_each(|node| hosts.destroy(node));
     let write_off = "release --write-off node0,node1,node2 --accept-data-loss";
