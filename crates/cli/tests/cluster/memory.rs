@@ -5,7 +5,7 @@ use std::io;
 
 use meridian_api::pb::ledger_client::LedgerClient;
 use meridian_api::{Bearer, MESSAGE_BYTES_MAX, OPEN_WALLETS_PER_CALL_MAX, failure_of, pb};
-use meridian_client::Courier;
+use meridian_client::{Client, Courier, Options};
 use meridian_cluster::{LocalLayout, Role};
 use meridian_fleet::{PATIENCE, block_on};
 use meridian_model::limits::{CALL_BYTES, CONNECTION_BYTES, FRAME_BYTES, Limit, TOKEN_BYTES};
@@ -358,13 +358,18 @@ fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
     const CURRENCIES: u64 = 26 * 26 * 26;
     const AUDITS: u32 = 40;
     let cluster = start();
-    block_on(async {
+    // These calls would keep the threads that all tests share from the others' calls.
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
+    let options = Options { deadline: PATIENCE, ..Options::default() };
+    let client = Client::new(cluster.fleet.cluster(), options).unwrap();
+    runtime.block_on(async {
         // The client tries again if a busy node refuses.
         let open = async |number: u64| {
             let letters = [676, 26, 1].map(|unit| char::from(b'A' + (number / unit % 26) as u8));
             let (currency, wallet) = (String::from_iter(letters).parse().unwrap(), 10 + number);
             let terms = Terms { currency, opening_balance: 0, overdraft_limit: 0 };
-            cluster.client.open_wallets(terms, &[wallet..=wallet], drop).await.unwrap();
+            client.open_wallets(terms, &[wallet..=wallet], drop).await.unwrap();
         };
         for some in Vec::from_iter(0..CURRENCIES).chunks(200) {
             futures_util::future::join_all(some.iter().copied().map(open)).await;
@@ -388,7 +393,7 @@ fn the_totals_of_many_currencies_are_not_copied_for_all_audits_at_once() {
     let bearer = Bearer::new(&token(&cluster, Role::Auditor)).unwrap();
     let connect = async || LedgerClient::with_interceptor(channel(&cluster).await, bearer.clone());
     eventually("another audit is answered", || {
-        block_on(async {
+        runtime.block_on(async {
             let parts = connect().await.audit(pb::AuditRequest::default()).await;
             let Ok(mut parts) = parts.map(|it| it.into_inner()) else { return false };
             while let Ok(Some(part)) = parts.message().await {

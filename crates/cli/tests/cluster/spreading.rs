@@ -105,6 +105,11 @@ fn files_that_have_parted_are_reported_and_stop_further_changes_but_no_transfers
     let traffic = hosts.cluster.load(3);
     hosts.nodes[2].kill("node2").unwrap();
     let (ours, _) = Canvass::of(&founding).unwrap().publish(&pin(0, 1)).unwrap();
+    // A node that has missed the offer would take node2's file instead.
+    eventually("the others have our file", || {
+        let _ = Canvass::of(&ours).and_then(|it| it.spread());
+        [0, 1].map(|node| hosts.saved_by(node).epoch) == [1, 1]
+    });
     hosts.saved_by(2).commit(&pin(0, 2)).unwrap();
     hosts.nodes[2].start("node2").unwrap();
 
