@@ -123,6 +123,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [breach-that-the-leader-missed](breach-that-the-leader-missed.md) †: a breach that only the followers had found did not stop the group.
 - [two-bits-in-balances](two-bits-in-balances.md): two flipped bits in balances could cancel.
 - [misfit-messages](misfit-messages.md): a peer's request that ended a node.
+- [rejection-across-regions](rejection-across-regions.md) †: on slow disks across regions a rejection did not reach its caller.
 
 ### The store
 - [two-bits-in-a-filter](two-bits-in-a-filter.md): two flipped bits in a filter paid a transfer twice.
@@ -306,6 +307,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [own-write-off](own-write-off.md) †: a replica that had applied its own write-off ignored its group for good.
 - [survivor-that-was-written-off](survivor-that-was-written-off.md) †: a survivor that its own log had written off kept the only copy, and then set it aside.
 - [survivor-under-a-new-id](survivor-under-a-new-id.md): a survivor waited for the vote of its own former self.
+- [leader-that-was-to-be-removed](leader-that-was-to-be-removed.md) †: a survivor ignored a leader that it had yet to remove.
 
 ### Changing the cluster
 - [parted-twins](parted-twins.md): two hosts were given one node number.
@@ -415,3 +417,4 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [start-beside-a-dying-process](start-beside-a-dying-process.md): a start just after a kill could not bind the fault port.
 - [audit-met-new-waits](audit-met-new-waits.md): two steps of the audit did not allow for new waits.
 - [pages-from-a-starved-node](pages-from-a-starved-node.md) †: a seed's own client kept asking a starved node.
+- [check-and-a-deposed-leader](check-and-a-deposed-leader.md) †: the check of write-offs objected to a deposed leader.

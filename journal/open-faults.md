@@ -8,6 +8,8 @@ Every area's mends were attacked by someone who had not written them, and most o
 - One undecided credit of over three quarters of a wallet's room can delay other payments, and large credits can delay large ones.
 - With thousands of currencies, audits that wait [keep the totals of their scans](one-line-for-all-audits.md), which are not charged. And by reading, a lane adds up a page in one step, in time that grows with the square of its currencies.
 - By reading, checking a cluster file takes time in proportion to its nodes times its pins, and a long file is hashed for each `Status` and `GetClusterFile` on the caller's thread, which may carry payments.
+- A change of the cluster file is offered only to the nodes that answered its first canvass. If that timed out for all, the command names them as missed, and [none has the file](two-tests-on-a-busy-machine.md) until it is offered again.
+- A refused write-off can suggest one that names nodes which are up. It does say that they must be switched off, or have lost their data.
 - A lane asks for the free room on its disk itself, which could block on a network file system that hangs.
 - A stand-in keeps the lead, as a fourth voter, for as long as all the wanted nodes are sick. Payments go on.
 - After a step back, two write-offs are kept apart [only by chance](skips-from-one-term.md), which fails about once in 65,000.

@@ -16,5 +16,5 @@ We made both fail again by stopping their nodes at random, for up to a few secon
 **A third, later.** `a_successor_on_a_retired_nodes_address_does_not_answer_for_it` failed once with 180 threads waiting for 32 cores. It judged a single survey, which got no answer within its 3 s.
 It now surveys until the successor is named, and fails at once if any survey takes that answer for the retired node's.
 
-**A fourth.** `files_that_have_parted_are_reported_and_stop_further_changes_but_no_transfers` failed on the next such run. Its offers of the new file had timed out, so both other nodes took the parted file instead, and the story that it meant to play never began.
+**A fourth.** `files_that_have_parted_are_reported_and_stop_further_changes_but_no_transfers` failed on the next such run. Its change had not been offered to the two live nodes, probably because its first canvass had timed out. The command reports such nodes, but the test did not look. So both took the parted file instead, and the story that it meant to play never began.
 It now repeats the offer until they have it. Both failures came while the test of many currencies made its 35,000 calls on the two threads that all tests share. That was not proved to be the cause, but it now has threads of its own.

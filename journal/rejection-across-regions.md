@@ -1,0 +1,10 @@
+# On slow disks across regions a rejection did not reach its caller
+
+This is not mended, and no mend was tried.
+
+**How it showed.** In seed 16383122 every sync took 0.7 s, in three regions. A transfer of five legs named a wallet that did not exist, and had no final answer after 20 tries in 30 s. No answer was wrong, and valid transfers took about 1.5 s.
+
+**The cause** was not found. Most tries ended `unknown` after 0.6 s, and three ran to their deadline of 5 s. An earlier transfer to that wallet was rejected by a try that took 4.6 s, so a rejection may simply take about as long as a try may last.
+[The leader](rejected-too-late.md) and [the clients](rejection-of-an-older-try.md) have each been mended for a like fault.
+
+**The test** plays the seed: `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` in `sim/tests/seeds.rs`.
