@@ -1,6 +1,6 @@
 # What is known to be open
 
-The bugs that have been shown, and are not mended, are in [the README](../README.md#known-issues), each with a test. Some lose confirmed transfers. This page has the rest.
+The bugs that have been shown, and are not mended, are in [the README](../docs/known-issues.md), each with a test. Some lose confirmed transfers. This page has the rest.
 
 Every area's mends were attacked by someone who had not written them, and most of those attacks found something more. Not all of the mends that came of that have been attacked in turn.
 

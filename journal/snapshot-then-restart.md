@@ -30,7 +30,7 @@ A lane whose clock refuses sends the time that it reckons from its counter inste
 
 - A host that sets the counter forward to the present hides the restore [if no machine remembers the undone time](counter-set-forward.md).
 
-That can lose a confirmed transfer (`known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`). [The README](../README.md#known-issues) has the other restores that are missed.
+That can lose a confirmed transfer (`known_bug_a_restore_that_no_machine_remembers_is_hidden_by_a_counter_set_forward`). [The README](../docs/known-issues.md) has the other restores that are missed.
 
 ## Tests
 
