@@ -5,6 +5,7 @@
 //! log/           Raft entries and state, and every book's manifest    log/
 //! books/         history, in immutable runs                           runs/
 //! quarantine/    the files of damaged replicas, until their repair    quarantine.rs
+//! restored       there from a restore until the replicas catch up     restored.rs
 //! ```
 //!
 //! A [`Book`] keeps its wallets and its latest writes in memory (`memory/`). A checkpoint freezes
@@ -33,6 +34,7 @@ mod memory;
 mod quarantine;
 mod referees;
 mod remembered;
+mod restored;
 mod runs;
 pub mod sickness;
 mod stats;
@@ -51,6 +53,7 @@ pub use log::LogPosition;
 pub use mark::{Fresh, Mark, Moment};
 pub use referees::{REFEREES_MAX, Referees};
 pub use remembered::Remembered;
+pub use restored::RestoreRecord;
 pub use runs::Offer;
 pub use stats::Stats;
 pub use steps::{Chore, Job, Saved};

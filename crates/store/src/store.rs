@@ -26,7 +26,7 @@ use crate::quarantine::{self, Quarantine};
 use crate::runs::{Offer, RunArchive, RunFolder, Staging};
 use crate::stats::Counters;
 use crate::steps::Chores;
-use crate::{Book, Label, OpenError, Stats, system};
+use crate::{Book, Label, OpenError, RestoreRecord, Stats, system};
 
 /// Sixteen load in half the time, but hold up other nodes on the same host while they do.
 const LOADING_THREADS_MAX: usize = 3;
@@ -69,6 +69,7 @@ struct Open {
     stagings: Arc<Stagings>,
     chores: Arc<Chores>,
     copies: Arc<Throttle>,
+    restored: RestoreRecord,
     /// Last, so that the lock outlasts all the rest.
     _folder: Arc<Folder>,
 }
@@ -189,8 +190,9 @@ impl Store {
         });
         let (copies, _folder) =
             (Throttle::new(host, options.copy_bytes_per_second).into(), folder.clone());
-        let store =
-            Store(Arc::new(Open { log, services, shelves, stagings, chores, copies, _folder }));
+        let restored = RestoreRecord::open(host.clone(), &folder.path)?;
+        let open = Open { log, services, shelves, stagings, chores, copies, restored, _folder };
+        let store = Store(Arc::new(open));
         let stored = load_books(&store.0.services, replicas)?;
         for Stored { group, book, .. } in &stored {
             book.shelf().resume();
@@ -232,6 +234,10 @@ impl Store {
     /// Keeps the file of that position until another is named, or no start could prove that it had reached it.
     pub fn keep_log_from(&self, position: LogPosition) {
         self.0.log.keep_from(position);
+    }
+
+    pub fn restore_record(&self) -> &RestoreRecord {
+        &self.0.restored
     }
 
     pub fn disk(&self) -> Disk {

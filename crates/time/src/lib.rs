@@ -3,12 +3,16 @@
 //! A [`Timestamp`] is a point of true time, a [`Monotonic`] is a reading of one machine's counter,
 //! a [`Span`] is a length of either, and an [`Interval`] is what a clock knows of true time.
 
+mod generation;
+
 use std::fmt;
 use std::ops::{Add, AddAssign, Mul, Sub};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+
+pub use generation::Generation;
 
 /// Promise P4: a clock that is less sure than this refuses to tell the time.
 pub const ERROR_BOUND_MAX: Span = Span::from_millis(10);

@@ -1,0 +1,93 @@
+//! The durable record that this machine was restored from a snapshot, or cloned.
+//!
+//! It is an empty file, so no damage to its contents can take it back. While it stands, the disk is known
+//! to be an old one: no mark proves it, and no operator can release it.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
+use parking_lot::Mutex;
+
+use crate::host::Host;
+
+const FILE: &str = "restored";
+
+pub struct RestoreRecord {
+    host: Arc<dyn Host>,
+    folder: PathBuf,
+    stands: AtomicBool,
+    /// Set once this process has itself been restored. It is locked while the file changes.
+    is_final: Mutex<bool>,
+}
+
+impl RestoreRecord {
+    /// The folder's names must have been synced, so that what is seen here outlasts a power cut.
+    pub(crate) fn open(host: Arc<dyn Host>, folder: &Path) -> io::Result<Self> {
+        let stands = host.exists(&folder.join(FILE))?.into();
+        Ok(Self { host, folder: folder.into(), stands, is_final: false.into() })
+    }
+
+    /// It costs no access to the disk.
+    pub fn stands(&self) -> bool {
+        self.stands.load(SeqCst)
+    }
+
+    /// For a start that finds a mark from another generation. The record is durable when this returns.
+    pub fn write(&self) -> io::Result<()> {
+        let _changing = self.is_final.lock();
+        self.stands.store(true, SeqCst);
+        self.host.write_synced(&self.folder.join(FILE), &[])?;
+        self.host.sync_folder(&self.folder)
+    }
+
+    /// For a process that sees the generation change, and is about to exit. Whatever its other threads
+    /// believe about having caught up dates from before the restore, so they can no longer clear the record.
+    pub fn write_before_exit(&self) -> io::Result<()> {
+        *self.is_final.lock() = true;
+        self.write()
+    }
+
+    /// For when every replica has caught up. It waits for the disk only if there is a record.
+    pub fn clear(&self) -> io::Result<()> {
+        let is_final = self.is_final.lock();
+        if self.stands() && !*is_final {
+            self.host.remove_file(&self.folder.join(FILE))?;
+            self.stands.store(false, SeqCst);
+            self.host.sync_folder(&self.folder)?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn start(folder: &tempfile::TempDir) -> RestoreRecord {
+        RestoreRecord::open(crate::system::linux(), folder.path()).unwrap()
+    }
+
+    #[test]
+    fn the_record_of_a_restore_stands_across_starts_until_it_is_cleared() {
+        let folder = tempfile::tempdir().unwrap();
+        start(&folder).clear().unwrap();
+        assert!(!start(&folder).stands());
+        start(&folder).write().unwrap();
+        let record = start(&folder);
+        assert!(record.stands());
+        record.clear().unwrap();
+        assert!(!record.stands() && !start(&folder).stands());
+    }
+
+    #[test]
+    fn a_process_that_was_restored_cannot_clear_the_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let record = start(&folder);
+        record.write_before_exit().unwrap();
+        record.clear().unwrap();
+        assert!(record.stands() && start(&folder).stands());
+    }
+}
