@@ -12,7 +12,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use measure::{bench, check, clock_bench, sim};
-use operate::{drill, init, local, placement, rebalance, release, resize, resume, status};
+use operate::{drill, init, local, migrate, placement, rebalance, release, resize, resume, status};
 
 /// A clock-and-transaction service for payments. Try `meridian demo` first.
 ///
@@ -51,6 +51,8 @@ enum Command {
     Release(release::Args),
     /// Let a group take transfers again, after one of them broke a rule of the ledger.
     Resume(resume::Args),
+    /// Bring the data of an earlier release up to date: a stopped local cluster, or one node's folder.
+    Migrate(migrate::Args),
     /// Check a cluster file, and show where it places leaders and replicas.
     Placement(placement::Args),
     // Its processes.
@@ -95,6 +97,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Rebalance(args) => rebalance::run(args),
         Command::Release(args) => release::run(args),
         Command::Resume(args) => resume::run(args),
+        Command::Migrate(args) => migrate::run(args),
         Command::Placement(args) => placement::run(args),
         // Its processes.
         Command::Reference(args) => clock::reference(args),

@@ -49,9 +49,10 @@ pub mod policy {
     pub use crate::service::LANES_PER_API_THREAD;
 }
 
+pub use folder::migrate;
 pub use log_output::LogOutput;
 pub use meridian_engine::relay::DIRECT_PEERS_MAX;
-pub use meridian_store::{EXIT_DISK_FAILED, OpenError};
+pub use meridian_store::{EXIT_DISK_FAILED, FORMAT, OpenError};
 pub use observe::resident_bytes;
 pub use start::{create, run};
 

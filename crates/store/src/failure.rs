@@ -20,6 +20,17 @@ pub enum OpenError {
     #[error("the data folder {folder} belongs to another {what}: it has {found}, not {expected}")]
     Foreign { folder: PathBuf, what: &'static str, found: String, expected: String },
     #[error(
+        "the data folder {folder} has format {format}, from an earlier release. Nothing was changed. \
+         Stop the cluster and run `meridian migrate`: CHANGELOG.md has the steps."
+    )]
+    NeedsMigration { folder: PathBuf, format: u32 },
+    #[error(
+        "the data folder {folder} has format {format}, which this release cannot read: it writes \
+         format {}. Nothing was changed. Install the release that wrote the folder, or a later one.",
+        crate::FORMAT
+    )]
+    UnknownFormat { folder: PathBuf, format: u32 },
+    #[error(
         "the data folder {0} holds data but no readable label, so it may be another node's. \
          Nothing was changed. Keep it: it may hold the last good copy of some group. See the runbook."
     )]

@@ -17,8 +17,11 @@ use crate::failure::{Outcome, is_damage};
 use crate::host::{Access, Host};
 use crate::log::LogFiles;
 
-/// Rises with any change to what is stored, the engine's records and checkpoints included.
-const FORMAT: u32 = 24;
+/// Rises once in each release that changes what is stored, the engine's records and checkpoints included.
+pub const FORMAT: u32 = 25;
+/// Released formats that this code reads as they are. Their migration only renews the label, so that
+/// the older release refuses the folder once it may hold kinds of record which that cannot read.
+const MIGRATED_FORMATS: [u32; 1] = [24];
 const LABEL: &str = "label";
 const LABEL_COPY: &str = "label.copy";
 const DRAFT_LABEL: &str = "label.draft";
@@ -36,17 +39,17 @@ pub struct Label {
 }
 
 impl Label {
-    fn fields(&self) -> [(&'static str, String); 4] {
+    fn fields(&self) -> [(&'static str, String); 3] {
         [
-            ("format", FORMAT.to_string()),
             ("cluster", self.cluster.escape_default().to_string()),
             ("node", self.node.to_string()),
             ("shape", self.shape.escape_default().to_string()),
         ]
     }
 
-    fn text(&self) -> String {
-        let body = self.fields().map(|(name, value)| format!("{name}: {value}\n")).concat();
+    fn text(&self, format: u32) -> String {
+        let fields = self.fields().map(|(name, value)| format!("{name}: {value}\n")).concat();
+        let body = format!("format: {format}\n{fields}");
         format!("{body}crc32: {:08x}\n", crc32fast::hash(body.as_bytes()))
     }
 }
@@ -95,7 +98,7 @@ impl Folder {
     /// `fill` writes the first log. Until this returns, the folder counts as empty.
     pub fn format(&self, label: &Label, fill: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
         assert!(!self.holds_data()?, "a folder that holds data is never formatted");
-        self.host.write_synced(&self.path.join(DRAFT_LABEL), label.text().as_bytes())?;
+        self.host.write_synced(&self.path.join(DRAFT_LABEL), label.text(FORMAT).as_bytes())?;
         self.host.sync_folder(&self.path)?;
         self.make_empty_parts(fill)?;
         self.host.rename(&self.path.join(DRAFT_LABEL), &self.path.join(LABEL))?;
@@ -154,38 +157,66 @@ impl Folder {
         }
     }
 
-    /// Changes nothing unless the folder is ours. Then it writes again any label that is not sound.
-    pub fn check_label(&self, label: &Label) -> Result<(), OpenError> {
-        let (first, copy) = (self.read_label(LABEL)?, self.read_label(LABEL_COPY)?);
-        let body = first.clone().or(copy.clone()).or(self.read_label(DRAFT_LABEL)?);
+    /// The format of a folder that is ours, if this release can read it.
+    fn read_format(&self, label: &Label) -> Result<u32, OpenError> {
+        let body = self.read_label(LABEL)?.or(self.read_label(LABEL_COPY)?);
         let unlabelled = || OpenError::Unlabelled(self.path.clone());
-        let body = body.ok_or_else(unlabelled)?;
-        for (what, expected) in label.fields() {
+        let body = body.or(self.read_label(DRAFT_LABEL)?).ok_or_else(unlabelled)?;
+        let field = |what| {
             let found = body.lines().find_map(|line| line.strip_prefix(what)?.strip_prefix(": "));
-            let found = found.ok_or_else(unlabelled)?.to_owned();
+            found.ok_or_else(unlabelled)
+        };
+        let format = field("format")?.parse().map_err(|_| unlabelled())?;
+        if format != FORMAT && !MIGRATED_FORMATS.contains(&format) {
+            return Err(OpenError::UnknownFormat { folder: self.path.clone(), format });
+        }
+        for (what, expected) in label.fields() {
+            let found = field(what)?.to_owned();
             if found != expected {
                 let folder = self.path.clone();
                 return Err(OpenError::Foreign { folder, what, found, expected });
             }
         }
-        let labels = [(LABEL, first), (LABEL_COPY, copy)];
+        Ok(format)
+    }
+
+    /// Changes nothing unless the folder is ours and up to date. Then it writes again any label that is not sound.
+    pub fn check_label(&self, label: &Label) -> Result<(), OpenError> {
+        match self.read_format(label)? {
+            FORMAT => self.write_labels(&label.text(FORMAT)),
+            format => Err(OpenError::NeedsMigration { folder: self.path.clone(), format }),
+        }
+    }
+
+    /// Brings the folder up to date, and returns the format that it had. If this is cut short, the
+    /// folder has one format or the other, and the call can be repeated.
+    pub fn migrate(&self, label: &Label) -> Result<u32, OpenError> {
+        let format = self.read_format(label)?;
+        // Both are made sound first, so that one can stand in while the other is replaced.
+        self.write_labels(&label.text(format))?;
+        self.write_labels(&label.text(FORMAT))?;
+        Ok(format)
+    }
+
+    /// Leaves both labels synced with this text. Each is written in place, because the other stands in for it meanwhile.
+    fn write_labels(&self, text: &str) -> Result<(), OpenError> {
+        let labels = [(LABEL, self.read_label(LABEL)?), (LABEL_COPY, self.read_label(LABEL_COPY)?)];
+        let (current, outdated): (Vec<_>, Vec<_>) =
+            labels.iter().partition(|(_, found)| found.as_deref() == checked_body(text.as_bytes()));
         // A start that was killed may have left one only in the page cache, where it stands in for nothing.
-        for (name, _) in labels.iter().filter(|(_, found)| found.as_ref() == Some(&body)) {
+        for (name, _) in current {
             let file = self.host.open(&self.path.join(name), Access::Read);
             file.and_then(|file| file.sync_all()).map_err(|it| self.failed(it))?;
         }
-        for (name, found) in labels {
+        for (name, found) in outdated {
             let path = self.path.join(name);
-            if found.as_ref() != Some(&body) {
-                if name == LABEL || self.host.has(&path) {
-                    tracing::warn!(file = %path.display(), "a damaged label is written again");
-                }
-                // In place, because the other stands in for it meanwhile.
-                let written = self.host.write_synced(&path, label.text().as_bytes());
-                written
-                    .and_then(|()| self.host.sync_folder(&self.path))
-                    .map_err(|it| self.failed(it))?;
+            if found.is_none() && (*name == LABEL || self.host.has(&path)) {
+                tracing::warn!(file = %path.display(), "a damaged label is written again");
             }
+            let written = self.host.write_synced(&path, text.as_bytes());
+            written
+                .and_then(|()| self.host.sync_folder(&self.path))
+                .map_err(|it| self.failed(it))?;
         }
         Ok(())
     }
@@ -203,7 +234,7 @@ mod tests {
 
     #[test]
     fn no_mutation_of_a_label_is_accepted() {
-        let text = Label { cluster: "c-1".into(), node: 7, shape: "s".into() }.text();
+        let text = Label { cluster: "c-1".into(), node: 7, shape: "s".into() }.text(FORMAT);
         assert!(checked_body(text.as_bytes()).is_some());
         for mutant in mutations(text.as_bytes(), 5_000) {
             assert_eq!(checked_body(&mutant), None);

@@ -3,6 +3,7 @@
 pub mod drill;
 pub mod init;
 pub mod local;
+pub mod migrate;
 pub mod placement;
 pub mod rebalance;
 pub mod release;

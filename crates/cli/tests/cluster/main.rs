@@ -32,6 +32,7 @@ mod operators;
 mod raw;
 mod rebuilding;
 mod references;
+mod released;
 mod resizing;
 mod searching;
 mod sick_disk;

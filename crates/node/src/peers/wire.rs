@@ -18,7 +18,7 @@ const HEADER_BYTES: usize = 13;
 const CHUNK_BYTES: usize = 64 << 10;
 
 /// The protocol's name and version.
-const MAGIC: [u8; 8] = *b"MRDNPE41";
+const MAGIC: [u8; 8] = *b"MRDNPE42";
 pub const HELLO_BYTES: usize = 33;
 /// The one byte that accepts a [`Hello`]. A refusal closes the connection instead.
 pub const WELCOME: u8 = 1;

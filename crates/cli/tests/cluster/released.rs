@@ -1,0 +1,141 @@
+//! Data that a release stored opens whole. `tests/released/record` makes the fixtures.
+
+use std::collections::BTreeMap;
+use std::fs::read_to_string;
+use std::path::Path;
+use std::process::Command;
+
+use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::harness::{BINARY, Ran, meridian};
+
+/// A local cluster that was killed under load, moved to free ports.
+struct Released {
+    fleet: Fleet,
+    folder: TempDir,
+    _ports: Ports,
+}
+
+impl Released {
+    fn unpack(format: u32) -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        let archive =
+            format!("{}/tests/released/format-{format}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        Ran(tar.args(["xf", &archive]).current_dir(&folder).output().unwrap()).succeeds();
+
+        // As text, so that the file stays as the release wrote it.
+        let path = folder.path().join("cluster").join(FILE_NAME);
+        let ports = Ports::reserve(64).unwrap();
+        let mut free = ports.base..;
+        let mut move_port = |line: &str| match line.split_once("127.0.0.1:") {
+            Some((key, _)) => format!("{key}127.0.0.1:{}\"\n", free.next().unwrap()),
+            None => format!("{line}\n"),
+        };
+        let text: String = read_to_string(&path).unwrap().lines().map(&mut move_port).collect();
+        std::fs::write(&path, text).unwrap();
+        let fleet = Fleet::of(BINARY.as_ref(), ClusterFile::load(path).unwrap(), Lifetime::Tied);
+        Self { fleet, folder, _ports: ports }
+    }
+
+    fn dir(&self) -> &Path {
+        self.fleet.cluster().folder()
+    }
+
+    fn run(&self, line: &str) -> Ran {
+        let mut words = line.split_whitespace();
+        Ran(self.fleet.command(words.next().unwrap()).args(words).output().unwrap())
+    }
+
+    fn ask(&self, line: &str) -> Value {
+        let Ran(output) = self.run(&format!("{line} --timeout 120s --json"));
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{line}: {output:?}"))
+    }
+
+    fn answer(&self, name: &str) -> String {
+        read_to_string(self.folder.path().join("answers").join(name)).unwrap()
+    }
+
+    /// Starts the cluster, and asks all that the release was asked.
+    fn assert_whole(&mut self) {
+        self.fleet.reload().unwrap();
+        self.fleet.up().unwrap();
+        self.fleet.wait_for(Goal::Whole).unwrap();
+
+        let (transfers, outcomes) = (self.answer("transfers"), self.answer("outcomes"));
+        assert_eq!(outcomes.lines().count(), 12);
+        for (transfer, outcome) in transfers.lines().zip(outcomes.lines()) {
+            let retried = self.ask(&format!("transfer {transfer}"));
+            assert_includes(&retried, &serde_json::from_str(outcome).unwrap());
+        }
+        for round in 1..=3 {
+            let then: Value =
+                serde_json::from_str(&self.answer(&format!("audit-{round}.json"))).unwrap();
+            let now = self.ask(&format!("audit --balances --at {}", then["ts"]));
+            assert_eq!(balances(&then).len(), 507);
+            assert_eq!(balances(&now), balances(&then));
+        }
+        for (name, command) in [("journal.json", "journal"), ("statement.json", "statement 1003")] {
+            let then: Value = serde_json::from_str(&self.answer(name)).unwrap();
+            assert_includes(&self.ask(&format!("{command} --until {}", then["ts"])), &then);
+        }
+        // The transfers that were under way at the kill have ended whole too.
+        self.run("audit --journal --timeout 120s").succeeds();
+        self.run("audit --transfers --timeout 120s").succeeds();
+        assert_eq!(self.ask("transfer --id 99 1001:-10 1002:10")["outcome"], "confirmed");
+        assert_eq!(self.ask("transfer --id 100 1001:-1 1002:1")["outcome"], "declined");
+    }
+}
+
+fn balances(audit: &Value) -> BTreeMap<u64, (&Value, &Value)> {
+    let rows = audit["balances"].as_array().unwrap().iter();
+    rows.map(|row| (row["wallet"].as_u64().unwrap(), (&row["currency"], &row["balance"]))).collect()
+}
+
+/// Equal, but for fields that later releases have added.
+fn assert_includes(now: &Value, then: &Value) {
+    match (now, then) {
+        (Value::Object(_), Value::Object(then)) => {
+            then.iter().for_each(|(key, then)| assert_includes(&now[key], then));
+        }
+        (Value::Array(now), Value::Array(then)) => {
+            assert_eq!(now.len(), then.len());
+            now.iter().zip(then).for_each(|(now, then)| assert_includes(now, then));
+        }
+        _ => assert_eq!(now, then),
+    }
+}
+
+#[test]
+fn a_local_cluster_of_format_24_opens_whole_after_its_migration() {
+    let mut released = Released::unpack(24);
+    let migrate = format!("migrate --dir {}", released.dir().display());
+    assert!(meridian(&migrate).succeeds().contains("had format 24"));
+    assert!(!meridian(&migrate).succeeds().contains("had format"));
+    released.assert_whole();
+    meridian(&migrate).fails(1, "meridian down");
+
+    // Old history is copied to an empty node, and outlasts a power cut beside the new.
+    released.fleet.kill("node0").unwrap();
+    std::fs::remove_dir_all(released.fleet.data_dir("node0").unwrap()).unwrap();
+    released.assert_whole();
+    released.fleet.kill_all().unwrap();
+    released.assert_whole();
+}
+
+#[test]
+fn folders_of_format_24_open_whole_after_each_host_has_migrated_its_own() {
+    let mut released = Released::unpack(24);
+    released.run("node --name node0").fails(1, "meridian migrate");
+    // As if an earlier migration had lost power in its first write.
+    std::fs::write(released.fleet.data_dir("node3").unwrap().join("label"), "format: 2").unwrap();
+    for name in ["node0", "node3", "node4"] {
+        let report = released.run(&format!("migrate --name {name} --json")).json();
+        assert_eq!(report["nodes"][0]["was"], 24);
+    }
+    released.assert_whole();
+    released.run("migrate --name node0").fails(1, "in use");
+}
