@@ -16,8 +16,8 @@
  *
  * Left out: pre-votes, checkpoints, the follower's early commit, cluster files that
  * differ, the entry that adds a learner, and forgetting a removed replica's incarnation. An erased
- * replica is one that never speaks again. Only nodes that were written off together start proved, so none
- * backs another for having been down at another time.
+ * replica is one that never speaks again. Only nodes that were written off start proved: for any other
+ * such a start is a pause. A machine that is restored exits, and starts as from an old disk: see `mark.pml`.
  *
  * `search.pml` has the search for a group that goes on moving, and `stand_in.pml` has long runs of changes,
  * on more nodes than fit here.

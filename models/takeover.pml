@@ -22,7 +22,6 @@ mtype heir = idle;
 bool is_listed;           /* Whether the heir is active, or was so in the epoch that the voters have logged. */
 byte up = VOTERS, rejoined = VOTERS, proved;
 byte lost;                /* The voters that the word names. */
-bool had_notice;          /* They were down together for as long as a write-off takes. */
 byte told;                /* The nodes with the file that retires the lost. */
 bool is_one_wanted;       /* That file keeps node 0. It need not be retired, since it was up on an empty disk. */
 bool is_marked;           /* That file also has the heir as a survivor. An ordinary drain leaves no such mark. */
@@ -107,7 +106,9 @@ end:
             :: has(rejoined & ~claimed, p) ->
 #endif
                 is_backed[n] = true
-            :: has(proved & ~claimed, p) && has(proved, n) && (!had_notice || (left & (bit(n) | bit(p)))) -> is_backed[n] = true
+#ifdef PROVED_VOTERS_BACK
+            :: has(proved & ~claimed, p) && has(proved, n) -> is_backed[n] = true
+#endif
             :: else
             fi }
     od
@@ -151,8 +152,8 @@ end:
     od
 }
 
-#define WORD(named, notice) \
-    d_step { !lost -> lost = named; up = up & ~named; rejoined = rejoined & ~named; had_notice = notice; heir = polling }
+#define WORD(named) \
+    d_step { !lost -> lost = named; up = up & ~named; rejoined = rejoined & ~named; heir = polling }
 
 #ifdef ANY_COPY_TAKES_OVER
 #define will_be_asked true
@@ -183,11 +184,8 @@ init {
     }
 end:
     do
-    :: WORD(6, true)
-    :: WORD(7, true)
-#ifdef NO_NOTICE
-    :: WORD(6, false)
-#endif
+    :: WORD(6)
+    :: WORD(7)
     /* The operator retires the voters, which are down. No other node that they know of need ever take that file. */
     :: d_step { lost == VOTERS && !up && !told -> told = bit(HEIR) }
     /* Or only two, while node 0 has no copy to report. Its start is then from a backup. */
