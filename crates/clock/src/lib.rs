@@ -9,13 +9,13 @@
 
 pub mod agreement;
 mod client;
-pub mod counters;
 mod estimate;
 mod fault;
 mod master;
 pub mod ntp;
 mod oscillator;
 pub mod reference;
+pub mod reminders;
 
 pub use client::{
     Client, ClientOptions, Diagnostics, Doubt, Role, SourceDiagnostics, SourceOptions,

@@ -4,10 +4,10 @@
 //! Invariant, unless it is told to lie: true time was within the stated bound of `receive` when the
 //! request arrived, and of `transmit` at a moment before the answer left.
 
-use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Reminder, Span};
 
-use crate::counters::{self, Tallies};
 use crate::ntp::{self, Datagram, Dropped, Key, Mode, Packet, Reject, WireSpan, WireTime};
+use crate::reminders::{self, Counts};
 use crate::{Estimate, Fault, Lie};
 
 /// A master that has not heard its reference for this long says so.
@@ -32,8 +32,8 @@ pub struct Master {
     /// What a reference names in place of its source.
     reference_id: Option<[u8; 4]>,
     faults: Faults,
-    tallies: Tallies,
-    unsaved: Option<counters::Record>,
+    counts: Counts,
+    unsaved: Option<reminders::Record>,
     answered: u64,
     dropped: Dropped,
 }
@@ -56,11 +56,11 @@ impl Master {
 
     /// At a start, with the records that the last process has left, each in its place.
     pub fn recall(&mut self, memory: &[u8]) {
-        self.tallies = Tallies::recall(memory);
+        self.counts = Counts::recall(memory);
     }
 
     /// To be saved before the last answer leaves.
-    pub fn take_record(&mut self) -> Option<counters::Record> {
+    pub fn take_record(&mut self) -> Option<reminders::Record> {
         self.unsaved.take()
     }
 
@@ -91,8 +91,8 @@ impl Master {
     /// The answer to one datagram, unless it is dropped. `client` is any number that tells clients
     /// apart; only [`Lie::Split`] looks at it.
     pub fn answer(&mut self, datagram: &[u8], client: u64, moment: Moment) -> Option<Datagram> {
-        if let Some(question) = counters::decode_question(datagram, self.key.as_ref()) {
-            return Some(self.tell_counter(question, client, moment));
+        if let Some(question) = reminders::decode_question(datagram, self.key.as_ref()) {
+            return Some(self.remember(question));
         }
         let request = Packet::decode(datagram, self.key.as_ref())
             .and_then(|p| if p.mode == Mode::Client { Ok(p) } else { Err(Reject::Unsolicited) })
@@ -112,17 +112,10 @@ impl Master {
         Some(self.stamp(blank, client, moment).unwrap_or(blank).encode(self.key.as_ref()))
     }
 
-    fn tell_counter(&mut self, question: CounterQuestion, client: u64, moment: Moment) -> Datagram {
-        let stamped = self.stamp(Packet::default(), client, moment);
-        let heard = self.tallies.raise(question.tally);
-        self.unsaved = Some(counters::record(heard));
-        let answer = CounterAnswer {
-            question: CounterQuestion { tally: heard.highest, ..question },
-            first_count: heard.first_count,
-            counter: moment.received,
-            time: stamped.map_or(Timestamp::ZERO, |it| it.receive.to_timestamp()),
-        };
-        counters::encode_answer(answer, self.key.as_ref())
+    fn remember(&mut self, question: Reminder) -> Datagram {
+        let count = self.counts.raise(question.id, question.count);
+        self.unsaved = Some(reminders::record(question.id, count));
+        reminders::encode_answer(Reminder { count, ..question }, self.key.as_ref())
     }
 
     pub fn answered(&self) -> u64 {

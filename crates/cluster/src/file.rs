@@ -248,14 +248,9 @@ impl ClusterFile {
         format!("/dev/shm/meridian-{}-{node}.mark", self.id).into()
     }
 
-    /// Where that master keeps the nodes' tallies for its next process.
-    pub fn tallies_path(&self, master: &str) -> PathBuf {
-        format!("/dev/shm/meridian-{}-{master}.tallies", self.id).into()
-    }
-
-    /// Where the node keeps its peers' tallies, if it is their referee.
-    pub fn peers_tallies_path(&self, node: NodeId) -> PathBuf {
-        self.mark_path(node).with_extension("peers.tallies")
+    /// Where that master keeps the nodes' counts for its next process.
+    pub fn counts_path(&self, master: &str) -> PathBuf {
+        format!("/dev/shm/meridian-{}-{master}.counts", self.id).into()
     }
 
     pub fn sharding(&self) -> Sharding {

@@ -4,7 +4,7 @@ mod frames;
 
 use meridian_model::limits::PAGE_WEIGHT;
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_time::{CounterAnswer, CounterQuestion, HeardTally, Monotonic, Span, Timestamp};
+use meridian_time::{Monotonic, Span, Timestamp};
 
 use crate::batching::Period;
 use crate::bulk::BulkReads;
@@ -33,8 +33,6 @@ pub struct Engine<D: Disk> {
     sweep_at: Monotonic,
     /// Whether the next sweep might find work. If not, the lane sleeps until the next tick.
     busy: bool,
-    /// The eras as of the last turn, if they have changed since.
-    last_eras: Option<(u32, Option<FormerEra>)>,
 }
 
 impl<D: Disk> Engine<D> {
@@ -69,7 +67,6 @@ impl<D: Disk> Engine<D> {
             next_batch: vec![],
             sweep_at: Monotonic::ZERO,
             busy: false,
-            last_eras: None,
         }
     }
 
@@ -99,14 +96,6 @@ impl<D: Disk> Engine<D> {
     ) -> Span {
         self.lane.begin_turn(reading);
         self.front.stir_ids(reading.counter);
-        let change = self.last_eras.take().map(|last| self.lane.change_eras(last));
-        if let Some(change) = self.lane.gives_up_on_referees().or(change) {
-            self.groups.each(|group| {
-                group.change_eras(&mut self.lane, change);
-                true
-            });
-        }
-        self.lane.ask_referees();
         if !self.is_caught_up() {
             self.watch_memory();
         }
@@ -156,11 +145,8 @@ impl<D: Disk> Engine<D> {
     /// The highest time that two machines have proved past. It is to be saved every
     /// [`PROVED_SAVING`](crate::PROVED_SAVING), and given to [`Self::recall_past`] at the next start.
     pub fn proved_past(&self) -> Proof {
-        // As of the referees' last word, or a restored machine would catch up with them before it has noticed.
-        let (lane, is_whole) = (&self.lane, self.groups.iter().all(|it| it.replica.has_rejoined()));
-        let age = lane.referees.unopposed_at.map(|at| lane.counter() - at.min(lane.counter()));
-        let whole_at =
-            age.filter(|_| is_whole).map_or(Timestamp::ZERO, |age| lane.proved_past() - age);
+        let is_whole = self.groups.iter().all(|it| it.replica.has_saved_its_rejoining());
+        let whole_at = if is_whole { self.lane.proved_past() } else { Timestamp::ZERO };
         Proof { whole_at, ..self.lane.proof_to_save() }
     }
 
@@ -200,59 +186,10 @@ impl<D: Disk> Engine<D> {
         self.lane.watch_memory(is_formatted, has_recovered);
     }
 
-    /// Before each turn. If the [era](Config::era) has changed, the machine may have been put back to a
-    /// snapshot, so every replica recovers. It does so as after a start from an old disk, unless the former
-    /// era is borne out.
+    /// Before the first turn, and whenever it has changed.
     #[inline]
     pub fn stand(&mut self, standing: Standing) {
-        let Lane { config, absence, referees, reckoning, .. } = &mut self.lane;
-        // A slow answer or a pause takes back no verdict on the old lines that were heard before it.
-        let earlier = referees.borne_out_at.filter(|_| config.era == standing.era);
-        if (config.era, config.former) != (standing.era, standing.former) {
-            self.last_eras.get_or_insert((config.era, config.former));
-            (config.era, config.former) = (standing.era, standing.former);
-        }
-        (*absence, referees.borne_out_at) = (standing.absence, standing.borne_out_at.max(earlier));
-        referees.newest_epoch = standing.newest_epoch;
-        referees.may_be_rewound = standing.may_be_rewound;
-        referees.are_awaited = standing.awaits_peers;
-        referees.old_line = standing.old_line;
-        reckoning.recall(standing.moment);
-        self.lane.take_mark_id(standing.mark_id);
-        self.lane.note_unopposed(standing.unopposed_at, standing.are_referees_new);
-        self.lane.links.note_masters(standing.has_stock_masters);
-    }
-
-    /// Before a turn, which sends the question to that node.
-    pub fn ask_referee(&mut self, node: NodeId, question: CounterQuestion) {
-        self.lane.referees.questions.push((node, question));
-    }
-
-    /// After a turn: the answers that came in it.
-    pub fn take_referees_answers(&mut self) -> Vec<(NodeId, CounterAnswer)> {
-        std::mem::take(&mut self.lane.referees.answers)
-    }
-
-    /// After a turn, for the mark.
-    #[inline]
-    pub fn take_verdict_on_referees(&mut self) -> Option<crate::OnNewReferees> {
-        self.lane.referees.verdict.take()
-    }
-
-    /// Before the first turn: what earlier processes on this machine have heard of the peers' tallies.
-    pub fn recall_tallies(&mut self, tallies: impl IntoIterator<Item = (NodeId, HeardTally)>) {
-        self.lane.referees.tallies.extend(tallies);
-    }
-
-    /// After a turn, until there is none: one that was heard in it, to be saved before its frames leave.
-    #[inline]
-    pub fn take_heard_tally(&mut self) -> Option<(NodeId, HeardTally)> {
-        self.lane.referees.unsaved.pop_first()
-    }
-
-    /// Whether some replica has proved its disk, and is yet to learn that it was not written off.
-    pub fn awaits_backers(&self) -> bool {
-        self.groups.iter().any(|group| group.replica.awaits_backers())
+        self.lane.standing = standing;
     }
 
     /// As of the last turn.
@@ -291,9 +228,9 @@ impl<D: Disk> Engine<D> {
             load: self.lane.load.wanted,
             sickness: self.lane.health.sickness,
             clock_waits_for: self.lane.clock_waits_for(),
-            may_be_rewound: self.lane.referees.may_be_rewound,
+            standing: self.lane.standing,
             memory: self.lane.memory(),
-            era: self.lane.config.era,
+            mark_id: self.lane.config.mark_id,
             leaders: self.lane.routes.announced.clone(),
             counters: self.lane.counters.list(),
         }
@@ -349,7 +286,7 @@ impl<D: Disk> Engine<D> {
                     group.replica.take_word(lane, word);
                 }
             }
-            Input::ClockWord { era, lost } => lane.take_clock_word(era, lost),
+            Input::ClockWord { mark_id, lost } => lane.take_clock_word(mark_id, lost),
             Input::Resume { group } => {
                 if let Some(group) = self.groups.stir(group) {
                     group.resume(lane);
@@ -363,12 +300,7 @@ impl<D: Disk> Engine<D> {
     fn deliver(&mut self, from: Endpoint, message: &mut Message) {
         let lane = &mut self.lane;
         match *message {
-            Message::Hello { .. }
-            | Message::Welcome { .. }
-            | Message::Replica { .. }
-            | Message::Reckoning(_)
-            | Message::Heard { .. }
-            | Message::Break(_) => {
+            Message::Hello { .. } | Message::Welcome { .. } | Message::Replica { .. } => {
                 unreachable!("they come only in frames")
             }
             // This turn's reading was taken after the question arrived.
@@ -380,11 +312,6 @@ impl<D: Disk> Engine<D> {
             }
             Message::ClockQuestion(question) => lane.answer_clock_question(from, question),
             Message::ClockAnswer(ref answer) => lane.hear_clock_answer(from.node, answer),
-            Message::CounterQuestion(question) => lane.tell_counter(from, question),
-            Message::CounterAnswer(answer) => lane.hear_counter(from.node, answer),
-            Message::OldLine(time) => lane.hear_old_line(from.node, time),
-            // They count only at the head of a frame.
-            Message::Stepped(_) | Message::Met(_) => {}
             Message::Census => {
                 let groups = self.groups.iter().map(|it| it.replica.group).collect();
                 lane.send(from, Message::Counted { epoch: lane.config.topology.epoch, groups });
@@ -458,7 +385,6 @@ impl<D: Disk> Engine<D> {
                 self.groups.iter().for_each(|group| group.announce_again(lane, peer));
             }
             self.front.keep_in_touch(lane);
-            lane.links.follow_up_held(lane.now);
             let reads = self.paging.oldest().into_iter().chain(self.bulk.oldest_at_disk());
             reads.for_each(|(since, group)| lane.probe_disk(since, group));
         }

@@ -110,21 +110,6 @@ pub const LEADERLESS: Span = ms(5_000);
 /// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);
-/// A virtual machine that is restored from a snapshot has lost all the time since, and a restore takes
-/// longer than this. Drift uses it up too, in eight minutes without a clock at the worst.
-pub const LOST_TIME_MAX: Span = ms(100);
-/// A restore takes longer than that by this much. So small steps, or the errors of dates, may add up to no more.
-pub const CREEP_MAX: Span = ms(50);
-/// For so long after a late frame, a lane asks its sender to follow each frame with one that bears it out.
-pub const DOUBTING: Span = ms(5_000);
-/// The longest that the sender then waits for a frame that would leave anyway.
-pub const FOLLOW_UP_MAX: Span = ms(400);
-/// The least time between two frames to such a lane, while the round trip to it is long too.
-pub const DOUBTED_GAP: Span = ms(100);
-/// A frame that nothing has borne out by then is lost.
-pub const HELD_MAX: Span = ms(10_000);
-/// A replica that could recover as from an old disk first gives the node's referees this long to spare it that.
-pub const VERDICT_WAIT: Span = ms(1_000);
 /// The nodes that a write-off names have had no process for this long, all at once. The command waits
 /// so long, and two replicas that were down together for less know that it did not name them both.
 pub const WRITE_OFF_NOTICE: Span = ms(5_000);

@@ -242,7 +242,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// As in a crash of the machine, which also takes a node's mark and any tallies.
+    /// As in a crash of the machine, which also takes a node's mark and a master's counts.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         self.kill_process(name)?;
         self.remove_marks(|it| it == name);
@@ -252,10 +252,9 @@ impl Fleet {
     fn remove_marks(&self, is_meant: impl Fn(&str) -> bool) {
         for (id, _) in (0..).zip(&self.cluster.nodes).filter(|(_, node)| is_meant(&node.name)) {
             let _ = std::fs::remove_file(self.cluster.mark_path(id));
-            let _ = std::fs::remove_file(self.cluster.peers_tallies_path(id));
         }
         for master in self.cluster.masters.iter().filter(|it| is_meant(&it.name)) {
-            let _ = std::fs::remove_file(self.cluster.tallies_path(&master.name));
+            let _ = std::fs::remove_file(self.cluster.counts_path(&master.name));
         }
     }
 

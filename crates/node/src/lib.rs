@@ -84,7 +84,8 @@ struct Node {
     clock: Clock,
     store: Store,
     mark: Arc<mark::MarkFile>,
-    moved: Arc<moved::Moved>,
+    /// See [`moved`].
+    has_moved: bool,
     disk_watch: Arc<observe::DiskWatch>,
     access: service::Access,
     ports: port::Ports,

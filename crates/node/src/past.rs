@@ -58,7 +58,7 @@ impl PastFile {
     }
 
     fn record(&self, proof: Proof, boot: i64) -> Vec<u8> {
-        let joined = i64::from(proof.epoch) << 32 | i64::from(proof.era);
+        let joined = i64::from(proof.epoch) << 32 | i64::from(proof.mark_id);
         let words = [
             proof.time.as_nanos(),
             proof.counter.as_nanos(),
@@ -78,7 +78,7 @@ impl PastFile {
         let proof = Proof {
             time: Timestamp::from_nanos(word(0)),
             counter: Monotonic::from_nanos(word(1)),
-            era: word(3) as u32,
+            mark_id: word(3) as u32,
             epoch: (word(3) >> 32) as u32,
             whole_at: Timestamp::from_nanos(word(4)),
         };
@@ -121,10 +121,10 @@ impl PastFile {
                 wait(PROVED_SAVING.to_duration());
                 let newest = lanes.proved_past();
                 let is_higher = newest.time > saved.time;
-                let (era, epoch) = (newest.era, newest.epoch.max(saved.epoch));
+                let (mark_id, epoch) = (newest.mark_id, newest.epoch.max(saved.epoch));
                 let whole_at = newest.whole_at.max(saved.whole_at);
                 let proved =
-                    Proof { era, epoch, whole_at, ..if is_higher { newest } else { saved } };
+                    Proof { mark_id, epoch, whole_at, ..if is_higher { newest } else { saved } };
                 if proved == saved {
                     continue;
                 }
@@ -153,7 +153,7 @@ fn only_an_intact_record_of_this_cluster_is_believed() {
     let proof = Proof {
         time: Timestamp::from_nanos(1 << 60),
         counter: Monotonic::from_nanos(7),
-        era: 9,
+        mark_id: 9,
         epoch: 4,
         whole_at: Timestamp::from_nanos(8),
     };

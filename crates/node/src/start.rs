@@ -9,7 +9,7 @@ use anyhow::Context;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use meridian_cluster::{Address, ClusterFile};
-use meridian_engine::{Config, Engine, Limits, Proof, Stored};
+use meridian_engine::{Config, Engine, Limits, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
 use ring::rand::SystemRandom;
@@ -18,13 +18,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use crate::crew::Crew;
 use crate::lane::{Driver, Lanes, Surroundings};
 use crate::mark::MarkFile;
-use crate::moved::{self, Moved};
 use crate::pace::{SharedPeriod, spawn_runtime};
 use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::{Node, Options, folder, leave, observe, reload, service, spread};
+use crate::{Node, Options, folder, leave, moved, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
@@ -70,9 +69,12 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let (store, stored) = folder::open(&cluster, id, store_options)?;
     let (clock, _fault_port) =
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
-    // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
-    let mark = MarkFile::take((&cluster, id), options.ignores_mark, &store, &clock);
-    let moved = Moved::open(&folder, mark.is_kept().then(moved::this_machine))
+    let past = PastFile::new(&folder, &cluster.id);
+    let generation = meridian_time::Generation::default();
+    let mark =
+        MarkFile::take((&cluster, id), options.ignores_mark, generation, &store, past.read())?;
+    clock.carry_reminders_of(Arc::<MarkFile>::downgrade(&mark));
+    let has_moved = moved::note_start(&folder, mark.is_kept().then(moved::this_machine).as_deref())
         .with_context(|| format!("cannot write {}", folder.join(moved::FILE).display()))?;
     let [api, peer, http] = addresses.map(|address| {
         TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))
@@ -115,7 +117,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         clock,
         store,
         mark: mark.clone(),
-        moved,
+        has_moved,
         disk_watch: Arc::default(),
         access,
         ports,
@@ -126,8 +128,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_survey: observe::Latest::new(),
         last_serving: observe::Latest::new(),
     });
-    let past = PastFile::new(&folder, &node.cluster.load().id);
-    start_lanes(&node, &topology, stored, &crew, &mark, mark.past_or(past.read()))?;
+    start_lanes(&node, &topology, stored, &crew, &mark)?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
@@ -136,8 +137,6 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     tokio::spawn(observe::http::listen(node.clone(), port::adopt(http)?, api_tls));
     tokio::spawn(spread::ask_at_random(node.clone()));
     tokio::spawn(spread::ask_the_suspect(node.clone()));
-    let clock = node.clock.clone();
-    tokio::spawn(node.moved.clone().wait_out(move || clock.last_told()));
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
 }
@@ -157,7 +156,6 @@ fn start_lanes(
     mut stored: Vec<Stored<Book>>,
     crew: &Crew,
     mark: &Arc<MarkFile>,
-    saved_past: Proof,
 ) -> anyhow::Result<()> {
     let (settings, lanes) = (node.cluster.load().settings, node.lanes.count() as u16);
     let surroundings = Surroundings {
@@ -166,9 +164,7 @@ fn start_lanes(
         store: node.store.clone(),
         clock: node.clock.clone(),
         mark: mark.clone(),
-        saved_past,
     };
-    let (era, former) = mark.eras();
     for lane in 0..lanes {
         let me = Endpoint { node: node.id, lane };
         let own = stored.extract_if(.., |replica| topology.endpoint(node.id, replica.group) == me);
@@ -184,8 +180,7 @@ fn start_lanes(
                 ..limits(lanes)
             },
             seed: u64::from_le_bytes(seed.expose()),
-            era,
-            former,
+            mark_id: mark.id(),
         };
         crew.seat(lane.into(), Driver::new(surroundings.clone(), config, own.collect()));
     }

@@ -19,8 +19,6 @@ pub enum Safeguard {
     Store(StoreSafeguard),
     /// A mark proves nothing of a log that ends before it.
     MarkLog,
-    /// Nor on a machine that has lost time, whose running node must recover too.
-    MarkTime,
     LiarFilter,
     /// A clock refuses for a while after its sources step, and begins a new run.
     StepPause,
@@ -32,7 +30,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 26] = [
+    pub const ALL: [(&str, Self); 22] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
@@ -45,7 +43,6 @@ impl Safeguard {
         ("joining", Self::Engine(meridian_engine::Safeguard::Joining)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
         ("mark-log", Self::MarkLog),
-        ("mark-time", Self::MarkTime),
         ("crash-vectors", Self::Engine(meridian_engine::Safeguard::CrashVectors)),
         ("voter-floor", Self::Engine(meridian_engine::Safeguard::VoterFloor)),
         ("ask-wanted", Self::Engine(meridian_engine::Safeguard::AskWanted)),
@@ -55,9 +52,6 @@ impl Safeguard {
         ("few-stand-ins", Self::Engine(meridian_engine::Safeguard::FewStandIns)),
         ("ask-spares", Self::Engine(meridian_engine::Safeguard::AskSpares)),
         ("backers", Self::Engine(meridian_engine::Safeguard::Backers)),
-        ("future-frames", Self::Engine(meridian_engine::Safeguard::FutureFrames)),
-        ("meeting", Self::Engine(meridian_engine::Safeguard::Meeting)),
-        ("own-tail", Self::Engine(meridian_engine::Safeguard::OwnTail)),
         ("far-skips", Self::Engine(meridian_engine::Safeguard::FarSkips)),
     ];
     /// Those of the store, which its simulated host defeats.

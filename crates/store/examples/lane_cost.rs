@@ -85,8 +85,7 @@ impl Cluster {
                     commit_wait: CommitWait::TwoClocks,
                     limits: Limits::default(),
                     seed: engines.len() as u64,
-                    era: 1,
-                    former: None,
+                    mark_id: 1,
                 };
                 let own = stored.extract_if(.., |it| topology.endpoint(node, it.group) == me);
                 engines.push(Engine::new(config, store.disk(), own.collect()));

@@ -1,6 +1,6 @@
 //! What a node's masters remember for it, since a backup of its host could not.
 //!
-//! Each thing is the count of a [`Tally`], which the node tells them and of which they tell back the highest:
+//! Each thing is the count of a [`Reminder`], which the node tells them and of which they tell back the highest:
 //!
 //! - The epoch of the cluster file, under an id that the whole cluster shares. Hosts that are restored with an old
 //!   file know only each other, but cannot serve without their masters. `models/old_file.pml` has the argument.
@@ -10,139 +10,189 @@
 
 use std::collections::BTreeMap;
 
-use meridian_engine::Proof;
+use meridian_engine::{Proof, Standing};
 use meridian_model::NodeId;
-use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span, Tally};
+use meridian_time::{Monotonic, Reminder, Span};
 
-use crate::Referees;
-
+/// Until every master has answered.
+const ASKING: Span = Span::from_millis(100);
 /// A master that has rebooted is told again this soon.
 const TELLING: Span = Span::from_secs(1);
 
+/// The masters that remember for a node.
+#[derive(Clone, Debug, Default)]
+pub struct Rememberers {
+    pub names: Vec<String>,
+    /// So many must have answered before the node goes by what they say.
+    fewest: usize,
+}
+
+impl Rememberers {
+    /// `names` are the masters on other machines that take reminders, which a stock NTP server does not.
+    /// If the `liars` could be all of them, the node does without.
+    pub fn new(names: Vec<String>, liars: usize) -> Self {
+        let enough = (liars + 1).max(2);
+        if names.len() < enough {
+            return Self::default();
+        }
+        Self { fewest: (names.len() - liars).min(enough), names }
+    }
+}
+
 pub struct Remembered {
+    pub masters: Rememberers,
     epoch: Count,
     whole_at: Count,
+    whole_at_start: u64,
+    /// Answers to earlier rounds were for another process, and may be from before a restore.
+    first_round: u64,
+    round: u64,
+    asked_at: Option<Monotonic>,
 }
 
 impl Remembered {
-    pub fn new(cluster_id: &str, me: NodeId, epoch: u32) -> Self {
+    /// `saved` is the proof that the start goes by.
+    pub fn new(
+        (cluster_id, me): (&str, NodeId),
+        epoch: u32,
+        saved: Proof,
+        masters: Rememberers,
+        random: u64,
+    ) -> Self {
         let id = u64::from(crc32fast::hash(cluster_id.as_bytes()));
         Self {
-            epoch: Count::new(Tally { id, count: epoch.into() }),
-            whole_at: Count::new(Tally { id: id + ((u64::from(me) + 1) << 32), count: 0 }),
+            masters,
+            epoch: Count::new(id, epoch.into()),
+            whole_at: Count::new(id + ((u64::from(me) + 1) << 32), whole_at(saved)),
+            whole_at_start: whole_at(saved),
+            first_round: random >> 1,
+            round: random >> 1,
+            asked_at: None,
         }
     }
 
-    pub fn follow(&mut self, epoch: u32) {
-        self.epoch.raise(epoch.into());
-        self.epoch.asked_at = None;
+    /// For a new cluster file.
+    pub fn follow(&mut self, epoch: u32, masters: Rememberers) {
+        self.epoch.own = self.epoch.own.max(epoch.into());
+        (self.masters, self.asked_at) = (masters, None);
     }
 
-    /// For the proof that a start goes by, and each that is saved after it.
     pub fn note_saved(&mut self, proof: Proof) {
-        self.whole_at.raise(proof.whole_at.as_nanos().try_into().unwrap_or(0));
+        self.whole_at.own = self.whole_at.own.max(whole_at(proof));
     }
 
-    /// For [`Standing::newest_epoch`](meridian_engine::Standing).
-    pub(crate) fn newest_epoch(&self, era: u32, by: &Referees) -> Option<u32> {
-        self.epoch.highest(era, by).map(|it| it.try_into().unwrap_or(u32::MAX))
+    /// Whether the disk says that all the replicas have rejoined since this start.
+    pub fn has_caught_up(&self) -> bool {
+        self.whole_at.own > self.whole_at_start
     }
 
-    /// For [`Standing::may_be_rewound`](meridian_engine::Standing).
-    pub(crate) fn may_be_rewound(&self, era: u32, by: &Referees) -> bool {
-        self.whole_at.highest(era, by).is_none_or(|it| it > self.whole_at.own.count)
+    pub fn standing(&self, is_restored: bool) -> Standing {
+        let [epoch, whole_at] = [&self.epoch, &self.whole_at].map(|it| it.highest(&self.masters));
+        Standing {
+            newest_epoch: epoch.map(|it| it.try_into().unwrap_or(u32::MAX)),
+            may_be_rewound: whole_at.is_none_or(|it| it > self.whole_at.own),
+            is_restored,
+        }
     }
 
-    /// The questions for the masters that are due.
-    pub fn questions(
-        &mut self,
-        era: u32,
-        now: Monotonic,
-        by: &Referees,
-    ) -> [Option<CounterQuestion>; 2] {
-        [&mut self.epoch, &mut self.whole_at].map(|it| it.question(era, now, by))
+    /// Those for each of the masters, if they are due.
+    pub fn reminders(&mut self, now: Monotonic) -> Option<[Reminder; 2]> {
+        let (counts, names) = ([&self.epoch, &self.whole_at], &self.masters.names);
+        // The few that answer first may be those that have forgotten.
+        let has_all = counts.iter().all(|it| it.answers(&self.masters).count() == names.len());
+        let period = if has_all { TELLING } else { ASKING };
+        let is_early =
+            self.asked_at.is_some_and(|then| (Span::ZERO..period).contains(&(now - then)));
+        if is_early || names.is_empty() {
+            return None;
+        }
+        (self.round, self.asked_at) = (self.round + 1, Some(now));
+        Some(counts.map(|it| Reminder { id: it.id, count: it.own, round: self.round }))
     }
 
-    /// It ignores the answers to other questions. `at` is when this one came.
-    pub fn hear(&mut self, master: u32, answer: CounterAnswer, at: Monotonic) {
-        self.epoch.hear(master, answer, at);
-        self.whole_at.hear(master, answer, at);
+    pub fn hear(&mut self, master: &str, Reminder { id, count, round }: Reminder) {
+        let counts = [&mut self.epoch, &mut self.whole_at];
+        if let Some(it) = counts.into_iter().find(|it| it.id == id)
+            && (self.first_round + 1..=self.round).contains(&round)
+        {
+            let newest = it.heard.entry(master.into()).or_default();
+            *newest = (round, count).max(*newest);
+        }
     }
+}
+
+fn whole_at(proof: Proof) -> u64 {
+    proof.whole_at.as_nanos().try_into().unwrap_or(0)
 }
 
 struct Count {
-    own: Tally,
-    /// The mark's era and the counter when it was first seen. Answers to earlier questions may be from before a restore.
-    since: Option<(u32, Monotonic)>,
-    asked_at: Option<Monotonic>,
-    /// Each master's newest answer, with when it was asked.
-    heard: BTreeMap<u32, (Monotonic, u64)>,
+    id: u64,
+    own: u64,
+    /// The round and the count of each master's newest answer.
+    heard: BTreeMap<String, (u64, u64)>,
 }
 
 impl Count {
-    fn new(own: Tally) -> Self {
-        Self { own, since: None, asked_at: None, heard: BTreeMap::new() }
+    fn new(id: u64, own: u64) -> Self {
+        Self { id, own, heard: BTreeMap::new() }
     }
 
-    fn raise(&mut self, count: u64) {
-        self.own.count = self.own.count.max(count);
+    fn answers(&self, masters: &Rememberers) -> impl Iterator<Item = u64> {
+        masters.names.iter().filter_map(|name| self.heard.get(name)).map(|it| it.1)
     }
 
-    /// None until enough have answered in this era. Stock servers remember nothing.
-    fn highest(&self, era: u32, by: &Referees) -> Option<u64> {
-        if !by.are_masters {
-            return Some(0);
-        }
-        let told = by.ids.iter().filter_map(|id| self.heard.get(id)).map(|it| it.1);
-        let is_known =
-            self.since.is_some_and(|it| it.0 == era) && told.clone().count() >= by.fewest;
-        told.max().filter(|_| is_known)
-    }
-
-    fn question(&mut self, era: u32, now: Monotonic, by: &Referees) -> Option<CounterQuestion> {
-        if self.since.is_none_or(|it| it.0 != era || it.1 > now) {
-            (self.since, self.asked_at) = (Some((era, now)), None);
-            self.heard.clear();
-        }
-        // The few that answer first may be those that have forgotten.
-        let period = if self.heard.len() < by.ids.len() { by.period() } else { TELLING };
-        let is_early =
-            self.asked_at.is_some_and(|then| (Span::ZERO..period).contains(&(now - then)));
-        (by.are_masters && !is_early).then(|| {
-            self.asked_at = Some(now);
-            CounterQuestion { tally: self.own, asked_at: now }
-        })
-    }
-
-    fn hear(&mut self, master: u32, answer: CounterAnswer, at: Monotonic) {
-        let CounterQuestion { tally, asked_at } = answer.question;
-        let is_new = self.since.is_some_and(|it| (it.1..=at).contains(&asked_at))
-            && self.heard.get(&master).is_none_or(|last| last.0 < asked_at || last.0 > at);
-        if tally.id == self.own.id && is_new {
-            self.heard.insert(master, (asked_at, tally.count));
-        }
+    /// None until enough have answered.
+    fn highest(&self, masters: &Rememberers) -> Option<u64> {
+        let is_known = self.answers(masters).count() >= masters.fewest;
+        is_known.then(|| self.answers(masters).max().unwrap_or(0))
     }
 }
 
-#[test]
-fn only_answers_from_this_era_count_and_one_master_that_remembers_is_enough() {
-    let by = Referees { ids: vec![1, 2, 3], are_masters: true, needed: 2, fewest: 2 };
-    let (mut epochs, at) =
-        (Count::new(Tally { id: 5, count: 1 }), |secs| Monotonic::ZERO + Span::from_secs(secs));
-    let answer = |question: CounterQuestion, count| CounterAnswer {
-        question: CounterQuestion { tally: Tally { count, ..question.tally }, ..question },
-        ..Default::default()
-    };
-    let first = epochs.question(7, at(1), &by).unwrap();
-    epochs.hear(1, answer(first, 1), at(1));
-    assert_eq!(epochs.highest(7, &by), None);
-    epochs.hear(2, answer(first, 1), at(1));
-    assert_eq!((epochs.highest(7, &by), epochs.highest(8, &by)), (Some(1), None));
+#[cfg(test)]
+mod tests {
+    use meridian_time::Timestamp;
 
-    let second = epochs.question(8, at(2), &by).unwrap();
-    (1..=3).for_each(|master| epochs.hear(master, answer(first, 1), at(2)));
-    assert_eq!(epochs.highest(8, &by), None);
-    epochs.hear(1, answer(second, 1), at(2));
-    epochs.hear(3, answer(second, 4), at(2));
-    assert_eq!(epochs.highest(8, &by), Some(4));
+    use super::*;
+
+    fn whole_at(nanos: i64) -> Proof {
+        Proof { whole_at: Timestamp::from_nanos(nanos), ..Proof::default() }
+    }
+
+    fn start(masters: &[&str], random: u64) -> Remembered {
+        let masters = Rememberers::new(masters.iter().map(|&it| it.into()).collect(), 1);
+        Remembered::new(("ours", 0), 1, whole_at(5), masters, random)
+    }
+
+    #[test]
+    fn only_answers_to_this_process_count_and_one_master_that_remembers_is_enough() {
+        let [mut first, mut second] = [1_000, 2_000].map(|it| start(&["a", "b", "c"], it));
+        let [[old, _], [epoch, _]] =
+            [&mut first, &mut second].map(|it| it.reminders(Monotonic::ZERO).unwrap());
+        ["a", "b", "c"].iter().for_each(|master| second.hear(master, old));
+        second.hear("a", epoch);
+        assert_eq!(second.standing(false).newest_epoch, None);
+        second.hear("b", epoch);
+        assert_eq!(second.standing(false).newest_epoch, Some(1));
+        second.hear("c", Reminder { count: 4, ..epoch });
+        assert_eq!(second.standing(false).newest_epoch, Some(4));
+    }
+
+    #[test]
+    fn a_disk_may_be_rewound_until_it_has_saved_what_the_masters_remember() {
+        let mut it = start(&["a", "b", "c"], 0);
+        let [_, told] = it.reminders(Monotonic::ZERO).unwrap();
+        ["a", "b"].iter().for_each(|master| it.hear(master, Reminder { count: 9, ..told }));
+        for (saved, is_rewound, has_caught_up) in [(5, true, false), (9, false, true)] {
+            it.note_saved(whole_at(saved));
+            assert_eq!(it.standing(false).may_be_rewound, is_rewound);
+            assert_eq!(it.has_caught_up(), has_caught_up);
+        }
+    }
+
+    #[test]
+    fn a_node_under_stock_servers_waits_for_no_answer() {
+        let mut it = start(&[], 0);
+        assert_eq!(it.reminders(Monotonic::ZERO), None);
+        assert_eq!(it.standing(false), Standing { newest_epoch: Some(0), ..Standing::default() });
+    }
 }

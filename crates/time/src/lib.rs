@@ -196,98 +196,11 @@ pub enum ClockRefusal {
     NotJoined,
 }
 
-/// A number that a node raises as it runs, and that other machines remember. Only a machine that is put
-/// back to a snapshot has a lower one than they do.
+/// A count that a node asks a master to remember. It comes back with the highest that the master has heard under that id.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Tally {
-    /// Random.
+pub struct Reminder {
     pub id: u64,
     pub count: u64,
-}
-
-impl Tally {
-    /// For [`CounterAnswer::first_count`], which has room for thirteen years.
-    pub fn short_count(self) -> u32 {
-        self.count.try_into().unwrap_or(u32::MAX)
-    }
-}
-
-/// What a referee remembers of a tally. It keeps that in shared memory for its next process.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct HeardTally {
-    pub highest: Tally,
-    /// For [`CounterAnswer::first_count`].
-    pub first_count: u32,
-}
-
-impl HeardTally {
-    /// Its room in a file. A power of two, so that no record spans two pages and is written by halves.
-    pub const BYTES: usize = 32;
-    /// So many counts in a row may be missed, since questions get lost.
-    const MISSED_MAX: u64 = 3;
-
-    pub fn new(tally: Tally) -> Self {
-        Self { highest: tally, first_count: tally.short_count() }
-    }
-
-    /// A count far above the highest shows that the referee has not been listening, or has taken over a stale
-    /// file. It could as well have missed higher ones, so it begins anew.
-    pub fn hear(&mut self, tally: Tally) {
-        let missed = tally.count.saturating_sub(self.highest.count).saturating_sub(1);
-        if tally.id != self.highest.id || missed > Self::MISSED_MAX {
-            *self = Self::new(tally);
-        }
-        self.highest.count = self.highest.count.max(tally.count);
-    }
-
-    pub fn to_bytes(self) -> [u8; Self::BYTES] {
-        let mut bytes = [0; Self::BYTES];
-        let (checksum, body) = bytes.split_at_mut(size_of::<u32>());
-        borsh::to_writer(&mut *body, &self).expect("it fits");
-        checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
-        bytes
-    }
-
-    /// Those in a file, each with its place. A count is never lowered, so a damaged one is left out.
-    pub fn all_in(file: &[u8]) -> impl Iterator<Item = (usize, Self)> {
-        let read = |bytes: &[u8]| {
-            let (_, heard) = <(u32, Self)>::deserialize(&mut &*bytes).ok()?;
-            (heard.to_bytes() == bytes).then_some(heard)
-        };
-        let places = file.chunks_exact(Self::BYTES).enumerate();
-        places.filter_map(move |(place, bytes)| Some((place, read(bytes)?)))
-    }
-}
-
-/// Asks another machine what its counter reads.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CounterQuestion {
-    pub tally: Tally,
-    /// By the asker's counter.
-    pub asked_at: Monotonic,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CounterAnswer {
-    /// It comes back with the highest count that has been heard under its id.
-    pub question: CounterQuestion,
-    /// Since this count the referee has been hearing that id. It cannot speak for any time before.
-    pub first_count: u32,
-    pub counter: Monotonic,
-    /// About what the time is there. Zero if that is not known.
-    pub time: Timestamp,
-}
-
-#[test]
-fn no_flipped_bit_in_a_file_of_tallies_is_believed() {
-    let heard = HeardTally { highest: Tally { id: 7, count: 9 }, first_count: 2 };
-    let whole = [[0; HeardTally::BYTES], heard.to_bytes(), heard.to_bytes()].concat();
-    assert_eq!(Vec::from_iter(HeardTally::all_in(&whole)), [(1, heard), (2, heard)]);
-    for bit in 0..2 * HeardTally::BYTES * 8 {
-        let mut file = whole.clone();
-        file[bit / 8] ^= 1 << (bit % 8);
-        let found = Vec::from_iter(HeardTally::all_in(&file));
-        assert!(found.ends_with(&[(2, heard)]), "bit {bit} spoilt another record");
-        assert!(found.iter().all(|it| it.1 == heard), "bit {bit} gave {found:?}");
-    }
+    /// It comes back unchanged, so that the node can tell which of its reminders is answered.
+    pub round: u64,
 }

@@ -36,7 +36,7 @@ pub fn start_master(
     let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
     let options =
         MasterOptions { listen, key: key(cluster)?, references: reference_sources(cluster)? };
-    let server = MasterServer::start_with(options, Some(&cluster.tallies_path(name)))
+    let server = MasterServer::start_with(options, Some(&cluster.counts_path(name)))
         .with_context(|| format!("cannot bind {listen}"))?;
     let control = master.control.as_ref();
     let port = fault_port(cluster, name, control, master.bind, insecure, server.clone())?;

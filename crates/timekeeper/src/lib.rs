@@ -12,7 +12,7 @@ mod reference;
 mod server;
 pub mod shared_memory;
 
-pub use clock::{Clock, ClockOptions, Comparer, Reading, TimeSource};
+pub use clock::{Clock, ClockOptions, Reading, Reminding, TimeSource};
 pub use control::{FaultPort, FaultTarget, send_fault};
 pub use meridian_clock::{
     Diagnostics, Doubt, Drift, Fault, Lie, SourceDiagnostics, ntp::Key, parse_span,

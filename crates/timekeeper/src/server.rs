@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use meridian_clock::ntp::{Dropped, Key};
-use meridian_clock::{Fault, Master, Moment, counters};
+use meridian_clock::{Fault, Master, Moment, reminders};
 use meridian_time::{Monotonic, Span};
 
 use crate::clock::View;
@@ -46,15 +46,15 @@ impl MasterServer {
         Self::start_with(options, None)
     }
 
-    /// It takes the nodes' `tallies` over from its last process, and keeps them in that file for the next.
-    pub fn start_with(options: MasterOptions, tallies: Option<&Path>) -> io::Result<Self> {
+    /// It takes the nodes' `counts` over from its last process, and keeps them in that file for the next.
+    pub fn start_with(options: MasterOptions, counts: Option<&Path>) -> io::Result<Self> {
         let MasterOptions { listen, key, references } = options;
         let socket = StampedSocket::bind(listen)?;
         let mut master = Master::new(key);
         let complain = |error: &io::Error| {
-            tracing::warn!(%error, "cannot keep the nodes' tallies, so a restart forgets them");
+            tracing::warn!(%error, "cannot keep the nodes' counts, so a restart forgets them");
         };
-        let memory = tallies.and_then(|path| recall(&mut master, path).inspect_err(complain).ok());
+        let memory = counts.and_then(|path| recall(&mut master, path).inspect_err(complain).ok());
         let clock = Clock::start(ClockOptions::of_references(references))?;
         let theirs = clock.clone();
         let responder = Responder::start(socket, master, memory, move |arrival| {
@@ -80,7 +80,7 @@ impl MasterServer {
 
 fn recall(master: &mut Master, path: &Path) -> io::Result<File> {
     let (file, mut memory) = (shared_memory::open(path)?, Vec::new());
-    (&file).take(counters::MEMORY_BYTES as u64).read_to_end(&mut memory)?;
+    (&file).take(reminders::MEMORY_BYTES as u64).read_to_end(&mut memory)?;
     master.recall(&memory);
     Ok(file)
 }
@@ -165,8 +165,8 @@ fn lock(master: &Mutex<Master>) -> MutexGuard<'_, Master> {
 }
 
 #[test]
-fn a_master_takes_the_tallies_over_from_its_last_process() {
-    use meridian_time::{CounterQuestion, Tally};
+fn a_master_takes_the_counts_over_from_its_last_process() {
+    use meridian_time::Reminder;
 
     let folder = tempfile::tempdir().unwrap();
     let ask_a_new_process = |file: &str, count| {
@@ -175,17 +175,14 @@ fn a_master_takes_the_tallies_over_from_its_last_process() {
         let socket = StampedSocket::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let moment = |now| Moment { received: now, now, estimate: None };
         let responder = Responder::start(socket, master, Some(memory), moment).unwrap();
-        let (tally, mut bytes) = (Tally { id: u64::MAX, count }, [0; 128]);
-        let question = CounterQuestion { tally, ..Default::default() };
+        let (question, mut bytes) = (Reminder { id: u64::MAX, count, round: 1 }, [0; 128]);
         let asker = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
-        asker.send_to(&counters::encode_question(question, None), responder.address).unwrap();
+        asker.send_to(&reminders::encode_question(question, None), responder.address).unwrap();
         let length = asker.recv(&mut bytes).unwrap();
-        let answer = counters::decode_answer(&bytes[..length], None).unwrap();
-        (answer.first_count, answer.question.tally.count)
+        reminders::decode_answer(&bytes[..length], None).unwrap().count
     };
-    assert_eq!(ask_a_new_process("kept", 5), (5, 5));
-    assert_eq!(ask_a_new_process("kept", 9), (5, 9));
-    assert_eq!(ask_a_new_process("kept", 7), (5, 9));
-    assert_eq!(ask_a_new_process("another", 7), (7, 7));
-    assert_eq!(ask_a_new_process("kept", 30), (30, 30), "the file is stale");
+    assert_eq!(ask_a_new_process("kept", 5), 5);
+    assert_eq!(ask_a_new_process("kept", 9), 9);
+    assert_eq!(ask_a_new_process("kept", 7), 9);
+    assert_eq!(ask_a_new_process("another", 7), 7);
 }

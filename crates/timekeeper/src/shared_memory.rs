@@ -1,4 +1,4 @@
-//! Files that outlive a process and end with the boot: a node's mark, and the tallies that a referee has heard.
+//! Files that outlive a process and end with the boot: a node's mark, and the counts that a master remembers.
 
 use std::fs::File;
 use std::io;

@@ -247,20 +247,6 @@ impl Client {
         self.estimate().ok_or(ClockRefusal::Unsynchronised)?.read(now)
     }
 
-    /// What it would read but for its pause. That orders nothing, but is enough to notice a restore by.
-    pub fn read_unsettled(&self, now: Monotonic) -> Option<Interval> {
-        self.estimate?.read(now).ok()
-    }
-
-    /// A time that more sources than may lie have said to be past. It owes nothing to the counter, so it holds
-    /// however wrong that is.
-    pub fn last_told(&self) -> Option<Timestamp> {
-        let mut told = [None; SOURCES_MAX];
-        told.iter_mut().zip(&self.sources).for_each(|(it, source)| *it = source.last_told());
-        told.sort_unstable();
-        told[SOURCES_MAX - 1 - self.options.liars]
-    }
-
     /// The newest agreement, however wide: all that a reader on another thread needs.
     pub fn estimate(&self) -> Option<Estimate> {
         self.estimate.filter(|_| self.pause_ends.is_none())

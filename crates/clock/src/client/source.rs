@@ -171,11 +171,6 @@ impl Source {
         near.map(|&(asked, _)| asked).max()
     }
 
-    /// The lower end of its last sample as it said it, not aged.
-    pub fn last_told(&self) -> Option<Timestamp> {
-        self.samples.back().map(|(_, it)| it.interval.earliest)
-    }
-
     pub fn has_told_time_since(&self, since: Monotonic) -> bool {
         self.last_answer.is_some_and(|(at, claim)| at >= since && claim != Claim::Unsynchronised)
     }

@@ -515,15 +515,6 @@ fn overdue(lane: &Lane, call: &Call) -> Option<Failure> {
         (Stage::Stamping, Err(refusal)) => Some(Refusal::Clock(refusal).into()),
         (Stage::Stamping, _) if age > patience => Some(Refusal::NoWitness.into()),
         (Stage::Stamping, _) if has_expired => Some(Refusal::Expired.into()),
-        // Its stamp may be from the time that was lost, and a frame that is on time would vouch for that.
-        (Stage::Asking(_), _)
-            if matches!(call.request, Request::Transfer(_))
-                && !lane.links.is_since_break(call.since)
-                && lane.needs_second_clock()
-                && lane.keeps(Safeguard::FutureFrames) =>
-        {
-            Some(Failure::Unknown)
-        }
         // A leader may have begun a write by now, and will resolve it whether or not anyone waits.
         // With our gate shut, the client does better to ask another node.
         _ if has_expired

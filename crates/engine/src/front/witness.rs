@@ -226,8 +226,7 @@ impl Witnesses {
     #[inline]
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
         // The masters may take the place of a third clock. Ours may have been corrected, so it is read again.
-        let checked =
-            self.halfway.iter_mut().take_while(|it| lane.links.is_checked_after(it.counter));
+        let checked = self.halfway.iter_mut().take_while(|it| lane.is_checked_after(it.counter));
         for it in checked.filter(|it| it.checked_in.is_none()) {
             (it.checked_in, self.again_in) = (Some(self.round + 1), self.round + 1);
         }
@@ -462,8 +461,7 @@ mod tests {
         });
         let (me, commit_wait) = (Endpoint { node: 0, lane: 0 }, CommitWait::TwoClocks);
         let limits = Limits::default();
-        let mut lane =
-            Lane::new(Config { me, topology, commit_wait, limits, seed: 1, era: 1, former: None });
+        let mut lane = Lane::new(Config { me, topology, commit_wait, limits, seed: 1, mark_id: 1 });
         let (mut witnesses, mut effects) = (Witnesses::new(&mut lane), vec![]);
         assert!(lane.clock.is_err() && lane.past.silence() == Span::MAX);
         for _ in 0..200 {

@@ -211,11 +211,6 @@ impl<B: Book> Group<B> {
         self.end_lost_tenure(lane);
     }
 
-    pub fn change_eras(&mut self, lane: &mut Lane, change: crate::lane::EraChange) {
-        self.replica.change_eras(lane, change);
-        self.end_lost_tenure(lane);
-    }
-
     pub fn peer_restarted(&mut self, lane: &mut Lane, node: NodeId) {
         self.replica.peer_restarted(node);
         // It takes every group to be led by the first in line, and for some that is the node itself.

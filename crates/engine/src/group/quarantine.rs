@@ -70,8 +70,7 @@ impl<D: Disk> Groups<D> {
                 // No replica will come here to tell, so the others are asked.
                 None if !is_wanted(lane, id) => {
                     let from = ReplicaId::new(0, lane.config.me.node);
-                    let poll =
-                        Poll { from, is_recovering: false, round: 0, claim: None, tail: None };
+                    let poll = Poll { from, is_recovering: false, round: 0, claim: None };
                     for node in lane.config.topology.placement[id as usize].wanted.clone() {
                         lane.send_to_replica(
                             node,

@@ -1,8 +1,8 @@
 //! Whether any node knows more than our cluster file does.
 //!
 //! Hosts that are restored together have old files too, and the one node that was not restored may be
-//! any. So a start that may be one of them hears from every active node. Once in a boot and era is enough,
-//! for all of a lane's groups: what it has forgotten happened before those began.
+//! any. So a start that may be one of them hears from every active node. Once in a boot is enough,
+//! for all of a lane's groups: what it has forgotten happened before that began.
 //!
 //! They may all have been restored, so it also hears from its masters, which remember the newest epoch.
 
@@ -35,7 +35,7 @@ impl Lane {
     /// Whether the masters have heard of a newer file than ours, or are yet to say.
     pub fn may_lack_the_newest_file(&self) -> bool {
         let ours = self.config.topology.epoch;
-        self.referees.are_known && self.referees.newest_epoch.is_none_or(|it| it > ours)
+        self.standing.newest_epoch.is_none_or(|it| it > ours)
     }
 
     /// Whether every census that goes by a file of `epoch` or a later one asks a node that has our file.

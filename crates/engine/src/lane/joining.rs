@@ -104,15 +104,14 @@ pub struct Joining {
     supporters: Supporters,
     epochs: Epochs,
     newcomers: Newcomers,
-    /// As in [`Proof::era`] and [`Proof::epoch`].
+    /// As in [`Proof::mark_id`] and [`Proof::epoch`].
     joined_in: u32,
     joined_with: u32,
     is_formatted: bool,
-    caught_up: CaughtUp,
+    caught_up: Option<CaughtUp>,
     /// Another lane's waits for our next reading. Beside the last, its proof would show our clock to be behind.
     offered: Option<CaughtUp>,
-    /// Until we have caught up: the era, our first frame in it, and the nodes that have answered since.
-    told_in: (u32, Sequence),
+    /// Until we have caught up: the nodes that have answered a frame of this boot.
     told_by: BTreeSet<NodeId>,
     /// When our masters were last silent for long enough to hide a step.
     deaf_at: Monotonic,
@@ -187,9 +186,6 @@ impl Lane {
             joining.deaf_at = reading.counter;
         }
         joining.run = reading.run;
-        if self.has_lost_nothing_since_joining() {
-            self.joining.joined_in = self.config.era;
-        }
         // The others do not wait for a retired node, so it must notice a step within their pause.
         if self.is_retired(self.config.me.node) && !self.is_fresh() && self.needs_joining() {
             self.clock = self.clock.and(Err(ClockRefusal::Unsynchronised));
@@ -322,9 +318,7 @@ impl Lane {
 
     /// By the mark, so that a held or damaged replica does not make a step or a restart stop other groups.
     fn has_lost_nothing_since_joining(&self) -> bool {
-        let era = self.joining.joined_in;
-        let is_borne_out = self.config.former.is_some_and(|it| it.era == era && it.is_borne_out);
-        self.has_told_time() && (era == self.config.era || is_borne_out)
+        self.joining.joined_in == self.config.mark_id
     }
 
     pub fn memory(&self) -> Memory {
@@ -352,7 +346,7 @@ impl Lane {
 
     #[inline]
     pub fn caught_up(&self) -> Option<CaughtUp> {
-        Some(self.joining.caught_up).filter(|it| it.era == self.config.era)
+        self.joining.caught_up
     }
 
     #[inline]
@@ -361,7 +355,7 @@ impl Lane {
     }
 
     pub fn note_caught_up(&mut self, sibling: CaughtUp) {
-        if sibling.era == self.config.era && !self.is_caught_up() {
+        if !self.is_caught_up() {
             let offered = self.joining.offered.filter(|it| it.with_all > sibling.with_all);
             self.joining.offered = offered.or(Some(sibling));
         }
@@ -371,16 +365,14 @@ impl Lane {
         let is_news = self.caught_up().is_none_or(|it| new.with_all > it.with_all);
         if is_news && new.with_all <= Some(self.config.topology.epoch) {
             self.past.raise(new.proved);
-            self.joining.caught_up = new;
+            self.joining.caught_up = Some(new);
         }
     }
 
     /// `heard` is the last of our frames that it had taken.
     #[inline]
     pub(super) fn note_proof_from(&mut self, from: NodeId, heard: Sequence) {
-        if !self.is_caught_up()
-            && (self.joining.told_in.1..self.links.next_sequence()).contains(&heard)
-        {
+        if !self.is_caught_up() && self.links.has_sent(heard) {
             self.note_told_by(from);
         }
     }
@@ -391,28 +383,22 @@ impl Lane {
 
     /// A replica recovers by the frames of a good disk, and each frame has its sender's proof.
     pub fn watch_memory(&mut self, is_formatted: bool, has_recovered: bool) {
-        // Once we have found a restore that the mark has missed, what other lanes say may be from before it.
-        let is_valid =
-            |it: &CaughtUp| it.era == self.config.era && self.referees.recovered_at.is_none();
-        if let Some(offered) = self.joining.offered.take().filter(is_valid) {
+        if let Some(offered) = self.joining.offered.take() {
             self.catch_up(offered);
         }
-        let (Config { me, era, topology, .. }, is_sound) =
+        let (Config { me, topology, .. }, is_sound) =
             (&self.config, self.memory() == Memory::Sound);
         let joining = &mut self.joining;
         joining.is_formatted = is_formatted;
-        if joining.told_in.0 != *era {
-            (joining.told_in, joining.told_by) =
-                ((*era, self.links.next_sequence()), [me.node].into());
-        }
-        if is_sound || has_recovered || joining.caught_up.era == *era {
+        if is_sound || has_recovered || joining.caught_up.is_some() {
             let mut needed = (0..).zip(&topology.nodes);
             let has_heard_all = needed.all(|(node, it)| {
-                joining.told_by.contains(&node)
+                node == me.node
+                    || joining.told_by.contains(&node)
                     || it.retired_in.is_some_and(|at| at <= joining.joined_with)
             });
             let with_all = (is_sound || has_heard_all).then_some(topology.epoch);
-            self.catch_up(CaughtUp { era: *era, proved: self.past.proved(), with_all });
+            self.catch_up(CaughtUp { proved: self.past.proved(), with_all });
         }
     }
 
@@ -424,33 +410,28 @@ impl Lane {
         self.has_kept_line() && self.joining.supporters.have_agreed_since(self.joining.deaf_at)
     }
 
-    pub fn take_clock_word(&mut self, era: u32, lost: Vec<NodeId>) {
-        if era != self.config.era {
+    pub fn take_clock_word(&mut self, mark_id: u32, lost: Vec<NodeId>) {
+        if mark_id != self.config.mark_id {
             return;
         }
-        if lost.is_empty() && !self.referees.may_be_rewound {
-            self.joining.joined_in = era;
+        if lost.is_empty() && self.standing.bars_release().is_none() {
+            self.joining.joined_in = mark_id;
         }
         self.joining.given_up.extend(&lost);
         self.joining.written_off.extend(lost);
         self.close_files();
     }
 
-    /// We may have been put back to a snapshot.
-    pub(super) fn go_by_the_disk_again(&mut self) {
-        (self.joining.joined_in, self.joining.caught_up, self.joining.told_in) = Default::default();
-    }
-
     /// A newcomer saves none, since a proof on its disk says that it has been let in.
     pub fn proof_to_save(&self) -> Proof {
-        let Joining { joined_in: era, joined_with: epoch, .. } = self.joining;
-        let proof = Proof { era, epoch, ..self.past.proof() };
+        let Joining { joined_in: mark_id, joined_with: epoch, .. } = self.joining;
+        let proof = Proof { mark_id, epoch, ..self.past.proof() };
         if self.is_newcomer() { Proof { time: Timestamp::ZERO, ..proof } } else { proof }
     }
 
     pub fn recall_past(&mut self, saved: Proof, counter: Monotonic) {
         self.past.recall(saved, counter);
-        (self.joining.joined_in, self.joining.joined_with) = (saved.era, saved.epoch);
+        (self.joining.joined_in, self.joining.joined_with) = (saved.mark_id, saved.epoch);
         self.joining.newcomers.has_past = saved.time > Timestamp::ZERO;
     }
 
@@ -484,8 +465,7 @@ impl Lane {
         let has_need = self.is_held_up()
             || supporters.are_due(self.counter())
             || *doubt > Span::ZERO
-            || is_file_new
-            || self.joining.joined_in != self.config.era;
+            || is_file_new;
         if !has_need || !self.needs_joining() {
             self.joining.asking_since = None;
             return Span::MAX;
@@ -667,7 +647,7 @@ impl Lane {
             let newest = self.joining.epochs.newest();
             self.joining.newcomers.join(newest);
             (self.joining.has_joined, self.joining.doubt) = (true, doubt);
-            (self.joining.asking_since, self.joining.joined_in) = (None, self.config.era);
+            (self.joining.asking_since, self.joining.joined_in) = (None, self.config.mark_id);
             self.past.end_wait();
             (self.clock, self.clock_well_at) = (Ok(own), self.now);
             let agreed = self.joining.agreed(timing::ANSWERS_KEPT, self.counter());
@@ -683,10 +663,6 @@ impl Lane {
         let Some(theirs) = theirs else { return };
         let (agreed, counter) = (theirs.earliest.min(own.earliest), self.counter());
         let support = Support { agreed, saved: answer.saved }.up_to(agreed);
-        // A restore need not begin a new run. But this frame has brought a proof from after it.
-        if self.joining.has_joined && self.is_other_machine(from) {
-            self.joining.joined_in = self.config.era;
-        }
         if self.is_newcomer() {
             // We may have counted as having saved that.
             self.past.raise(support.saved);

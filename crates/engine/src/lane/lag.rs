@@ -113,12 +113,6 @@ impl Lags {
         now: Monotonic,
     ) -> Option<Span> {
         let sample = round_trips.hear(header.echo, now);
-        // A peer that finds our frames late holds each until the next, and the echo does not show that.
-        let slow = sample.filter(|&it| header.presence.doubts && it > timing::LOST_TIME_MAX * 2);
-        if let Some(slow) = slow {
-            let with_hold = (slow + slow.min(timing::FOLLOW_UP_MAX)).min(timing::LAG_MAX);
-            round_trips.round_trip = round_trips.round_trip.max(with_hold);
-        }
         if let Some(sample) = sample {
             self.add_to_usual(from, sample, now);
         }
@@ -196,19 +190,18 @@ impl super::Lane {
         }
         let ours = self.delay_at(self.config.me).max(self.disk_wait());
         let distance = self.links.trips(leader, self.now).and_then(|it| it.distance());
-        // Frames from far enough are all held, which makes a healthy round trip twice as long.
-        let bearable = timing::DELAY_BEARABLE.max(distance.unwrap_or(Span::ZERO) * 3);
+        let bearable = timing::DELAY_BEARABLE.max(distance.unwrap_or(Span::ZERO) * 2);
         self.delay_at(leader) - ours > bearable
     }
 
     /// What is left of a leader's delay without the part that no refusal would shorten. That is the trip to
-    /// it and the trip of its commit to another region, with the time for which their frames are held.
+    /// it and the trip of its commit to another region.
     pub fn delay_beyond_distance(&self, leader: Endpoint) -> Span {
         let to_leader = self.links.trips(leader, self.now).and_then(|it| it.distance());
         let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
         let far = self.links.lags.excess(distance);
-        let trip = (far + far.min(timing::FOLLOW_UP_MAX)).min(EXCUSED_MAX);
-        let commit = (far * 4).min(EXCUSED_MAX);
+        let trip = far.min(EXCUSED_MAX);
+        let commit = (far * 2).min(EXCUSED_MAX);
         let (lag, backlog, lasting) = self.delays_at(leader);
         (beyond(lag, trip) + beyond(backlog, commit)).max(lasting - trip - commit)
     }

@@ -10,9 +10,6 @@
 //! Frames are counted too. The first to pass after a cut so tells both ends that some were lost, and
 //! their questions need not wait for a timeout.
 
-mod presence;
-mod steps;
-
 use meridian_model::{Endpoint, NodeId, prefetch_end};
 use meridian_time::{Monotonic, Span};
 use rustc_hash::FxHashMap;
@@ -23,9 +20,6 @@ use crate::ports::Effect;
 use crate::sizes::FRAME_BYTES_FULL;
 use crate::timing;
 use crate::wire::{self, BootId, Fitness, Header, Message, Sequence, Time, Vitals};
-pub use presence::LateFrame;
-use presence::{Held, Own, Trail, UNDONE_MAX};
-use steps::Step;
 
 const FRAME_BYTES_FIRST: usize = 1 << 10;
 /// So many urgent frames, each within a sweep of the last, make a stream. Its end costs one more.
@@ -40,26 +34,18 @@ struct Link {
     frame: Vec<u8>,
     /// Whether the frame holds a message that [`Message::is_urgent`].
     urgent: bool,
-    /// Whether it holds any but [`Message::Alive`].
-    has_news: bool,
-    /// In this turn, since it says when it left, or has a message whose delay could cost an election.
-    must_leave: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
     newest_sequence: Sequence,
-    /// The newest frame of the boot that was last heard, whether or not that boot is believed.
+    /// The newest frame of the boot that was last heard, whether or not that boot is believed. Ours name it.
     heard: (BootId, Sequence),
-    /// The same of the frames that are known to be from the present. Ours name this one.
-    taken: (BootId, Sequence),
-    trail: Trail,
-    held: Held,
-    step: Step,
     greet_after: Monotonic,
     /// The first and the last ping since it was last heard.
     pinged: Option<(Monotonic, Monotonic)>,
     heard_at: Monotonic,
-    /// When it last named a frame of ours that it had not named before.
+    /// The newest of our frames that it has named, and when it first did.
+    named: Sequence,
     named_at: Monotonic,
     /// When its next frame is due, by [`Links::listened`], if it leads a group of ours.
     due: Span,
@@ -78,43 +64,15 @@ struct Link {
     fit_since: Option<Monotonic>,
 }
 
-impl Link {
-    /// The peer holds each frame until a later one bears it out, which takes a poll of our masters. So more
-    /// frames would gain little, and their headers would lengthen the queue that makes them late.
-    #[inline]
-    fn is_paced(&self, lags: &Lags, now: Monotonic) -> bool {
-        self.trail.is_doubted
-            && now - self.sent_at < timing::DOUBTED_GAP
-            && lags.of(Some(&self.round_trips), now) > timing::LOST_TIME_MAX
-    }
-
-    #[inline]
-    fn take(&mut self, &Header { from_boot: boot, sequence, heard, .. }: &Header) {
-        if boot == self.heard.0 && (boot != self.taken.0 || sequence > self.taken.1) {
-            (self.taken, self.step.named) = ((boot, sequence), heard);
-        }
-    }
-}
-
 pub struct Links {
-    node: NodeId,
     boot: BootId,
     silence: Span,
     /// The lane's time, less its own stalls, which are no evidence against a peer.
     listened: Span,
     pub lags: Lags,
     sequence: Sequence,
-    own: Own,
-    /// Our mark id, if the clock has stepped back while this process ran.
-    stepped: Option<u32>,
-    /// Spares other lanes a look at each link.
-    has_met_a_step: bool,
     /// The peers that have said since the last tick that they missed frames of ours.
     pub bereft: Vec<Endpoint>,
-    /// The peers whose frames we hold.
-    holding: Vec<Endpoint>,
-    /// At most what those frames take. It is counted anew at each tick.
-    held_bytes: usize,
     links: FxHashMap<Endpoint, Link>,
     filling: Vec<Endpoint>,
     /// Those that were promised a sequel, and when we next see to it.
@@ -126,20 +84,14 @@ pub struct Links {
 }
 
 impl Links {
-    pub fn new(node: NodeId, boot: BootId, silence: Span) -> Self {
+    pub fn new(boot: BootId, silence: Span) -> Self {
         Self {
-            node,
             boot,
             silence,
             listened: Span::ZERO,
             lags: Lags::new(Span::from_nanos(silence.as_nanos() / 4)),
             sequence: boot >> 1,
-            own: Own::NEW,
-            stepped: None,
-            has_met_a_step: false,
             bereft: vec![],
-            holding: vec![],
-            held_bytes: 0,
             links: FxHashMap::default(),
             filling: vec![],
             streams: vec![],
@@ -151,41 +103,15 @@ impl Links {
 
     #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, message, message.is_urgent()), message);
+        wire::put(self.frame_for(to, message.is_urgent()), message);
     }
 
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, message, false), message);
+        wire::put(self.frame_for(to, false), message);
     }
 
-    /// Puts the message first in each frame that is yet to leave.
-    pub fn begin_frames_with(&mut self, message: impl Fn() -> Message) {
-        self.begin_some_frames_with(|_| Some(message()));
-    }
-
-    fn begin_some_frames_with(&mut self, message: impl Fn(&Link) -> Option<Message>) {
-        let mut bytes = Vec::new();
-        let mut put_first = |frame: &mut Vec<u8>, message: Message| {
-            wire::put(&mut bytes, &message);
-            frame.splice(Header::BYTES..Header::BYTES, bytes.drain(..));
-        };
-        for (to, frame, _) in &mut self.closed {
-            message(&self.links[to]).into_iter().for_each(|it| put_first(frame, it));
-        }
-        // A link is listed again for each frame that it has filled.
-        self.filling.sort_unstable();
-        self.filling.dedup();
-        for to in &self.filling {
-            let link = self.links.get_mut(to).expect("it has a frame");
-            if let Some(message) = message(link) {
-                put_first(&mut link.frame, message);
-                link.must_leave = true;
-            }
-        }
-    }
-
-    fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
+    fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -194,13 +120,8 @@ impl Links {
             link.frame = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(FRAME_BYTES_FIRST));
             link.frame.resize(Header::BYTES, 0);
             self.filling.push(to);
-            if link.trail.named < self.own.line {
-                wire::put(&mut link.frame, &Message::Break(self.own.line));
-            }
         }
         link.urgent |= is_urgent;
-        link.has_news |= !matches!(message, Message::Alive);
-        link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
     }
@@ -212,32 +133,24 @@ impl Links {
         }
     }
 
+    /// Whether that is the number of a frame of this boot.
+    #[inline]
+    pub fn has_sent(&self, sequence: Sequence) -> bool {
+        (self.boot / 2 + 1..=self.sequence).contains(&sequence)
+    }
+
     /// Returns whether the frame's replica messages may be acted on.
     pub fn receive(&mut self, from: Endpoint, header: &Header, now: Monotonic) -> bool {
-        let names_ours = self.has_sent(from, header.heard);
+        let names_ours = self.has_sent(header.heard);
         let is_for_this_boot = header.knows_boot && names_ours;
         let link = self.links.entry(from).or_default();
-        if names_ours {
-            if header.heard > link.trail.named {
-                link.named_at = now;
-            }
-            link.trail.forget_up_to(header.heard);
-            if from.node != self.node {
-                self.own.named = self.own.named.max(header.heard);
-            }
+        if names_ours && header.heard > link.named {
+            (link.named, link.named_at) = (header.heard, now);
         }
         // What lay in a cut link comes when that heals, and would tell of a lag that is long over.
         if link.heard.0 == header.from_boot && header.sequence <= link.heard.1 {
-            let (boot, sequence) = link.heard;
-            if sequence - header.sequence > UNDONE_MAX / 2 {
-                self.send(from, &Message::Heard { boot, sequence });
-            }
             return false;
         }
-        if link.heard.0 != header.from_boot {
-            (link.step.boot_heard_at, link.step.told_from) = (self.own.counter, self.sequence + 1);
-        }
-        link.trail.is_doubted = header.presence.doubts;
         let (count, gaps) = std::mem::replace(&mut link.theirs, (header.count, header.gaps));
         let has_gap = header.count != count.wrapping_add(1);
         link.ours.1 = link.ours.1.wrapping_add(has_gap.into());
@@ -273,10 +186,7 @@ impl Links {
     }
 
     /// `passed` is the time since the last turn. A lane that runs has one in every tick.
-    pub fn begin_turn(&mut self, counter: Monotonic, passed: Span) {
-        self.own.counter = counter;
-        self.own.drop_stale_check();
-        self.sequence += passed.as_nanos() as u64;
+    pub fn begin_turn(&mut self, passed: Span) {
         self.listened += passed.min(timing::TICK);
     }
 
@@ -301,7 +211,6 @@ impl Links {
         if self.streams.is_empty() { Monotonic::MAX } else { self.streams_at }
     }
 
-    /// Before the turn's frames are dated, since one with no date passes for being on time.
     #[inline]
     pub fn end_dry_streams(&mut self, now: Monotonic) {
         if now < self.streams_at {
@@ -462,26 +371,19 @@ impl Links {
         vitals: Vitals,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
-        self.filling.retain(|&to| {
+        for to in self.filling.drain(..) {
             let link = self.links.get_mut(&to).expect("it has a frame");
-            if link.frame.is_empty() {
-                return false;
-            } else if !std::mem::take(&mut link.must_leave) && link.is_paced(&self.lags, now) {
-                link.streak = 0;
-                return true;
+            // A link is listed again for each frame that it has filled.
+            if !link.frame.is_empty() {
+                let direct = std::mem::take(&mut link.urgent);
+                self.closed.push((to, std::mem::take(&mut link.frame), direct));
             }
-            let direct = std::mem::take(&mut link.urgent);
-            self.closed.push((to, std::mem::take(&mut link.frame), direct));
-            false
-        });
+        }
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {
             self.sequence += 1;
             let link = self.links.get_mut(&to).expect("it has a frame");
-            let (has_news, doubts) = (link.has_news, now < link.held.doubts_until);
-            let presence = self.own.tell((to, self.sequence), has_news, &mut link.trail, doubts);
-            link.has_news = false;
             let gap = now - std::mem::replace(&mut link.sent_at, now);
             if link.streak < STREAM_FRAMES {
                 link.streak = if gap > timing::SWEEP { 0 } else { link.streak + u8::from(direct) };
@@ -491,14 +393,13 @@ impl Links {
             let header = Header {
                 from_boot: self.boot,
                 sequence: self.sequence,
-                heard: link.taken.1,
-                knows_boot: link.boot == link.taken.0,
+                heard: link.heard.1,
+                knows_boot: link.boot == link.heard.0,
                 time,
                 fitness,
                 vitals: link.trips.tell(vitals),
                 echo: link.round_trips.echo(now),
                 backlog_ms,
-                presence,
                 has_sequel: link.streak == STREAM_FRAMES,
                 count: link.ours.0,
                 gaps: link.ours.1,
@@ -525,11 +426,10 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     };
     let meet = |links: &mut Links, header: Header| {
         links.receive(peer, &header, now);
-        links.take_on_time(peer, &header);
         links.welcomed(peer, &header, links.boot + links.links[&peer].adoptions);
     };
     let [mut sender, mut old, mut new] =
-        [1, 2, 3].map(|it| Links::new(1, it << 50, timing::QUORUM));
+        [1, 2, 3].map(|it| Links::new(it << 50, timing::QUORUM));
     meet(&mut sender, frame_of(&mut old));
     meet(&mut old, frame_of(&mut sender));
     meet(&mut new, frame_of(&mut sender));
@@ -538,7 +438,6 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
     let for_old = frame_of(&mut sender);
     assert!(old.receive(peer, &for_old, now) && !new.receive(peer, &for_old, now));
     sender.receive(peer, &greeting, now);
-    sender.take_on_time(peer, &greeting);
     let in_doubt = frame_of(&mut sender);
     assert!(!old.receive(peer, &in_doubt, now) && !new.receive(peer, &in_doubt, now));
     meet(&mut sender, greeting);

@@ -3,7 +3,6 @@
 mod census;
 mod company;
 mod counters;
-mod eras;
 mod gate;
 mod haste;
 mod health;
@@ -28,6 +27,7 @@ use rand::{Rng, SeedableRng};
 use crate::batching::Batching;
 use crate::ports::{
     Config, Damage, Effect, Incarnations, Load, LogBatch, LogWrite, Note, Reading, Safeguard,
+    Standing,
 };
 use crate::timing::{self, Profile};
 use crate::wire::{
@@ -36,13 +36,10 @@ use crate::wire::{
 use census::Census;
 use company::Company;
 pub use counters::Counters;
-pub use eras::EraChange;
-use eras::Referees;
 use gate::Gate;
 use health::Health;
 pub use health::{Examination, Trips};
 use joining::Joining;
-pub use links::LateFrame;
 use links::Links;
 use past::Past;
 use reckoning::Reckoning;
@@ -81,10 +78,8 @@ pub struct Lane {
     /// The lane's own count of time, which never goes back or leaps, whatever the counter does.
     pub now: Monotonic,
     last_counter: Option<Monotonic>,
-    pub reckoning: Reckoning,
-    pub referees: Referees,
-    /// See [`Standing`](crate::Standing).
-    pub absence: Option<Interval>,
+    reckoning: Reckoning,
+    pub standing: Standing,
     /// When replicas next look at their timers. One that cannot wait brings it forward.
     pub tick_at: Monotonic,
     /// This turn's reading. It is replaced at every turn, so no verdict outlives a wait.
@@ -151,8 +146,7 @@ impl Lane {
             now: Monotonic::ZERO,
             last_counter: None,
             reckoning: Reckoning::default(),
-            referees: Referees::default(),
-            absence: None,
+            standing: Standing::default(),
             tick_at: Monotonic::ZERO,
             clock: Err(ClockRefusal::Unsynchronised),
             may_witness: false,
@@ -170,7 +164,7 @@ impl Lane {
             copies_lost: BTreeMap::new(),
             roll_called_at: BTreeMap::new(),
             census: Census::default(),
-            links: Links::new(config.me.node, rng.random::<u64>() | 1, profile.silence),
+            links: Links::new(rng.random::<u64>() | 1, profile.silence),
             routes: Routes::new(&config.topology),
             gate: Gate::default(),
             past: Past::default(),
@@ -197,18 +191,8 @@ impl Lane {
         let last = self.last_counter.replace(reading.counter).unwrap_or(reading.counter);
         let passed = (reading.counter - last).clamp(Span::ZERO, timing::LEAP_MAX);
         self.now += passed;
-        if let Some(lost) = self.reckoning.watch(reading) {
-            self.links.break_after(lost);
-            self.meet_peers_anew();
-        }
-        if self.reckoning.has_crept_forward(reading) {
-            self.meet_peers_anew();
-        }
-        self.watch_masters(reading);
-        self.links.begin_turn(reading.counter, passed);
-        if reading.interval.is_ok() {
-            self.links.note_check(reading.run.checked_at);
-        }
+        self.reckoning.watch(reading);
+        self.links.begin_turn(passed);
         self.health.begin_turn(passed);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
@@ -248,11 +232,6 @@ impl Lane {
             proved: self.past.proved(),
         };
         self.links.end_dry_streams(self.now);
-        self.tell_old_line();
-        self.links.tell_of_steps();
-        if time.earliest == Timestamp::ZERO {
-            self.date_frames();
-        }
         let (frames, bytes) =
             self.links.flush(self.now, time, self.fitness(), self.health.vitals, effects);
         self.counters.frames_sent += frames;
@@ -342,7 +321,7 @@ impl Lane {
             self.time_hop(from.node, earliest, own);
         }
         let heard = match self.keeps(Safeguard::FreshReading) {
-            true if self.links.has_sent(from, header.heard) => header.heard,
+            true if self.links.has_sent(header.heard) => header.heard,
             false if self.clock.is_ok_and(|own| earliest <= own.latest) => Sequence::MAX,
             _ => return,
         };
@@ -430,8 +409,7 @@ impl Lane {
     pub fn send(&mut self, to: Endpoint, message: Message) {
         if to == self.config.me {
             self.inbox.push((to, message));
-        } else if !self.referees.are_awaited || !message.needs_presence() {
-            // A counter that was set forward dates our frames as on time, so no peer would hold them.
+        } else {
             self.links.send(to, &message);
         }
     }

@@ -246,7 +246,7 @@ pub struct ReplicaState {
     /// The last term in which it was the leader, or 0.
     pub led: u64,
     pub incarnations: Incarnations,
-    /// The [`Config::era`](super::Config::era) in which it had rejoined, or else 0.
+    /// The [`Config::mark_id`](super::Config::mark_id) under which it had rejoined, or else 0.
     pub rejoined_in: u32,
 }
 

@@ -6,7 +6,7 @@
 //! 3. Answer every [`Effect::Fetch`], with a failure if need be.
 //! 4. Call [`Engine::read_in_bulk`](crate::Engine::read_in_bulk) between turns, as time allows.
 //! 5. Stop the process when a write fails. Frames, by contrast, may be lost, delayed or repeated.
-//! 6. Show each reading to the node's mark, and call [`Engine::stand`](crate::Engine::stand) before its turn.
+//! 6. Pass on each new [`Standing`] with [`Engine::stand`](crate::Engine::stand).
 
 mod digest;
 mod disk;
@@ -51,8 +51,8 @@ pub struct Reading {
 pub struct Proof {
     pub time: Timestamp,
     pub counter: Monotonic,
-    /// The last [era](Config::era) in which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
-    pub era: u32,
+    /// The last [mark](Config::mark_id) under which the clock had joined or was released, or 0. While that lasts, the disk is no old one.
+    pub mark_id: u32,
     /// Of a cluster file with which it had joined. No drained node can still be serving by an older one.
     pub epoch: u32,
     /// A time at which all its replicas had rejoined. So an old disk keeps an old one until it has caught up.
@@ -60,17 +60,17 @@ pub struct Proof {
 }
 
 impl Proof {
-    /// The higher of the two times, with the era of `newer`.
+    /// The higher of the two times, with the mark of `newer`.
     #[inline]
     pub fn followed_by(self, newer: Self) -> Self {
         let (epoch, whole_at) = (self.epoch.max(newer.epoch), self.whole_at.max(newer.whole_at));
-        Self { era: newer.era, epoch, whole_at, ..self.max(newer) }
+        Self { mark_id: newer.mark_id, epoch, whole_at, ..self.max(newer) }
     }
 
-    /// For two lanes of one node. An era counts only if both name it.
+    /// For two lanes of one node. A mark counts only if both name it.
     pub fn beside(self, other: Self) -> Self {
-        let era = if self.era == other.era { self.era } else { 0 };
-        Self { era, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
+        let mark_id = if self.mark_id == other.mark_id { self.mark_id } else { 0 };
+        Self { mark_id, whole_at: self.whole_at.min(other.whole_at), ..self.followed_by(other) }
     }
 }
 
@@ -97,11 +97,9 @@ pub struct Config {
     pub limits: Limits,
     /// Must differ at every start: the boot id that fences off earlier lives comes from it.
     pub seed: u64,
-    /// The same as at the last start only if the disk is proved to have all that was reported as
-    /// persisted since. Otherwise it is random. Never 0.
-    pub era: u32,
-    /// As in [`Standing`].
-    pub former: Option<FormerEra>,
+    /// The id of the node's mark. It is the same as at the last start only if the disk is proved to have
+    /// all that was reported as persisted since. Otherwise it is random. Never 0.
+    pub mark_id: u32,
 }
 
 /// Whether a node's saved proof is known to be the last that it saved. The worst of its lanes counts.
@@ -117,70 +115,39 @@ pub enum Memory {
     Blank,
 }
 
-/// What a lane has learned of the time since its node's era began. The node's other lanes may go by it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// What a lane has learned of the time since its node started. The node's other lanes may go by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CaughtUp {
-    pub era: u32,
     /// It is at least what some group remembered.
     pub proved: Timestamp,
     /// And what all nodes did, by the cluster file of this epoch.
     pub with_all: Option<u32>,
 }
 
-/// What the node's mark says of its disk and memory.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// What shows that a node's disk or its cluster file is an old one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Standing {
-    /// See [`Config::era`].
-    pub era: u32,
-    pub former: Option<FormerEra>,
-    /// Other machines have found that the counter has lost no time, up to this reading of it or beyond.
-    pub borne_out_at: Option<Monotonic>,
-    /// As many as must after a pause have shown no sign of a restore since then, however slow their answers.
-    pub unopposed_at: Option<Monotonic>,
-    /// Too many of those cannot speak for the time before they came, as when they have rebooted.
-    pub are_referees_new: bool,
-    /// It lasts until the mark is lost or the clock steps back. Peers then meet the node anew.
-    pub mark_id: u32,
-    /// Of the cluster file, as far as its masters have heard. None until enough have answered in this era.
+    /// Of the cluster file, as far as its masters have heard. None until enough have answered.
     pub newest_epoch: Option<u32>,
     /// Its masters have heard of a later [`Proof::whole_at`] than the disk has, or are yet to say.
     pub may_be_rewound: bool,
-    /// After a pause, its peers are yet to say that they heard nothing from it meanwhile.
-    pub awaits_peers: bool,
-    /// Its masters tell the time and not their counters, so their step back looks like no lost time.
-    pub has_stock_masters: bool,
-    /// A reading by which the mark will be judged. A lane reckons from it until it has one of its own.
-    pub moment: Option<(Monotonic, Interval)>,
-    /// For a while after the sources have stepped back: the last reading from before.
-    pub old_line: Option<(Monotonic, Interval)>,
-    /// Holds each time that the node had no process, since
-    /// [`Engine::awaits_backers`](crate::Engine::awaits_backers) was last false in all its lanes.
-    /// It may leave out those that were too brief for a write-off.
-    pub absence: Option<Interval>,
+    /// Its host has reported a restore, and its replicas have not all caught up since.
+    pub is_restored: bool,
 }
 
 impl Standing {
-    /// For a long absence that may be near a step back of the sources. Another node's wrong counter may have hidden
-    /// that step, so its absence may have been as long, however brief it seems.
-    pub const UNDATED: Interval = Interval { earliest: Timestamp::ZERO, latest: Timestamp::MAX };
-}
-
-/// What a lane has found out about referees that are [new](Standing::are_referees_new).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OnNewReferees {
-    /// A peer has shown that no time was lost up to this reading of the counter.
-    AcceptedAt(Monotonic),
-    /// None has, and a meeting is overdue. The era must end.
-    InVain,
-}
-
-/// An era that ended in a mere doubt. If that is lifted, nothing has been lost in it or since.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct FormerEra {
-    pub era: u32,
-    /// The time moved against the counter. Otherwise the process was paused, and too few referees answered it.
-    pub has_stepped: bool,
-    pub is_borne_out: bool,
+    /// Why an operator's word that the disk is good is not taken, if it is not.
+    pub fn bars_release(self) -> Option<&'static str> {
+        if self.is_restored {
+            Some("not released: its machine was restored, and its replicas have yet to catch up")
+        } else if self.may_be_rewound {
+            Some(
+                "not released: the time masters have heard from a later state of this disk, or do not answer",
+            )
+        } else {
+            None
+        }
+    }
 }
 
 /// Sizes for one lane. The simulator shrinks them to reach the rare paths.
@@ -278,10 +245,10 @@ pub enum Input<B> {
         group: GroupId,
         word: Word,
     },
-    /// An operator's [`Word`] to the node's clock, for each lane. It holds only in the era that the operator had read.
-    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the disk [may be rewound](Standing::may_be_rewound).
+    /// An operator's [`Word`] to the node's clock, for each lane. It holds only under the mark that the operator had read.
+    /// A release is not for a node of which any lane is [blank](Memory::Blank), and is ignored while the [standing bars it](Standing::bars_release).
     ClockWord {
-        era: u32,
+        mark_id: u32,
         lost: Vec<NodeId>,
     },
     /// The operator's word that a replica may take transfers again after a [`Breach`].
@@ -358,12 +325,6 @@ pub enum Safeguard {
     AskSpares,
     /// Without it a start that proves its disk asks nobody.
     Backers,
-    /// Without it a lane acts on frames that show either end's clock to be behind, or that answer an undone time.
-    FutureFrames,
-    /// Without it a lane hears a peer that it has not met on its line at once.
-    Meeting,
-    /// Without it a replica that has led takes its last entries for its peers' if index and term are the same.
-    OwnTail,
     /// Without it two write-offs that skip from the same term often land near each other.
     FarSkips,
 }

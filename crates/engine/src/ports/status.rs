@@ -164,11 +164,10 @@ pub struct Status {
     pub clock_waits_for: Option<Vec<NodeId>>,
     #[serde(skip)]
     pub memory: super::Memory,
-    /// No release is taken meanwhile: see [`Standing`](super::Standing).
     #[serde(skip)]
-    pub may_be_rewound: bool,
+    pub standing: super::Standing,
     /// For [`Input::ClockWord`](super::Input::ClockWord).
-    pub era: u32,
+    pub mark_id: u32,
     /// By group: the last leader that announced itself, and its term.
     pub leaders: Vec<Option<(NodeId, u64)>>,
     /// Running totals by name, the same names in the same order every time. Besides the paths

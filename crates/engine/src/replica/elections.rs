@@ -96,7 +96,7 @@ impl Replica {
     /// Whether we led this term, and have not stood since.
     fn has_stepped_down(&self) -> bool {
         self.raft.raft.state == StateRole::Follower
-            && self.tail.term == self.term()
+            && self.led == self.term()
             && self.stood_at <= self.led_since
     }
 

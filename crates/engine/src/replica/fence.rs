@@ -57,7 +57,6 @@ impl Replica {
         self.answers = Default::default();
         self.round += 1;
         self.shortcut = Default::default();
-        self.tail.compare_anew();
     }
 
     /// Takes in the vector of a message from `node`. Returns whether the message may be acted on.

@@ -10,7 +10,7 @@ use raft::eraftpb::{Message, MessageType};
 use super::Replica;
 use crate::lane::{Lane, Trips};
 use crate::timing;
-use crate::wire::{Brief, Fitness, LogEnd, RaftMessage, ReplicaId, ReplicaMessage};
+use crate::wire::{Brief, Fitness, LogEnd, ReplicaId};
 
 /// The last that this replica began.
 pub struct Handover {
@@ -163,23 +163,6 @@ impl Replica {
             index: end.index,
             ..Message::default()
         });
-    }
-
-    /// For a leader that is about to recover, and may add nothing to its log. The voter that has most
-    /// of that stands at once. The word has no expiry, since our clock has just proved wrong.
-    pub(super) fn abdicate(&mut self, lane: &mut Lane) {
-        let matched = |it: &ReplicaId| self.raft.raft.prs().get(it.0).map(|it| it.matched);
-        let others = self.electorate().filter(|&it| it != self.id && self.leads());
-        let Some(to) = others.max_by_key(matched) else { return };
-        let word = Message {
-            msg_type: MessageType::MsgTimeoutNow,
-            from: self.id.0,
-            to: to.0,
-            term: self.term(),
-            commit: i64::MAX as u64,
-            ..Message::default()
-        };
-        self.tell(lane, to.node(), ReplicaMessage::Raft(RaftMessage(Box::new(word))));
     }
 
     /// Nobody serves meanwhile, so an heir is missed as soon as a leader would be. Returns whether it did.

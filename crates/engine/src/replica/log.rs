@@ -136,17 +136,6 @@ impl Log {
         }
     }
 
-    pub fn costs_from(&self, index: u64) -> Vec<u64> {
-        self.entries.iter().skip((index - self.start.index - 1) as usize).map(|it| it.1).collect()
-    }
-
-    /// Undoes a truncation that the disk has not seen. The whole log must be on that disk.
-    pub fn put_back(&mut self, term: u64, costs: &[u64]) {
-        self.entries.extend(costs.iter().map(|&bytes| (term, bytes)));
-        self.bytes += costs.iter().sum::<u64>();
-        (self.cache, self.cache_bytes) = (VecDeque::new(), 0);
-    }
-
     pub fn renew_allowance(&mut self) {
         let earned = std::mem::take(&mut self.earned);
         self.allow(CATCH_UP_ALLOWANCE.saturating_sub(earned));

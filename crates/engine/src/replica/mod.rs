@@ -6,7 +6,6 @@
 //! disks it is on, so it is applied without waiting for our own.
 
 mod elections;
-mod eras;
 mod fence;
 mod handover;
 mod healing;
@@ -19,7 +18,6 @@ mod rejoin;
 mod salvage;
 mod search;
 mod shortcut;
-mod tail;
 #[cfg(test)]
 mod tests;
 pub mod vetting;
@@ -34,6 +32,7 @@ use meridian_time::Monotonic;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 use raft::{INVALID_ID, RawNode, StateRole};
 use rand::Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::lane::Lane;
 use crate::ports::{EntryInfo, LogWrite, ReplicaState, Safeguard};
@@ -50,7 +49,6 @@ use rejoin::Rejoin;
 use salvage::Salvage;
 pub use salvage::{may_have_gone_back, may_have_lost_entries};
 use shortcut::Shortcut;
-use tail::Tail;
 use words::Words;
 
 /// Appends that may be unacknowledged: enough for a turn every half millisecond across regions.
@@ -66,7 +64,7 @@ pub const FOUNDING: LogEnd = LogEnd { term: 1, index: 1 };
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     pub applied: LogEnd,
-    /// Of the entries of that term, up to there: see `tail`.
+    /// Of the entries of that term, up to there.
     pub checksum: u64,
     pub members: Members,
 }
@@ -101,7 +99,8 @@ pub struct Replica {
     words: Words,
     salvage: Salvage,
     shortcut: Shortcut,
-    tail: Tail,
+    /// The last term that we led.
+    led: u64,
     started_at: Monotonic,
     beat_at: Monotonic,
     polled_at: Monotonic,
@@ -179,10 +178,7 @@ impl Replica {
         entries: &[EntryInfo],
     ) -> Self {
         let (id, incarnations) = (ReplicaId(state.replica), state.incarnations.clone());
-        let rejoined_in = state.rejoined_in;
-        let is_proved = rejoined_in == lane.config.era
-            || lane.config.former.is_some_and(|it| it.era == rejoined_in);
-        let tail = Tail::of(state.led);
+        let (is_proved, led) = (state.rejoined_in == lane.config.mark_id, state.led);
         let (raft, log_kept) = restore(group, reader, state, &base, entries);
         // An earlier replica's rounds and views may still be named by what is on its way here.
         let first = lane.rng.random::<u64>() >> 1;
@@ -206,7 +202,7 @@ impl Replica {
             words: Words::new(first),
             salvage: Salvage::default(),
             shortcut: Shortcut::default(),
-            tail,
+            led,
             started_at: lane.now,
             beat_at: lane.now,
             polled_at: lane.now,
@@ -229,7 +225,7 @@ impl Replica {
         replica.pass_unsaved_term();
         replica.await_leader(lane);
         if is_proved {
-            replica.start_proved(lane, rejoined_in);
+            replica.start_proved(lane);
         } else {
             replica.start_anew(lane, replica.fence.incarnations.of(id.0));
         }
@@ -263,7 +259,6 @@ impl Replica {
 
     fn rewrite(&mut self, lane: &mut Lane) {
         lane.write(self.group, LogWrite::Clear);
-        self.tail.overwrite();
         let batch = lane.write(self.group, LogWrite::State(self.state(lane)));
         self.unpersisted.push_back(Unpersisted { batch, ready: 0, messages: vec![] });
     }
@@ -272,15 +267,15 @@ impl Replica {
         let raft = &self.raft.raft;
         // A write-off may leave a sole voter, which leads terms that it has not saved.
         let has_all_voters = self.electorate().count() >= self.line(lane).len().max(2);
-        let whole_in = self.whole_in(lane.config.era).filter(|_| !self.tail.is_forgotten);
+        let is_whole = (self.has_rejoined() || self.proof.is_held) && has_all_voters;
         ReplicaState {
             replica: raft.id,
             term: raft.term,
             vote: raft.vote,
             commit: raft.raft_log.committed,
-            led: self.tail.term,
+            led: self.led,
             incarnations: self.fence.incarnations.clone(),
-            rejoined_in: whole_in.filter(|_| has_all_voters).unwrap_or(0),
+            rejoined_in: if is_whole { lane.config.mark_id } else { 0 },
         }
     }
 
@@ -327,7 +322,6 @@ impl Replica {
 
     pub fn propose(&mut self, lane: &mut Lane, entry: Vec<u8>) {
         lane.counters.entries_proposed += 1;
-        self.tail.proposed_before = lane.links.next_sequence();
         self.raft.propose(vec![], entry).expect("a serving leader may propose");
     }
 
@@ -336,7 +330,6 @@ impl Replica {
         if !lane.keeps(Safeguard::Rejoin) {
             self.rejoin = None;
         }
-        self.shield_tail(lane, &mut message);
         let from = ReplicaId(message.from);
         let mut copy_from = None;
         match message.msg_type {
@@ -407,12 +400,8 @@ impl Replica {
         }
         let entries = ready.take_entries();
         if !entries.is_empty() {
-            self.tail.overwrite();
             if self.leads() {
-                if std::mem::replace(&mut self.tail.term, self.raft.raft.term) != self.term() {
-                    self.tail.announced = Some(0);
-                }
-                self.tail.proposed_before = lane.links.next_sequence();
+                self.led = self.term();
             }
             self.log_mut().append(&entries);
             lane.write(self.group, LogWrite::Append(entries));
@@ -474,7 +463,7 @@ impl Replica {
     pub fn apply(&mut self, entry: &Entry) -> bool {
         assert_eq!(entry.index, self.applied.index + 1, "entries are applied in order");
         let so_far = if entry.term == self.applied.term { self.applied_checksum } else { 0 };
-        self.applied_checksum = tail::add_to_checksum(so_far, entry);
+        self.applied_checksum = xxh3_64_with_seed(&entry.data, so_far ^ entry.entry_type as u64);
         self.applied = LogEnd { term: entry.term, index: entry.index };
         let changes_members = entry.entry_type == EntryType::EntryConfChange;
         if changes_members {

@@ -10,9 +10,7 @@ use super::Replica;
 use crate::lane::Lane;
 use crate::ports::Incarnations;
 use crate::timing;
-use crate::wire::{
-    LogEnd, Members, Message, NoCopy, Overlap, Poll, ReplicaId, ReplicaMessage, Report,
-};
+use crate::wire::{LogEnd, Members, Message, NoCopy, Poll, ReplicaId, ReplicaMessage, Report};
 
 /// A replica still replaying more than this does not report yet, as it would have to read it all.
 const REPLAY_LAG_MAX: u64 = 256;
@@ -101,7 +99,6 @@ impl Replica {
         if lane.awaits_book(self.group) {
             return;
         }
-        self.forget_uncounted(lane);
         let mut nodes: Vec<NodeId> =
             lane.possible_replicas(self.group, false).iter().map(|e| e.node).collect();
         nodes.extend(self.members.all().map(ReplicaId::node));
@@ -121,20 +118,18 @@ impl Replica {
         let is_recovering =
             self.is_recovering() && (self.may_vouch_for(lane, self.id) || has_waited());
         let claim = self.words.pending.is_some().then(|| self.log_end());
-        let poll = Poll { from: self.id, is_recovering, round: self.round, claim, tail: None };
+        let poll = Poll { from: self.id, is_recovering, round: self.round, claim };
         // Only a search and a write-off need the spares, so an ordinary start does not ask them.
         let asks_spares = self.is_orphaned(lane) && !self.leads() || self.is_searching(lane);
         let spares = lane.possible_replicas(self.group, asks_spares);
         for to in
             spares.into_iter().filter(|it| !nodes.contains(&it.node) && it.node != self.id.node())
         {
-            let poll = Poll { tail: self.tail_to_compare(lane, to.node), ..poll };
             let (message, incarnations) =
                 (ReplicaMessage::Poll(poll), self.fence.incarnations.clone());
             lane.tell_spare(to, &Message::Replica { group: self.group, message, incarnations });
         }
         for node in nodes {
-            let poll = Poll { tail: self.tail_to_compare(lane, node), ..poll };
             self.tell(lane, node, ReplicaMessage::Poll(poll));
         }
         self.weigh_answers(lane);
@@ -177,12 +172,6 @@ impl Replica {
         if self.pollers.is_empty() {
             return;
         }
-        self.forget_uncounted(lane);
-        // Our report raises the bar of the very voters that we wait for, and a release lowers it only once we are quiet.
-        // But until they have a bar, our silence would look as if the group had moved here, and a release is refused.
-        if !self.awaited_for_tail(lane).is_empty() {
-            self.pollers.retain(|it| it.1.is_recovering);
-        }
         let can_report = self.fence.is_saved() && self.knows_its_members();
         let is_unreadable = self.log().is_damaged.get();
         // Its life ends when it withdraws, and until then it must not say that it has no copy.
@@ -190,28 +179,23 @@ impl Replica {
         if !can_answer {
             return;
         }
-        for (node, Poll { round, tail, .. }) in std::mem::take(&mut self.pollers) {
-            let overlap = tail.filter(|_| !is_unreadable).map(|tail| self.overlap(tail));
-            if !is_unreadable && self.log().is_damaged.get() {
-                return;
-            }
+        for (node, Poll { round, .. }) in std::mem::take(&mut self.pollers) {
             let answer = match self.is_blank() || is_unreadable {
                 true => ReplicaMessage::NoCopy(lane.no_copy(self.group, round)),
-                false => ReplicaMessage::Report(Box::new(self.report(lane, round, overlap))),
+                false => ReplicaMessage::Report(Box::new(self.report(lane, round))),
             };
             self.tell(lane, node, answer);
         }
     }
 
-    fn report(&self, lane: &Lane, round: u64, overlap: Option<Overlap>) -> Report {
+    fn report(&self, lane: &Lane, round: u64) -> Report {
         Report {
             from: self.id,
             term: self.term(),
             log: self.log_end(),
-            overlap,
             members: self.members.clone(),
             has_rejoined: self.has_rejoined(),
-            backing: self.backing(lane),
+            backing: self.backing(),
             is_damaged: self.has_withdrawn,
             wanted: self.line(lane).to_vec(),
             spares: self.spares(lane).to_vec(),
@@ -259,11 +243,8 @@ impl Replica {
             let Report { from, wanted, epoch, round, life, .. } = report;
             return self.has_no_copy(lane, from.node(), NoCopy { wanted, epoch, round, life });
         }
-        if !self.compare_tail(lane, &report) {
-            return;
-        }
         // The leader that committed a change may be gone, and the voters that it needed before too.
-        if !self.leads() && self.shares_commits_with(lane, report.from.node()) {
+        if !self.leads() {
             let Members { changed_at, changed_in, .. } = report.members;
             let raft = &mut self.raft.raft;
             // A commit comes with its term, or a leader from before it could seem to overrule it.

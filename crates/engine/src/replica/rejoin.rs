@@ -58,6 +58,11 @@ impl Replica {
         self.rejoin.is_none()
     }
 
+    /// Whether it has rejoined, and a power cut would not undo that.
+    pub fn has_saved_its_rejoining(&self) -> bool {
+        self.has_rejoined() && self.fence.is_saved()
+    }
+
     /// The newest that we have applied, or that any peer has reported since our start.
     pub(super) fn known_members(&self) -> &Members {
         self.rejoin.as_ref().map_or(&self.members, |rejoin| rejoin.members(&self.members))
@@ -68,7 +73,6 @@ impl Replica {
         let Some(rejoin) = &self.rejoin else { return vec![] };
         let mut nodes = self.unreported(lane, rejoin);
         nodes.extend(self.unconfirmed(lane, rejoin));
-        nodes.extend(self.awaited_for_tail(lane));
         if self.is_searching(lane) {
             nodes.extend(self.unsearched(lane));
         }
@@ -100,19 +104,6 @@ impl Replica {
             |it: &&Report| self.allows_two_bad_disks(lane) && !rounds.contains(&it.round);
         let early = rejoin.binding(&self.members).filter(is_early);
         early.map(|it| it.from.node()).filter(|&node| node != self.id.node()).collect()
-    }
-
-    /// Our masters say that we were put back, so entries that only we have may be second ones, and we would be elected
-    /// with them. Or they are confirmed, and these voters have lost them. Only the voters' rejoining without us can tell.
-    pub(super) fn awaited_for_tail(&self, lane: &Lane) -> Vec<NodeId> {
-        let Some(rejoin) = &self.rejoin else { return vec![] };
-        let reports = || rejoin.binding(&self.members);
-        let waits = lane.referees.may_be_rewound
-            && self.has_unshared_tail(lane)
-            && self.unreported(lane, rejoin).is_empty()
-            && reports().all(|it| it.log < self.log_end())
-            && !self.most_have_rejoined();
-        reports().filter(|it| waits && !it.has_rejoined).map(|it| it.from.node()).collect()
     }
 
     /// Otherwise either ours is good, and any bar will do, or all the others are.
@@ -178,9 +169,8 @@ impl Replica {
             silent.extend(holders.filter(|&it| it != self.id.node() && !has_answered(it)));
         }
         // A sole voter is a majority by itself, and that shows nothing.
-        let is_backed =
-            members.voters != [self.id] && self.is_backed(lane, self.absence_if_released(lane));
-        silent.iter().any(may_have_a_copy) && !self.has_run_on() && !is_backed
+        let is_backed = members.voters != [self.id] && self.is_backed(lane);
+        silent.iter().any(may_have_a_copy) && !is_backed
     }
 
     /// The voters that reported a log which we have yet to reach, and have since gone quiet.
@@ -242,7 +232,6 @@ impl Replica {
         if let Some(rejoin) = &self.rejoin
             && !rejoin.members(&self.members).voters.is_empty()
             && !self.has_withdrawn
-            && !self.keeps_unjudged_proof(lane)
             && self.knows_its_members()
             && self.unheard(lane).is_empty()
             && lane.now - self.started_at >= self.time_for_a_newer_file()
@@ -252,10 +241,11 @@ impl Replica {
             let members = rejoin.members(&self.members);
             let has_peers = !members.learners.is_empty() || self.line(lane).len() > 1;
             let is_sole_voter = members.voters == [self.id] && has_peers;
-            if !self.forget_unshared(lane) {
-                return;
-            }
             if self.is_recovering() && is_sole_voter {
+                // The terms that it skips are counted from the time.
+                if lane.rough_time().is_none() {
+                    return;
+                }
                 self.skip_lost_terms(lane);
             }
             self.lower_bar(lane, best.unwrap_or_default());
@@ -265,9 +255,6 @@ impl Replica {
     /// Ends the recovery. Every bar that we are given is enough by itself, so the lowest stands.
     /// Returns whether that is this one.
     pub(super) fn lower_bar(&mut self, lane: &mut Lane, bar: LogEnd) -> bool {
-        if self.forgoes_proof(lane) {
-            return false;
-        }
         let is_higher = |it: &&mut Rejoin| it.bar.is_none_or(|before| before > bar);
         let Some(rejoin) = self.rejoin.as_mut().filter(is_higher) else {
             self.check_caught_up(lane);
@@ -310,7 +297,7 @@ impl Replica {
 
     pub fn vouched(&mut self, lane: &mut Lane, entry: LogEnd) {
         // A leader from below our own log can commit only by a write-off of us: see `has_parted_from`.
-        if entry.term < self.log_end().term || !self.forget_tail(lane, 0) {
+        if entry.term < self.log_end().term {
             return;
         }
         lane.counters.vouches += 1;

@@ -278,8 +278,7 @@ impl Replica {
     }
 
     fn skip_past(&mut self, lane: &mut Lane, seen: u64) {
-        let micros =
-            lane.rough_time().map_or(0, |now| now.earliest.as_nanos().max(0) as u64 / 1_000);
+        let micros = lane.rough_time().map_or(0, |now| now.as_nanos().max(0) as u64 / 1_000);
         let is_ahead = seen > micros + LEAD_MAX && lane.keeps(Safeguard::FarSkips);
         let spread = if is_ahead { TERMS_SKIPPED_MAX } else { TERMS_SKIPPED };
         let term = seen.max(micros) + TERMS_SKIPPED + lane.rng.random_range(0..spread);

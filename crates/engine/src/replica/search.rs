@@ -11,7 +11,7 @@
 use std::collections::BTreeSet;
 
 use meridian_model::{GroupPlacement, NodeId};
-use meridian_time::{Interval, Monotonic, Span};
+use meridian_time::{Monotonic, Span};
 
 use super::Replica;
 use crate::lane::Lane;
@@ -26,10 +26,6 @@ pub struct Search {
     searched: Vec<NodeId>,
     /// No poll of the present round is older.
     round_began: Monotonic,
-    /// The process ran on, and only its clock casts doubt on it. So no write-off has named it.
-    pub has_run_on: bool,
-    /// The lane's, as it was when our proof was given up.
-    pub absence: Option<Interval>,
 }
 
 impl Replica {
@@ -131,10 +127,6 @@ impl Replica {
     /// So each must have been up for this long, in which a node with a newer file offers it.
     pub(super) fn time_for_a_newer_file(&self) -> Span {
         if self.may_all_be_old() { timing::NEWER_FILE } else { Span::ZERO }
-    }
-
-    pub(super) fn has_run_on(&self) -> bool {
-        self.rejoin.as_ref().is_none_or(|it| it.search.has_run_on)
     }
 
     /// A group can evade one round: we ask one node before it arrives or is refilled, and another after it

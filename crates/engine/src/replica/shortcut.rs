@@ -65,7 +65,6 @@ impl Replica {
             && !raft.has_pending_conf()
             && raft.raft_log.match_term(saved.index, saved.term)
         {
-            self.tail.announced = Some(saved.index);
             let followers = self.members.voters.iter().filter(|&&voter| voter != self.id);
             for &to in followers {
                 let message = ReplicaMessage::Saved { to, end: saved };

@@ -91,16 +91,11 @@ impl Replica {
         if !self.may_be_released(lane) {
             return false;
         }
-        if lane.referees.may_be_rewound {
-            let why = "not released: the time masters have heard from a later state of this disk, or do not answer";
+        if let Some(why) = lane.standing.bars_release() {
             lane.note(self.group, self.term(), why);
             return false;
         }
         let bar = self.best_voters_log(self.answers.recent(lane.now));
-        if self.take_tail_back(lane, bar) {
-            return false;
-        }
-        self.lift_doubt(lane);
         let has_acted = self.lower_bar(lane, bar);
         if has_acted {
             lane.counters.releases += 1;
@@ -116,7 +111,9 @@ impl Replica {
         let answers = self.answers.to(rounds.clone());
         let is_lost = |it: &NodeId| pending.word.lost.contains(it) && !self.shows_a_copy(lane, *it);
         let mut silent = self.missing(lane, answers);
-        let is_complete = self.knows_its_members() && silent.iter().all(is_lost);
+        // The terms that it skips are counted from the time.
+        let can_skip = lane.rough_time().is_some();
+        let is_complete = can_skip && self.knows_its_members() && silent.iter().all(is_lost);
         silent.retain(|&node| self.answers.to(rounds.clone()).all(|it| it.node != node));
         // A node that is named may be up on an empty disk, and its answer may be the last to come.
         if is_complete && self.will_be_asked(lane, &silent) {
@@ -133,15 +130,6 @@ impl Replica {
         // The voters that are left may have lost what a learner still has, and then that takes over.
         let reports = self.answers.to(rounds.clone()).filter_map(|it| it.report.as_ref());
         let bar = reports.map(|it| it.log).max().unwrap_or_default();
-        // A commit that did not count our copy is on most of the other voters, so only now can ours be the last.
-        let voters = &self.known_members().voters;
-        let lost = voters.iter().filter(|voter| it.word.lost.contains(&voter.node()));
-        if 2 * lost.count() >= voters.len() {
-            self.tail.announced = None;
-        }
-        if self.take_tail_back(lane, bar) {
-            return false;
-        }
         // Only we may have known of the terms that the lost have led, and we may have forgotten.
         if self.is_recovering() {
             self.skip_lost_terms(lane);

@@ -30,18 +30,10 @@ impl Message {
             Self::Alive
             | Self::Census
             | Self::Ping
-            | Self::Reckoning(_)
-            | Self::Break(_)
-            | Self::Heard { .. }
             | Self::Hello { .. }
             | Self::Welcome { .. }
             | Self::ClockQuestion(_)
             | Self::ClockAnswer(_)
-            | Self::CounterQuestion(_)
-            | Self::CounterAnswer(_)
-            | Self::OldLine(_)
-            | Self::Stepped(_)
-            | Self::Met(_)
             | Self::Witness { .. }
             | Self::Witnessed { .. } => true,
         }

@@ -13,11 +13,10 @@ use meridian_model::{
     Currency, Few, Found, GroupId, Identity, Invalid, Leg, NodeId, Outcome, Page, Scan, Terms,
     Transfer, WalletId,
 };
-use meridian_time::{CounterAnswer, CounterQuestion, Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Interval, Monotonic, Span, Timestamp};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::ports::{Incarnations, Memory, Serial};
-pub use header::Presence;
 pub use packed::{put, take};
 pub use replication::*;
 
@@ -32,7 +31,7 @@ pub type Sequence = u64;
 pub struct Header {
     pub from_boot: BootId,
     pub sequence: Sequence,
-    /// The receiver's newest frame that the sender had, and did not hold as late, when it read its clock. Or zero.
+    /// The receiver's newest frame that the sender had when it read its clock. Or zero.
     pub heard: Sequence,
     /// Whether the sender believes the boot that sent `heard`. Each boot numbers its frames from
     /// a random start, so the two name the receiver's boot.
@@ -45,7 +44,6 @@ pub struct Header {
     pub backlog_ms: u16,
     /// Another frame will follow within `timing::SEQUEL`.
     pub has_sequel: bool,
-    pub presence: Presence,
     /// How many frames the sender has sent to this receiver, and how many gaps it has seen in those
     /// that came the other way. Both wrap, and only decide when to send a question again.
     pub count: u16,
@@ -129,7 +127,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 65;
+    pub const BYTES: usize = 63;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))
@@ -175,8 +173,6 @@ pub enum Message {
         is_urgent: bool,
         /// The sender's [`Limits::wallets`](crate::Limits::wallets).
         wallets: u64,
-        /// The sender's [`Standing::mark_id`](crate::Standing::mark_id).
-        mark_id: u32,
     },
     /// Asks for a first-hand reading. `asker` is the asker's own, and comes back unchanged.
     Witness {
@@ -222,17 +218,8 @@ pub enum Message {
         group: GroupId,
         digests: Box<Digests>,
     },
-    /// From a lane with no reading for the header: when the frame left, by its counter alone.
-    Reckoning(Interval),
     ClockQuestion(ClockQuestion),
     ClockAnswer(Box<ClockAnswer>),
-    /// The sender's frames below this number may be from a restored machine. It is said until one from there on is named.
-    Break(Sequence),
-    /// From a node whose masters do not tell their counters: see the store's `Referees`.
-    CounterQuestion(CounterQuestion),
-    CounterAnswer(CounterAnswer),
-    /// The frame left after this, on the line that the sources have lately stepped back from.
-    OldLine(Timestamp),
     /// From a lane that may have been restored with an old cluster file: see `Census`.
     Census,
     /// The answer: the epoch of the sender's file, and the groups that its lane has replicas of.
@@ -240,16 +227,6 @@ pub enum Message {
         epoch: u32,
         groups: Vec<GroupId>,
     },
-    /// The newest frame that came from that boot, if later ones have numbers far below it. A header names no
-    /// boot, so such a number would pass for another's.
-    Heard {
-        boot: BootId,
-        sequence: Sequence,
-    },
-    /// The sender's clock has stepped back, and this is its new [`Standing::mark_id`](crate::Standing::mark_id).
-    Stepped(u32),
-    /// The answer: the sender's referees have since shown no restore.
-    Met(u32),
 }
 
 /// From a lane whose clock has yet to be borne out, or whose proof is not being saved: see `Joining`.
@@ -498,30 +475,6 @@ pub enum Vote {
 }
 
 impl Message {
-    /// Whether it could do harm if it answered a time that was undone.
-    pub fn needs_true_past(&self) -> bool {
-        matches!(self, Self::Replica { .. } | Self::Ledger { .. } | Self::Answer { .. })
-    }
-
-    /// Whether it could do harm if its sender had been restored from a snapshot. A question could as well
-    /// be a late copy, and a vote binds no one or is in a committed entry, of which that sender gets no more.
-    /// But a transfer takes its place in the order from its stamp, and the witness may have lost time too.
-    pub fn needs_presence(&self) -> bool {
-        use LedgerMessage::{Ask, Prepare, Resolve};
-        match self {
-            Self::Ledger { message: Ask { query: Query::Transfer(_), .. }, .. } => true,
-            Self::Ledger { message, .. } => matches!(message, Prepare(_) | Resolve { .. }),
-            _ => self.needs_true_past(),
-        }
-    }
-
-    /// An owner acts on these by what it remembers, and does not wait for its log.
-    #[inline]
-    pub fn decides_an_attempt(&self) -> bool {
-        use LedgerMessage::{Inquire, Vote};
-        matches!(self, Self::Ledger { message: Vote { .. } | Inquire { .. }, .. })
-    }
-
     /// Replicas and witnesses are few and every request waits on them, so they get the direct link.
     /// The rest may go to any node.
     #[inline]
@@ -539,13 +492,6 @@ impl Message {
                     ..
                 }
                 | Self::Digests { .. }
-                | Self::Reckoning(_)
-                | Self::Break(_)
-                | Self::CounterQuestion(_)
-                | Self::CounterAnswer(_)
-                | Self::OldLine(_)
-                | Self::Stepped(_)
-                | Self::Met(_)
                 | Self::Ping
                 | Self::Alive
                 | Self::Census

@@ -4,7 +4,6 @@ use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_model::NodeId;
-use meridian_time::Interval;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 
 use crate::ports::{BookSize, Breach};
@@ -124,33 +123,6 @@ pub struct Poll {
     pub round: u64,
     /// The end of its log, if it may take over by the answers.
     pub claim: Option<LogEnd>,
-    /// Entries that it logged as leader, perhaps after a restore from a snapshot.
-    pub tail: Option<Stretch>,
-}
-
-/// The entries of one term from `first` to just before `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Stretch {
-    pub term: u64,
-    pub first: u64,
-    pub end: u64,
-}
-
-/// What the reporter has of a poll's tail.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Overlap {
-    pub asked: Stretch,
-    pub found: Common,
-}
-
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
-pub enum Common {
-    /// Its log has entries of that term from the tail's first place to just before `end`.
-    InLog { end: u64, checksum: u64 },
-    /// Its checkpoint is from within the tail, so the checksum is of the whole term up to there.
-    InTerm { end: u64, checksum: u64 },
-    /// Its log begins too late, and it has applied an entry that the poller lacks.
-    Beyond,
 }
 
 /// The answer to a poll.
@@ -159,7 +131,6 @@ pub struct Report {
     pub from: ReplicaId,
     pub term: u64,
     pub log: LogEnd,
-    pub overlap: Option<Overlap>,
     pub members: Members,
     pub has_rejoined: bool,
     pub backing: Backing,
@@ -185,8 +156,6 @@ pub enum Backing {
     Claimed,
     /// It has rejoined.
     Given,
-    /// It waits for backers itself, and its node has had a process at all times outside this span.
-    UnlessAbsentDuring(Interval),
 }
 
 /// The answer from a node with no replica or a blank one. Its fields are as in a [`Report`].

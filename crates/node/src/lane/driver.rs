@@ -4,19 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::{Duration, Instant};
 
-use meridian_engine::{
-    CaughtUp, Config, Effect, Engine, Input, LogBatch, Proof, Reading, Standing, Stored,
-};
+use meridian_engine::{CaughtUp, Config, Effect, Engine, Input, LogBatch, Reading, Stored};
 use meridian_model::{Endpoint, GroupId, NodeId};
 use meridian_store::{Book, Disk, Log, Store};
-use meridian_time::Monotonic;
 use meridian_timekeeper::Clock;
 
 use super::bulk::BulkShare;
 use super::inbox::Mail;
 use super::{Callers, Lanes, Report};
 use crate::crew::Work;
-use crate::mark::{Known, MarkFile};
+use crate::mark::MarkFile;
 use crate::peers::{Outgoing, Transport};
 
 /// An engine's wait is measured on a counter that may jump, so it is never trusted for long.
@@ -32,8 +29,6 @@ pub struct Surroundings {
     pub store: Store,
     pub clock: Clock,
     pub mark: Arc<MarkFile>,
-    /// What the last boot had proved past.
-    pub saved_past: Proof,
 }
 
 pub struct Driver {
@@ -49,9 +44,7 @@ pub struct Driver {
     /// What waits for the end of the crew's round.
     batches: Vec<LogBatch>,
     has_replied: bool,
-    awaits_backers: bool,
-    caught_up: CaughtUp,
-    standing: Known,
+    caught_up: Option<CaughtUp>,
     turns: u64,
     busy: Duration,
 }
@@ -64,12 +57,13 @@ impl Work for Driver {
         lane.room_in_batch.store(0, SeqCst);
         let has_more = lane.inbox.collect(&mut self.mail);
         if !self.engine.is_caught_up() {
-            lanes.lanes.iter().for_each(|it| self.engine.note_caught_up(*it.caught_up.lock()));
+            let siblings = lanes.lanes.iter().filter_map(|it| *it.caught_up.lock());
+            siblings.for_each(|it| self.engine.note_caught_up(it));
         }
         // Rule 1 needs a reading taken after these requests and frames arrived.
-        let (clock, standing) = self.node.mark.read_clock(&mut self.standing);
+        let clock = self.node.clock.read();
         let now = (Instant::now(), clock.counter);
-        self.serve_mark(standing, clock.counter);
+        self.engine.stand(self.node.mark.standing());
         let load = lanes.crew.gauge.load(self.me.lane.into());
         let reading = Reading {
             counter: clock.counter,
@@ -84,20 +78,11 @@ impl Work for Driver {
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
         let wait = self.engine.turn(reading, inputs, &mut effects);
-        for (node, answer) in self.engine.take_referees_answers() {
-            self.node.mark.hear_referee(node.into(), answer, clock.counter);
-        }
-        if let Some(verdict) = self.engine.take_verdict_on_referees() {
-            self.node.mark.take_verdict(verdict);
-        }
-        while let Some((node, heard)) = self.engine.take_heard_tally() {
-            self.node.mark.tallies.save(node, heard);
-        }
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);
         lane.is_best_avoided.store(self.engine.is_best_avoided(), Relaxed);
         lanes.period.set(self.engine.period());
-        let caught_up = self.engine.caught_up().unwrap_or_default();
+        let caught_up = self.engine.caught_up();
         if std::mem::replace(&mut self.caught_up, caught_up) != caught_up {
             *lane.caught_up.lock() = caught_up;
         }
@@ -105,11 +90,6 @@ impl Work for Driver {
         if let Some(mut proof) = lane.proved_past.try_lock() {
             *proof = proof.followed_by(self.engine.proved_past());
             lanes.saved_past.hurry_if_behind(proof.time);
-        }
-
-        if self.awaits_backers && !self.engine.awaits_backers() {
-            self.awaits_backers = false;
-            self.node.mark.end_absence(lanes.count());
         }
 
         let turned = Instant::now();
@@ -149,8 +129,7 @@ impl Driver {
     pub fn new(node: Surroundings, config: Config, stored: Vec<Stored<Book>>) -> Self {
         let (me, lanes, mark) = (config.me, node.lanes.clone(), node.mark.clone());
         let mut engine = Engine::new(config, node.store.disk(), stored);
-        engine.recall_past(node.saved_past, node.clock.read().counter);
-        engine.recall_tallies(mark.tallies.found.iter().copied());
+        engine.recall_past(mark.past, node.clock.read().counter);
         Self {
             me,
             log: node.store.log(move |batch| {
@@ -166,21 +145,9 @@ impl Driver {
             bulk: BulkShare { ready_at: Instant::now() },
             batches: Vec::new(),
             has_replied: false,
-            caught_up: CaughtUp::default(),
-            awaits_backers: true,
-            standing: Known::default(),
+            caught_up: None,
             turns: 0,
             busy: Duration::ZERO,
-        }
-    }
-
-    #[inline]
-    fn serve_mark(&mut self, standing: Option<Standing>, now: Monotonic) {
-        standing.inspect(|&it| self.engine.stand(it));
-        if self.me.lane == 0
-            && let Some((question, peers)) = self.node.mark.question_for_peers(now)
-        {
-            peers.into_iter().for_each(|it| self.engine.ask_referee(it as NodeId, question));
         }
     }
 

@@ -59,7 +59,7 @@ struct Lane {
     /// Absent until the engine has replayed its log.
     report: watch::Sender<Option<Arc<Report>>>,
     proved_past: Mutex<Proof>,
-    caught_up: Mutex<CaughtUp>,
+    caught_up: Mutex<Option<CaughtUp>>,
 }
 
 /// Every thread reads it for every request, so it keeps off the cache line of its count of owners.

@@ -117,12 +117,8 @@ impl Survey {
         self.lanes().map(|lane| lane.status.memory).max()
     }
 
-    pub fn may_be_rewound(&self) -> bool {
-        self.lanes().any(|lane| lane.status.may_be_rewound)
-    }
-
-    pub fn era(&self) -> u32 {
-        self.lanes().next().map_or(0, |lane| lane.status.era)
+    pub fn mark_id(&self) -> u32 {
+        self.lanes().next().map_or(0, |lane| lane.status.mark_id)
     }
 
     /// What the node's own replicas know, and what its first lane was told of the other groups.
@@ -313,7 +309,7 @@ impl Node {
             requests_under_way: survey.requests_under_way() as u64,
             load_percent: survey.load().into(),
             sick_because: survey.sickness().map(|it| it.to_string()).unwrap_or_default(),
-            era: survey.era(),
+            era: survey.mark_id(),
             clock_waits_for: awaited.iter().map(|&node| node.into()).collect(),
             saved_time_in_doubt: survey.memory() == Some(Memory::Doubted),
             cpu_seconds: cpu_seconds(),

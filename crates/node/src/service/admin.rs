@@ -98,7 +98,7 @@ impl pb::admin_server::Admin for Admin {
         require(&call, Role::Operator)?;
         self.check_has_the_newest_file()?;
         let deadline = Deadline::of(&call);
-        let pb::ReleaseRequest { replicas, write_off, epoch, era } = call.into_inner();
+        let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
             // The caller's file may have nodes that ours lacks, and then we write nothing off.
@@ -107,12 +107,17 @@ impl pb::admin_server::Admin for Admin {
             }
             Err(number) => return Err(no_such_node(number)),
         };
-        let seconds = self.0.moved.seconds_left();
-        if lost.is_empty() && seconds > 0 {
-            return Err(Status::permission_denied(format!(
+        if lost.is_empty() && self.0.has_moved {
+            return Err(Status::permission_denied(
                 "its data has moved, and the machine that it came from could still start its own copy \
-                 unchecked; repeat the command in {seconds} s, or see the runbook"
-            )));
+                 unchecked; bring back the missing nodes or write them off, or see the runbook",
+            ));
+        }
+        if lost.is_empty() && self.0.mark.standing().is_restored {
+            return Err(Status::permission_denied(
+                "its machine was restored from a snapshot, so its disk is an old one; bring back \
+                 the missing nodes or write them off",
+            ));
         }
         if !lost.is_empty() {
             give_notice(deadline).await?;
@@ -121,21 +126,21 @@ impl pb::admin_server::Admin for Admin {
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());
         let survey = self.0.survey().await;
-        let tell_clock = |era| {
+        let tell_clock = |mark_id| {
             let is_doubted = survey.memory() == Some(Memory::Doubted);
-            if lost.is_empty() && is_doubted && survey.may_be_rewound() {
+            if lost.is_empty() && is_doubted && self.0.mark.standing().may_be_rewound {
                 tracing::warn!(
                     "the clock is not released: the time masters have heard from a later state of this disk, or do not answer"
                 );
             } else if !lost.is_empty() || is_doubted {
                 tracing::warn!(write_off = ?lost, "the operator's word goes to the clock");
                 for lane in 0..self.0.lanes.count() {
-                    self.0.lanes.tell(lane, Input::ClockWord { era, lost: lost.clone() });
+                    self.0.lanes.tell(lane, Input::ClockWord { mark_id, lost: lost.clone() });
                 }
             }
         };
-        if era != 0 {
-            tell_clock(era);
+        if mark_id != 0 {
+            tell_clock(mark_id);
         }
         for group in survey.groups().map(|it| it.group) {
             if let Some(view) = views.remove(&group) {
@@ -161,9 +166,9 @@ impl pb::admin_server::Admin for Admin {
                 }
             }
         }
-        // A replica's view shows as well as an era that the word is not late.
-        if era == 0 && !released.is_empty() {
-            tell_clock(survey.era());
+        // A replica's view shows as well as the mark's id that the word is not late.
+        if mark_id == 0 && !released.is_empty() {
+            tell_clock(survey.mark_id());
         }
         Ok(Response::new(pb::ReleaseReply { released }))
     }

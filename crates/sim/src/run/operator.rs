@@ -33,7 +33,7 @@ fn word_for_clock(world: &World, is_damaged: IsDamaged, node: NodeId) -> Option<
     let lost = lost.filter(|all| all.iter().all(|&it| world.is_gone(it)))?;
     // A node without replicas may have an old disk too, and its log then says that the release was refused.
     let is_good = (0..world.shape.groups).all(|group| !is_damaged(node, group))
-        && world.lanes_of(node).all(|it| !it.may_be_rewound);
+        && world.lanes_of(node).all(|it| it.standing.bars_release().is_none());
     // A good disk has no reason to wait for a node that was retired before it last joined.
     let retired_in = |&it: &NodeId| world.topology().nodes[usize::from(it)].retired_in;
     let is_any_drained =
@@ -84,7 +84,7 @@ pub fn words_for(
     };
     let mut waiting = replicas(world, group);
     // The masters speak of the whole disk, until its last replica has caught up.
-    let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
+    let is_known_old = |node| world.lanes_of(node).any(|it| it.standing.bars_release().is_some());
     let restored = restored_with_the_longest_log(&waiting, is_known_old);
     let is_due = |node: &NodeId, it: &GroupStatus| {
         let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
@@ -116,7 +116,7 @@ pub fn words_for(
 /// If they are not, the leader may have the last copy, and it is the peers again. `meridian release` takes a write-off only of them all.
 pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<NodeId> {
     let replicas = replicas(world, group);
-    let is_known_old = |node| world.lanes_of(node).any(|it| it.may_be_rewound);
+    let is_known_old = |node| world.lanes_of(node).any(|it| it.standing.bars_release().is_some());
     let restored = restored_with_the_longest_log(&replicas, is_known_old);
     let Some((leader, awaited)) = restored.filter(|_| world.leader_of(group).is_none()) else {
         return vec![];

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use meridian_clock::ntp::Datagram;
 use meridian_clock::{
     Client, ClientOptions, Drift, Estimate, Master, Moment, Oscillator, Role, SourceOptions,
-    counters,
+    reminders,
 };
 use meridian_engine::{Load, PROVED_SAVING, Proof, Reading, SAVING_LATE};
 use meridian_model::NodeId;
@@ -61,9 +61,9 @@ pub struct TimeMaster {
     /// What [`raw`] read when its machine was started.
     booted_at: Monotonic,
     /// Its file of shared memory, by place.
-    memory: BTreeMap<usize, counters::Record>,
+    memory: BTreeMap<usize, reminders::Record>,
     /// The file that it has left on another host.
-    left_behind: BTreeMap<usize, counters::Record>,
+    left_behind: BTreeMap<usize, reminders::Record>,
 }
 
 impl TimeMaster {
@@ -328,8 +328,8 @@ impl World {
             );
         }
         let lanes = self.process(id).lanes.iter().map(|it| it.engine.proved_past());
-        let Proof { era, whole_at, .. } = lanes.fold(proof, Proof::beside);
-        let proof = Proof { era, whole_at, ..proof };
+        let Proof { mark_id, whole_at, .. } = lanes.fold(proof, Proof::beside);
+        let proof = Proof { mark_id, whole_at, ..proof };
         let node = &mut self.nodes[usize::from(id)];
         let is_due = self.now >= node.saved_past.1 || proved > node.saved_past.0.time + SAVING_LATE;
         if is_due && self.now >= node.disk_stalled_until {
@@ -354,9 +354,6 @@ impl World {
     }
 
     pub(super) fn take_time_answer(&mut self, node: NodeId, master: usize, answer: &[u8]) {
-        if let Some(answer) = counters::decode_answer(answer, None) {
-            return self.hear_referee(node, master as u32, answer);
-        }
         let (counter, now) = (self.counter(node), self.now);
         let clock = &mut self.process(node).clock;
         let before = clock.client.estimate();
@@ -389,26 +386,26 @@ impl World {
         }
     }
 
-    /// The answer is worked out as the request leaves. So a master hears a slow question's tally early.
     /// These questions take no time, and get no answer while the node's paths to its masters are slow.
     pub(super) fn remind_masters(&mut self, id: NodeId) {
         let (counter, now) = (self.counter(id), self.now);
         let region = usize::from(self.topology.nodes[usize::from(id)].region);
         let node = &mut self.nodes[usize::from(id)];
         let it = node.process.as_mut().expect("the node is up");
-        let questions = it.remembered.questions(it.mark.era, counter, &it.referees);
+        let questions = it.remembered.reminders(counter);
         for question in questions.into_iter().flatten().filter(|_| now >= node.time_lag.1) {
-            let request = counters::encode_question(question, None);
-            for (number, master) in (0..).zip(&mut self.masters[region]) {
+            let request = reminders::encode_question(question, None);
+            for (number, master) in self.masters[region].iter_mut().enumerate() {
                 if let Some(answer) = master.answer(&request, id, now) {
-                    let answer = counters::decode_answer(&answer, None).expect("it is not damaged");
-                    it.remembered.hear(number, answer, counter);
+                    let answer =
+                        reminders::decode_answer(&answer, None).expect("it is not damaged");
+                    it.remembered.hear(&number.to_string(), answer);
                 }
             }
         }
     }
 
-    pub(super) fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
+    fn ask_master(&mut self, node: NodeId, master: usize, request: &[u8]) {
         let (mut there, mut back) = (self.lan_delay(), self.lan_delay());
         let (lag, until) = self.nodes[usize::from(node)].time_lag;
         if self.now < until {

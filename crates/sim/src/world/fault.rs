@@ -231,18 +231,18 @@ pub enum Fault {
         fault: Option<meridian_clock::Fault>,
         length: Span,
     },
-    /// If it `reboots`, it forgets the nodes' tallies and its counter begins anew.
+    /// If it `reboots`, it forgets the nodes' counts and its counter begins anew.
     RestartMaster {
         region: usize,
         master: usize,
         reboots: bool,
     },
-    /// Its process restarts without the tallies, as in a new container, and its counter runs on.
+    /// Its process restarts without the counts, as in a new container, and its counter runs on.
     WipeMaster {
         region: usize,
         master: usize,
     },
-    /// It goes to another host, or comes back from there to the file of tallies that it had left.
+    /// It goes to another host, or comes back from there to the file of counts that it had left.
     MoveMaster {
         region: usize,
         master: usize,
@@ -648,8 +648,8 @@ impl World {
 
     pub(super) fn tell_of_file(&mut self, node: NodeId, topology: Arc<Topology>, at: Timestamp) {
         if self.is_up(node) {
-            self.process(node).referees = self.referees(node, &topology);
-            self.process(node).remembered.follow(topology.epoch);
+            let masters = self.rememberers();
+            self.process(node).remembered.follow(topology.epoch, masters);
         }
         for lane in 0..self.shape.lanes {
             let input = Input::Topology(topology.clone());

@@ -7,13 +7,13 @@ use meridian_engine::{
     Config, Effect, Engine, FRAME_BYTES_MAX, GroupStatus, Input, LogBatch, Proof, Status,
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
-use meridian_store::{Job, Mark, Referees, Remembered};
+use meridian_store::{Job, Mark, Remembered};
 use meridian_time::{Span, Timestamp};
 
 use super::clocks::NodeClock;
 use super::cpu::Core;
 use super::daemon::{Daemon, Write};
-use super::marks::{CLOCK_WAIT, Memory, Tallies};
+use super::marks::Memory;
 use super::sickness::Ailment;
 use super::twin::Twin;
 use super::watch::Tails;
@@ -28,7 +28,6 @@ pub struct Node {
     pub disk: NodeDisk,
     /// What its last process left in the machine's memory.
     pub mark: Option<Mark>,
-    pub tallies: Tallies,
     /// Oldest first, each with the cluster file and the memory of its time.
     pub backups: Vec<(Image, Arc<Topology>, Memory)>,
     /// The disks that faults have taken from it.
@@ -82,13 +81,9 @@ impl Node {
 pub struct Process {
     pub clock: NodeClock,
     pub mark: Mark,
-    pub tallies: Tallies,
-    pub referees: Referees,
     pub remembered: Remembered,
     pub lanes: Vec<Lane>,
     pub paused_until: Timestamp,
-    /// A start that has a mark waits for its clock, until then at most.
-    pub(super) awaits_clock_until: Timestamp,
     /// A fault that waits for the middle of a turn.
     pub ambush: Option<Fault>,
     pub daemon: Daemon,
@@ -131,7 +126,7 @@ impl World {
         let disk = self.nodes[usize::from(id)].disk.clone();
         let mut stored = disk.open(&self.wanted_on(id));
         let (counter, mark) = (self.counter(id), self.take_mark(id));
-        let tallies = std::mem::take(&mut self.nodes[usize::from(id)].tallies);
+        let past = mark.past_or(self.nodes[usize::from(id)].saved_past.0);
         let lane = |lane| {
             let me = Endpoint { node: id, lane };
             let config = Config {
@@ -140,15 +135,13 @@ impl World {
                 commit_wait: self.shape.commit_wait,
                 limits: self.shape.limits,
                 seed: self.dice.seed(),
-                era: mark.era,
-                former: mark.former(),
+                mark_id: mark.id,
             };
             let own = stored.extract_if(.., |it| self.topology.endpoint(id, it.group) == me);
             let own: Vec<_> = own.collect();
             let tails = Tails::of(&own);
             let mut engine = Engine::new(config, disk.clone(), own);
-            engine.recall_past(mark.past_or(self.nodes[usize::from(id)].saved_past.0), counter);
-            engine.recall_tallies(tallies.clone());
+            engine.recall_past(past, counter);
             if let Some(Safeguard::Engine(safeguard)) = self.options.without {
                 engine.remove_safeguard(safeguard);
             }
@@ -167,22 +160,17 @@ impl World {
             }
         };
         let lanes = (0..self.shape.lanes).map(lane).collect();
-        let (clock, now, referees) = (self.new_clock(id), self.now, self.referees(id, &topology));
-        let mut remembered = Remembered::new("", id, topology.epoch);
-        remembered.note_saved(mark.past_or(self.nodes[usize::from(id)].saved_past.0));
-        let awaits_clock_until = if mark.moment.is_some() { now + CLOCK_WAIT } else { now };
+        let (clock, now) = (self.new_clock(id), self.now);
+        let remembered = Remembered::new(("", id), topology.epoch, past, self.rememberers(), 0);
         let node = &mut self.nodes[usize::from(id)];
         (node.starts, node.is_gone) = (node.starts + 1, false);
         node.life = node.starts;
         node.process = Some(Process {
             clock,
             mark,
-            tallies,
-            referees,
             remembered,
             lanes,
             paused_until: now,
-            awaits_clock_until,
             ambush: None,
             daemon: Daemon::default(),
             store_jobs: Vec::new(),
@@ -223,14 +211,6 @@ impl World {
         if self.lane(me).wake != due {
             return;
         }
-        if self.awaits_clock(me.node) {
-            self.lane(me).wake = Timestamp::MAX;
-            return self.wake_lane(me, self.now + millis(10));
-        }
-        if self.look_at_mark(me.node).is_none() {
-            self.lane(me).wake = Timestamp::MAX;
-            return self.wake_lane(me, self.now + micros(250));
-        }
         if self.shape.hardware.is_some() {
             return self.call_lane(me);
         }
@@ -257,22 +237,13 @@ impl World {
         let caught_up = caught_up.max_by_key(|it| it.with_all);
         let (lane, mut effects) = (self.lane(me), Vec::new());
         lane.engine.note_saved_past(saved_past);
-        lane.engine.note_caught_up(caught_up.unwrap_or_default());
+        caught_up.inspect(|&it| lane.engine.note_caught_up(it));
         let had_input = !lane.inbox.is_empty();
         (0..4).for_each(|_| _ = lane.engine.read_in_bulk());
         let wait = lane.engine.turn(reading, lane.inbox.drain(..), &mut effects);
         lane.idle_turns = if had_input || !effects.is_empty() { 0 } else { lane.idle_turns + 1 };
         if self.has_ended_in_store(me.node) {
             return Vec::new();
-        }
-        for (referee, answer) in self.lane(me).engine.take_referees_answers() {
-            self.hear_referee(me.node, referee.into(), answer);
-        }
-        if let Some(verdict) = self.lane(me).engine.take_verdict_on_referees() {
-            self.with_mark(me.node, |mark, by, fresh| mark.take_verdict(verdict, by, fresh));
-        }
-        while let Some((peer, heard)) = self.lane(me).engine.take_heard_tally() {
-            self.process(me.node).tallies.insert(peer, heard);
         }
         let lane = self.lane(me);
         // Timers may be late. Without that, waiting on a stalled counter would spin.

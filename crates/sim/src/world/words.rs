@@ -32,13 +32,13 @@ impl World {
     }
 
     pub(super) fn say_to_clock(&mut self, node: NodeId, lost: Vec<NodeId>) {
-        let era = self.lanes_of(node).next().map(|it| it.era);
-        let Some(era) = era.filter(|_| self.is_running(node)) else { return };
+        let mark_id = self.lanes_of(node).next().map(|it| it.mark_id);
+        let Some(mark_id) = mark_id.filter(|_| self.is_running(node)) else { return };
         if lost.is_empty() && self.lanes_of(node).any(|it| it.memory == Memory::Blank) {
             return;
         }
         for lane in 0..self.shape.lanes {
-            self.deliver(Endpoint { node, lane }, Input::ClockWord { era, lost: lost.clone() });
+            self.deliver(Endpoint { node, lane }, Input::ClockWord { mark_id, lost: lost.clone() });
         }
     }
 

@@ -17,9 +17,7 @@ use meridian_clock::{
     Client, ClientOptions, Diagnostics, Drift, Fault, Oscillator, Role, SourceOptions,
 };
 use meridian_cluster::Address;
-use meridian_time::{
-    ClockRefusal, CounterAnswer, CounterQuestion, Interval, Monotonic, Run, Span, Timestamp,
-};
+use meridian_time::{ClockRefusal, Interval, Monotonic, Reminder, Run, Span, Timestamp};
 
 use crate::FaultTarget;
 use crate::os::counter::raw_counter;
@@ -60,12 +58,11 @@ pub struct Reading {
     pub run: Run,
 }
 
-/// Compares the machine's counter with its masters'. It is called on the clock's thread, with no lock held.
-pub trait Comparer: Send + Sync {
-    /// The questions that are due, and the names of the masters that they are for.
-    fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>);
-    /// `at` is when the answer came.
-    fn hear(&self, master: &str, answer: CounterAnswer, at: Monotonic);
+/// Has the masters remember some counts. It is called on the clock's thread, with no lock held.
+pub trait Reminding: Send + Sync {
+    /// Those that are due at this reading of the counter, and the names of the masters that they are for.
+    fn reminders(&self, now: Monotonic) -> Option<([Reminder; 2], Vec<String>)>;
+    fn hear(&self, master: &str, answer: Reminder);
 }
 
 /// A cheap handle. The clock stops when the last clone is dropped.
@@ -79,7 +76,7 @@ pub struct Clock {
 struct Shared {
     latch: Latch,
     state: Mutex<State>,
-    comparer: OnceLock<Weak<dyn Comparer>>,
+    reminding: OnceLock<Weak<dyn Reminding>>,
 }
 
 struct State {
@@ -163,7 +160,7 @@ impl Clock {
         let shared = Arc::new(Shared {
             latch: Latch::default(),
             state: Mutex::new(state),
-            comparer: OnceLock::new(),
+            reminding: OnceLock::new(),
         });
 
         let theirs = shared.clone();
@@ -197,16 +194,6 @@ impl Clock {
         Reading { counter, interval, may_witness: standing.may_witness, run: standing.run }
     }
 
-    /// See [`Client::read_unsettled`]. It takes a lock.
-    pub fn read_unsettled(&self, counter: Monotonic) -> Option<Interval> {
-        self.shared.lock().client.read_unsettled(counter)
-    }
-
-    /// See [`Client::last_told`]. It takes a lock.
-    pub fn last_told(&self) -> Option<Timestamp> {
-        self.shared.lock().client.last_told()
-    }
-
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.
     pub fn resync(&self) {
         let mut state = self.shared.lock();
@@ -217,13 +204,9 @@ impl Clock {
         self.syncer.wake();
     }
 
-    /// From now on the clock asks it for a question at least ten times a second. A clock takes only one.
-    pub fn carry_questions_of(&self, comparer: Weak<dyn Comparer>) {
-        let _ = self.shared.comparer.set(comparer);
-        self.hurry_question();
-    }
-
-    pub fn hurry_question(&self) {
+    /// From now on the clock asks it for reminders at least ten times a second. A clock takes only one.
+    pub fn carry_reminders_of(&self, reminding: Weak<dyn Reminding>) {
+        let _ = self.shared.reminding.set(reminding);
         self.syncer.wake();
     }
 

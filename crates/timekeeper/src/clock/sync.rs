@@ -6,16 +6,16 @@ use std::os::fd::AsFd;
 use std::sync::LazyLock;
 use std::time::{Duration, Instant};
 
-use meridian_clock::{Diagnostics, counters};
-use meridian_time::{CounterAnswer, CounterQuestion, Monotonic, Span};
+use meridian_clock::{Diagnostics, reminders};
+use meridian_time::{Reminder, Span};
 
-use super::{Comparer, Shared, State};
+use super::{Shared, State};
 use crate::os::socket::StampedSocket;
 use crate::os::worker::Bell;
 
 /// However long the poll period, a counter that stalls or goes back is noticed this soon.
 const WAIT_MAX: Span = Span::from_millis(250);
-const WAIT_MAX_COMPARING: Span = Span::from_millis(100);
+const WAIT_MAX_REMINDING: Span = Span::from_millis(100);
 /// A flood of datagrams must not keep requests from leaving, or the lock from being released.
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Doubts are logged when they change, and looked at this rarely so that flapping makes no noise.
@@ -41,10 +41,12 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
         let news = (logged.0.elapsed() > LOG_PERIOD).then(|| state.client.diagnostics(now));
         drop(state);
 
-        if let Some(comparer) = shared.comparer.get().and_then(|it| it.upgrade()) {
-            answers.iter().for_each(|(master, answer, at)| comparer.hear(master, *answer, *at));
-            ask_counters(shared, &socket, &*comparer);
-            wait = wait.min(WAIT_MAX_COMPARING);
+        if let Some(reminding) = shared.reminding.get().and_then(|it| it.upgrade()) {
+            answers.iter().for_each(|(master, answer)| reminding.hear(master, *answer));
+            if let Some((due, masters)) = reminding.reminders(now) {
+                remind(&shared.lock(), &socket, &due, &masters);
+            }
+            wait = wait.min(WAIT_MAX_REMINDING);
         }
         if let Some(news) = news {
             log_changes(logged.1.as_ref(), &news);
@@ -54,31 +56,26 @@ pub(super) fn run(shared: &Shared, mut socket: StampedSocket, bell: &Bell) {
     }
 }
 
-/// Each master is asked under a secret shift of the time of asking, which it only echoes. So one master's
+/// Each master is asked under a secret shift of the round, which it only echoes. So one master's
 /// answer, sent again from another's address, answers no question that was asked.
-fn shift_for(master: &str) -> Span {
+fn shift_for(master: &str) -> u64 {
     static SECRET: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-    Span::from_nanos((SECRET.hash_one(master) >> 3) as i64)
+    SECRET.hash_one(master)
 }
 
-fn ask_counters(shared: &Shared, socket: &StampedSocket, comparer: &dyn Comparer) {
-    let (questions, masters) = comparer.questions();
-    let state = shared.lock();
+fn remind(state: &State, socket: &StampedSocket, due: &[Reminder], masters: &[String]) {
     for (source, address) in state.sources.iter().zip(&state.addresses) {
         let Some(address) = address.filter(|_| masters.contains(&source.name)) else { continue };
-        for &question in &questions {
-            let asked_at = question.asked_at + shift_for(&source.name);
-            let question = CounterQuestion { asked_at, ..question };
-            socket.send(&counters::encode_question(question, source.key.as_ref()), address);
+        for &question in due {
+            let round = question.round.wrapping_add(shift_for(&source.name));
+            let question = Reminder { round, ..question };
+            socket.send(&reminders::encode_question(question, source.key.as_ref()), address);
         }
     }
 }
 
-/// Returns the answers that are for the [`Comparer`].
-fn exchange(
-    state: &mut State,
-    socket: &mut StampedSocket,
-) -> Vec<(String, CounterAnswer, Monotonic)> {
+/// Returns the answers that are for the [`Reminding`].
+fn exchange(state: &mut State, socket: &mut StampedSocket) -> Vec<(String, Reminder)> {
     let mut answers = vec![];
     while let Some((source, request)) = state.client.poll_transmit(state.counter()) {
         if let Some(address) = state.addresses[source] {
@@ -89,10 +86,10 @@ fn exchange(
         let source = state.addresses.iter().position(|address| *address == Some(arrival.from));
         let received = state.oscillator.read(arrival.at);
         if let Some(master) = source.map(|place| &state.sources[place])
-            && let Some(mut answer) = counters::decode_answer(arrival.bytes(), master.key.as_ref())
+            && let Some(mut answer) = reminders::decode_answer(arrival.bytes(), master.key.as_ref())
         {
-            answer.question.asked_at = answer.question.asked_at - shift_for(&master.name);
-            answers.push((master.name.clone(), answer, received));
+            answer.round = answer.round.wrapping_sub(shift_for(&master.name));
+            answers.push((master.name.clone(), answer));
         } else {
             state.client.receive(source, arrival.bytes(), received, state.counter());
         }
@@ -153,19 +150,20 @@ mod tests {
     use std::sync::{Arc, mpsc};
 
     use meridian_clock::{Master, Moment};
+    use meridian_time::Monotonic;
 
     use super::*;
-    use crate::{Clock, ClockOptions, TimeSource};
+    use crate::{Clock, ClockOptions, Reminding, TimeSource};
 
-    struct Asker(mpsc::Sender<(String, CounterQuestion)>);
+    struct Asker(mpsc::Sender<(String, Reminder)>);
 
-    impl Comparer for Asker {
-        fn questions(&self) -> (Vec<CounterQuestion>, Vec<String>) {
-            (vec![CounterQuestion::default()], vec!["a".into(), "b".into()])
+    impl Reminding for Asker {
+        fn reminders(&self, _: Monotonic) -> Option<([Reminder; 2], Vec<String>)> {
+            Some(([Reminder::default(); 2], vec!["a".into(), "b".into()]))
         }
 
-        fn hear(&self, master: &str, answer: CounterAnswer, _: Monotonic) {
-            let _ = self.0.send((master.into(), answer.question));
+        fn hear(&self, master: &str, answer: Reminder) {
+            let _ = self.0.send((master.into(), answer));
         }
     }
 
@@ -177,14 +175,14 @@ mod tests {
         let clock = Clock::start(ClockOptions::new(sources.collect(), 0, WAIT_MAX)).unwrap();
         let (sender, heard) = mpsc::channel();
         let asker = Arc::new(Asker(sender));
-        clock.carry_questions_of(Arc::<Asker>::downgrade(&asker));
+        clock.carry_reminders_of(Arc::<Asker>::downgrade(&asker));
 
         let moment = Moment { received: Monotonic::ZERO, now: Monotonic::ZERO, estimate: None };
         let (answer, node) = loop {
             let mut bytes = [0; 128];
             let (length, node) = sockets[0].1.recv_from(&mut bytes).unwrap();
             let answer = Master::new(None).answer(&bytes[..length], 0, moment).unwrap();
-            if counters::decode_answer(&answer, None).is_some() {
+            if reminders::decode_answer(&answer, None).is_some() {
                 break (answer, node);
             }
         };
@@ -192,7 +190,7 @@ mod tests {
             socket.send_to(&answer, node).unwrap();
             let (master, question) = heard.recv().unwrap();
             assert_eq!(master, *name);
-            assert_eq!(question == CounterQuestion::default(), master == "a");
+            assert_eq!(question == Reminder::default(), master == "a");
         }
     }
 }

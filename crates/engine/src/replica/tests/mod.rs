@@ -3,7 +3,6 @@
 
 mod changes;
 mod starts;
-mod tail;
 mod vetting;
 mod words;
 
@@ -64,12 +63,17 @@ impl Scene {
             commit_wait: CommitWait::TwoClocks,
             limits: Limits::default(),
             seed: 1,
-            era: 1,
-            former: None,
+            mark_id: 1,
         });
         let zero = meridian_time::Timestamp::ZERO;
-        lane.reckoning
-            .recall(Some((lane.now, meridian_time::Interval { earliest: zero, latest: zero })));
+        lane.standing.newest_epoch = Some(1);
+        lane.begin_turn(crate::ports::Reading {
+            counter: lane.now,
+            interval: Ok(meridian_time::Interval { earliest: zero, latest: zero }),
+            may_witness: true,
+            run: Default::default(),
+            load: Default::default(),
+        });
         let state = ReplicaState {
             replica: ME.0,
             term: BASE.term,
@@ -97,7 +101,6 @@ impl Scene {
             echo: Default::default(),
             backlog_ms: 0,
             has_sequel: false,
-            presence: Default::default(),
             count: 0,
             gaps: 0,
             from_boot: 1,
@@ -122,8 +125,7 @@ impl Scene {
         self.lane.end_turn(&mut effects);
         for effect in effects {
             if let Effect::Send { frame, .. } = effect {
-                let is_news = |it: &_| !matches!(it, wire::Message::Reckoning(_));
-                messages.extend(wire::messages_of(&frame).into_iter().filter(is_news));
+                messages.extend(wire::messages_of(&frame));
             }
         }
         messages
@@ -141,7 +143,6 @@ impl Scene {
             from,
             term,
             log,
-            overlap: None,
             members,
             has_rejoined: true,
             backing: wire::Backing::Given,
@@ -254,10 +255,7 @@ impl Scene {
     }
 
     fn polled(&mut self, from: ReplicaId, claim: Option<LogEnd>) {
-        self.replica.polled(
-            &mut self.lane,
-            Poll { from, is_recovering: true, round: 0, claim, tail: None },
-        );
+        self.replica.polled(&mut self.lane, Poll { from, is_recovering: true, round: 0, claim });
     }
 
     fn say(&mut self, lost: &[NodeId]) {

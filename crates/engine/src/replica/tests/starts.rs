@@ -221,7 +221,7 @@ fn one_snapshot_that_is_restored_twice_takes_two_incarnations() {
             run: Default::default(),
             load: Default::default(),
         });
-        replica.begin_era(&mut lane);
+        replica.start_anew(&mut lane, Incarnation::default());
         replica.fence.incarnations.of(ME.0)
     });
     assert_ne!(first, second);
@@ -271,87 +271,10 @@ fn a_survivor_that_is_taking_over_does_not_answer_a_replica_that_it_has_never_he
         let mut scene = Scene::new(&[ME, B, C], &[]);
         scene.sent();
         scene.replica.salvage.written_off = written_off;
-        let poll = Poll { from: LEARNER, is_recovering: true, round: 1, claim: None, tail: None };
+        let poll = Poll { from: LEARNER, is_recovering: true, round: 1, claim: None };
         scene.replica.polled(&mut scene.lane, poll);
         assert_eq!(scene.said(|it| matches!(it, ReplicaMessage::Report(_))), is_answered);
     }
-}
-
-/// A step back hides the restore from the mark, so the lane finds it with no change of era.
-#[test]
-fn a_lane_that_gives_up_on_its_referees_takes_its_census_again() {
-    let mut scene = Scene::new(&[ME, B, C], &[]);
-    assert_eq!(scene.lane.uncounted(0).count(), 0);
-    let ahead = meridian_time::Timestamp::ZERO + Span::from_secs(60);
-    for seconds in [1, 3] {
-        scene.lane.begin_turn(crate::ports::Reading {
-            counter: Monotonic::ZERO + Span::from_secs(seconds),
-            interval: Err(meridian_time::ClockRefusal::Unsynchronised),
-            may_witness: true,
-            run: Default::default(),
-            load: Default::default(),
-        });
-        scene.lane.hear_old_line(1, ahead);
-    }
-    assert!(scene.lane.gives_up_on_referees().is_some());
-    assert_eq!(scene.lane.uncounted(0).count(), 5);
-}
-
-/// As when only two of the masters that keep its clock right are on other machines.
-#[test]
-fn a_lane_that_meets_a_peer_gives_up_only_on_masters_that_it_hears() {
-    use meridian_time::{Interval, Run, Timestamp};
-    let mut scene = Scene::new(&[ME, B, C], &[]);
-    scene.lane.referees.are_known = true;
-    scene.lane.reckoning.frame_left =
-        Some(Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO });
-    let mut gives_up_at = |seconds, are_heard: bool| {
-        let counter = Monotonic::ZERO + Span::from_secs(seconds);
-        // The first reading is a step forward.
-        let time = Timestamp::ZERO + Span::from_secs(seconds + 60);
-        let fresh_until = if are_heard { counter } else { Monotonic::ZERO };
-        scene.lane.begin_turn(crate::ports::Reading {
-            counter,
-            interval: Ok(Interval { earliest: time, latest: time }),
-            may_witness: true,
-            run: Run { fresh_until, checked_at: fresh_until, ..Run::default() },
-            load: Default::default(),
-        });
-        scene.lane.meet(1);
-        scene.lane.gives_up_on_referees().is_some()
-    };
-    for (seconds, are_heard) in
-        [(1, true), (2, false), (2_000, false), (2_001, true), (2_005, true)]
-    {
-        assert!(!gives_up_at(seconds, are_heard), "{seconds}");
-    }
-    assert!(gives_up_at(2_007, true));
-}
-
-/// A pause, or a cluster file with other referees, leaves the mark without an answer for a moment.
-#[test]
-fn a_peer_that_spoke_once_long_ago_stays_met_while_the_referees_are_asked_anew() {
-    use meridian_time::{Interval, Run, Timestamp};
-    let mut scene = Scene::new(&[ME, B, C], &[]);
-    scene.lane.referees.are_known = true;
-    scene.lane.reckoning.frame_left =
-        Some(Interval { earliest: Timestamp::ZERO, latest: Timestamp::ZERO });
-    for (seconds, is_answered, speaks) in [(1, false, true), (9, true, false), (10, false, true)] {
-        let counter = Monotonic::ZERO + Span::from_secs(seconds);
-        let time = Timestamp::ZERO + Span::from_secs(seconds + 60);
-        scene.lane.note_unopposed(is_answered.then_some(counter), false);
-        scene.lane.begin_turn(crate::ports::Reading {
-            counter,
-            interval: Ok(Interval { earliest: time, latest: time }),
-            may_witness: true,
-            run: Run { fresh_until: counter, checked_at: counter, ..Run::default() },
-            load: Default::default(),
-        });
-        if speaks {
-            scene.lane.meet(1);
-        }
-    }
-    assert!(scene.lane.gives_up_on_referees().is_none());
 }
 
 /// It has answered the census, and may have the only good copy.

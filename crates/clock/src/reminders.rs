@@ -1,0 +1,132 @@
+//! The counts that a master remembers for its nodes, by which they notice an old disk or an old cluster file.
+//! A [`Reminder`] goes to the same port as NTP, with the same length and key, in its reserved mode.
+
+use std::collections::BTreeMap;
+
+use borsh::BorshDeserialize;
+use meridian_time::Reminder;
+
+use crate::ntp::{Datagram, HEADER_LEN, Key};
+
+const QUESTION: [u8; 4] = *b" RM?";
+const ANSWER: [u8; 4] = *b" RM!";
+/// A master remembers at least this many counts, and at most twice as many.
+const COUNTS_KEPT: usize = 1 << 16;
+const PLACE_BITS: u32 = 16;
+/// A power of two, so that no record spans two pages and is written by halves.
+const RECORD_BYTES: usize = 32;
+/// Of all records together.
+pub const MEMORY_BYTES: usize = RECORD_BYTES << PLACE_BITS;
+
+/// One count as a master keeps it for its next process, and where. It may take another's place, which is
+/// then forgotten until its node tells it again.
+pub type Record = (usize, [u8; RECORD_BYTES]);
+
+pub(crate) fn record(id: u64, count: u64) -> Record {
+    // Fibonacci hashing, so that every bit of the id counts.
+    let place = id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - PLACE_BITS);
+    let mut bytes = [0; RECORD_BYTES];
+    let (checksum, body) = bytes.split_at_mut(size_of::<u32>());
+    borsh::to_writer(&mut *body, &(id, count)).expect("it fits");
+    checksum.copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+    (place as usize * RECORD_BYTES, bytes)
+}
+
+pub fn encode_question(question: Reminder, key: Option<&Key>) -> Datagram {
+    encode(QUESTION, question, key)
+}
+
+pub fn decode_answer(datagram: &[u8], key: Option<&Key>) -> Option<Reminder> {
+    decode(ANSWER, datagram, key)
+}
+
+pub(crate) fn encode_answer(answer: Reminder, key: Option<&Key>) -> Datagram {
+    encode(ANSWER, answer, key)
+}
+
+pub(crate) fn decode_question(datagram: &[u8], key: Option<&Key>) -> Option<Reminder> {
+    decode(QUESTION, datagram, key)
+}
+
+fn encode(kind: [u8; 4], body: Reminder, key: Option<&Key>) -> Datagram {
+    let mut header = [0; HEADER_LEN];
+    borsh::to_writer(&mut header[..], &(kind, body)).expect("it fits");
+    Datagram::signed(header, key)
+}
+
+fn decode(kind: [u8; 4], datagram: &[u8], key: Option<&Key>) -> Option<Reminder> {
+    let (header, trailer) = datagram.split_at_checked(HEADER_LEN)?;
+    let mut body = header.strip_prefix(&kind)?;
+    let is_signed = key.map_or(trailer.is_empty(), |key| key.signed(header, trailer));
+    Reminder::deserialize(&mut body).ok().filter(|_| is_signed)
+}
+
+/// The highest that has been heard under each id. A replayed question changes nothing.
+#[derive(Debug, Default)]
+pub(crate) struct Counts {
+    recent: BTreeMap<u64, u64>,
+    older: BTreeMap<u64, u64>,
+}
+
+impl Counts {
+    /// A count is never lowered, so a damaged one is left out.
+    pub(crate) fn recall(memory: &[u8]) -> Self {
+        let read = |bytes: &[u8]| {
+            let (_, id, count) = <(u32, u64, u64)>::deserialize(&mut &*bytes).ok()?;
+            (record(id, count).1 == bytes).then_some((id, count))
+        };
+        let older = memory.chunks_exact(RECORD_BYTES).filter_map(read).collect();
+        Self { recent: BTreeMap::new(), older }
+    }
+
+    pub(crate) fn raise(&mut self, id: u64, count: u64) -> u64 {
+        if self.recent.len() >= COUNTS_KEPT {
+            self.older = std::mem::take(&mut self.recent);
+        }
+        let highest = self.recent.entry(id).or_insert_with(|| self.older.remove(&id).unwrap_or(0));
+        *highest = count.max(*highest);
+        *highest
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_signed_datagram_of_the_right_kind_decodes() {
+        let (key, other) = (Key::new(1, [1; 16]), Key::new(1, [2; 16]));
+        let question = Reminder { id: 7, count: 9, round: 3 };
+        let datagram = encode_question(question, Some(&key));
+        assert_eq!(decode_question(&datagram, Some(&key)), Some(question));
+        assert_eq!(decode_question(&datagram, Some(&other)), None);
+        assert_eq!(decode_question(&datagram[..HEADER_LEN], Some(&key)), None);
+        assert_eq!(decode_answer(&datagram, Some(&key)), None);
+    }
+
+    #[test]
+    fn a_count_that_is_in_use_outlasts_any_number_of_others() {
+        let mut counts = Counts::default();
+        counts.raise(0, 9);
+        for id in 1..4 * COUNTS_KEPT as u64 {
+            counts.raise(id, 1);
+            if id % 1_000 == 0 {
+                assert_eq!(counts.raise(0, 1), 9);
+            }
+        }
+        assert!(counts.recent.len() + counts.older.len() <= 2 * COUNTS_KEPT);
+    }
+
+    #[test]
+    fn no_flipped_bit_in_a_file_of_counts_is_believed() {
+        let whole = [[0; RECORD_BYTES], record(7, 9).1, record(8, 5).1].concat();
+        assert_eq!(Counts::recall(&whole).older, [(7, 9), (8, 5)].into());
+        for bit in 0..2 * RECORD_BYTES * 8 {
+            let mut file = whole.clone();
+            file[bit / 8] ^= 1 << (bit % 8);
+            let mut found = Counts::recall(&file).older;
+            assert_eq!(found.remove(&8), Some(5), "bit {bit} spoilt another record");
+            assert!(found.iter().all(|it| it == (&7, &9)), "bit {bit} gave {found:?}");
+        }
+    }
+}
