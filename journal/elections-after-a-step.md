@@ -22,4 +22,4 @@ It must neither send nor log meanwhile, or a restored one could [log a second en
 **The test** is `known_bug_a_step_under_stock_servers_holds_payments_for_over_a_second` in `sim/tests/clocks/known_bugs.rs`. Its longest wait is 1.29 s.
 
 **One clock was late too,** in seed 16227188. Three active nodes were on two machines, and a retired one still ran. It answered `Now` 1.7 s after the first source had stepped, half a second after the others, and with no operator.
-That is the length of a [meeting](peer-with-no-old-line.md), but the cause was not traced. `known_bug_a_retired_node_tells_the_time_late_after_a_step` in `sim/tests/seeds.rs` plays the seed.
+That is the length of a [meeting](peer-with-no-old-line.md), but the cause was not traced. `known_bug_a_retired_node_tells_the_time_late_after_a_step` in `sim/tests/clocks/known_bugs.rs` tells it as a story. It takes the seed's four steps: with only the last two, none of 1,000 runs was late, and with all four nearly every one was.

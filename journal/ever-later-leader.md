@@ -38,5 +38,8 @@ In seed 16229978 a leader that passed 5 kB/s kept its group, which served nothin
 `is_hopeless` needs the leader's word that it is sick and a lag of over 1.5 s, both at once. This leader took 12 s to find itself sick, for a cause that was not found, and by then its queue was long.
 Its word came just after its round trips had passed 20 s. Those are taken for echoes from an earlier boot (`ROUND_TRIP_MS_MAX` in `lane/lag.rs`), so its lag faded to nothing, and its old heartbeats kept its followers loyal.
 
-Killing the node ended the wait in under 3 s, in one replay that is not kept as a test. No mend was tried. 240 stories of a starved leader did not come to this, so the test plays the seed:
-`known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group` in `sim/tests/seeds.rs`.
+Killing the node ended the wait in under 3 s, in one replay that is not kept as a test. No mend was tried.
+
+**The story.** 240 stories of a starved leader did not come to this. What they lacked was the seed's two pauses, one of the leader and one of a peer, which had ended just before the starving began.
+With those, at 400 to 1,000 µs a byte and 850 ms after the leader's pause began, about one seed in twelve keeps its group for 26 to 29 s. In about 3,000 runs none kept it for good, as the seed's leader may have.
+So the story shows the slow discovery and the late word, and probably not the last step, in which the lag fades. It is `known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group` in `sim/tests/late_leader.rs`.

@@ -9,4 +9,4 @@ The survivor still lists that one among the written-off, so it drops its message
 
 **The way out** should be to restart the survivor, or to let another voter lead. Neither was tried.
 
-**The test** plays the seed: `known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove` in `sim/tests/seeds.rs`.
+**The test** is `known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove` in `sim/tests/membership/written_off.rs`. The third voter must have kept its mark: after a reboot it waits for the survivor, and never stands.

@@ -1,6 +1,6 @@
 # A seed's own client kept asking a starved node
 
-This is a fault of the simulator, and is not mended.
+This is a fault of the simulator, and is mended.
 
 **How it showed.** In seed 16333074 one follower of three passed 4 kB/s, and the reading of a journal was unfinished after the 30 s that the seed allows. No answer was wrong, and transfers at the other two nodes went on.
 
@@ -10,6 +10,6 @@ The two healthy nodes answered every page that they were asked within 6 ms. But 
 
 **What was not traced.** Why that node refuses a transfer at once, but a read only after 5 s. Nor was a real client's journal tried in this state: the simulator sends it only transfers and reads of balances.
 
-**The fix to try.** Let that client stay with the node that answered its last page. That changes the story of every seed that reads pages.
+**The fix.** That client now asks for the next page at the node that answered its last.
 
-**The test** plays the seed: `known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time` in `sim/tests/seeds.rs`.
+**The test** is `a_client_that_reads_pages_stays_away_from_a_starved_node` in `sim/src/run/clients.rs`. Before the fix it had read 21 of its 60 pages after 30 s.

@@ -7,4 +7,5 @@ This is not mended, and no mend was tried.
 **The cause** was not found. Most tries ended `unknown` after 0.6 s, and three ran to their deadline of 5 s. An earlier transfer to that wallet was rejected by a try that took 4.6 s, so a rejection may simply take about as long as a try may last.
 [The leader](rejected-too-late.md) and [the clients](rejection-of-an-older-try.md) have each been mended for a like fault.
 
-**The test** plays the seed: `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` in `sim/tests/seeds.rs`.
+**The story** shows that the short tries are the cause. A try with time enough is rejected in 1.7 s if it comes alone. With three tries of 0.59 s before each such one, it takes 5 to 8 s, and 23 to 31 s if the tries are 1.05 to 1.12 s apart.
+It is `known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller` in `sim/tests/slow_disks.rs`.

@@ -1,6 +1,7 @@
 //! A node passes fewer bytes than its heartbeats take, so its frames are ever later and it is never
 //! silent. The others must serve without it, and progress is judged while the fault lasts.
 
+use meridian_engine::Load;
 use meridian_model::*;
 use meridian_sim::{Cut, Fault, Options, Shape, Violation, World};
 use meridian_time::Span;
@@ -122,4 +123,36 @@ fn its_lag_holds_up_no_election_in_a_later_term() {
         all_is_served_from(5, shape(3, 6, 6), micros, &[]);
     }
     all_is_served_from(5, shape(1, 3, 2), 180, &[]);
+}
+
+/// The leader of group 1 is starved just as it wakes from a pause, while its peers are still late from another.
+/// Returns how long it keeps its group, up to a minute.
+fn reign_after_a_pause(seed: u64) -> Result<Span, Violation> {
+    let ms = Span::from_millis;
+    let load = Load { node: 20, requests_per_s: 100_000, ..Load::default() };
+    let shape = Shape { on_one_machine: 2, lanes: 2, load, real_store: false, ..shape(1, 4, 3) };
+    let mut world = World::new(shape, seed, Options::default());
+    world.run_for(ms(2_440))?;
+    for (node, from, length, gap) in [(3, vec![0, 1], 1_580, 340), (1, vec![0, 2, 3], 730, 850)] {
+        let cut = Cut { from, to: vec![node], delays: true };
+        world.inject(Fault::Pause { node, length: ms(length) });
+        world.inject(Fault::Cut { cut, length: ms(length + 90) });
+        world.run_for(ms(gap))?;
+    }
+    let began = world.now();
+    world.inject(Fault::Starve { node: 1, per_byte: Span::from_micros(600), length: SECOND * 90 });
+    while world.leader_of(1).is_none_or(|it| it == 1) && world.now() - began < SECOND * 60 {
+        world.run_for(ms(250))?;
+    }
+    Ok(world.now() - began)
+}
+
+/// It is slow to find itself sick, and its word of that then waits in a long queue. About one seed in twelve shows it.
+#[test]
+#[should_panic(expected = "the starved leader keeps its group")]
+fn known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group() {
+    for seed in 1..=80 {
+        let reign = reign_after_a_pause(seed).unwrap();
+        assert!(reign < SECOND * 25, "the starved leader keeps its group for {reign}, seed {seed}");
+    }
 }

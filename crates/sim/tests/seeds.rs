@@ -75,45 +75,6 @@ fn a_write_off_ends_the_waits_of_restored_leaders() {
     }
 }
 
-/// No story has been found for these two. If one passes after a change, the seed may only tell another story.
-#[test]
-#[should_panic(expected = "while node 1 has Starved")]
-fn known_bug_a_starved_leader_whose_word_is_over_20_s_late_keeps_its_group() {
-    assert_eq!(run_seed(16229978, Options::default()).violation, None);
-}
-
-#[test]
-#[should_panic(expected = "the pause after a step")]
-fn known_bug_a_retired_node_tells_the_time_late_after_a_step() {
-    assert_eq!(run_seed(16227188, Options::default()).violation, None);
-}
-
-/// The fault is the simulator's: the healthy nodes answer every page, but its client draws a node anew for each.
-#[test]
-#[should_panic(expected = "}, Scan {")]
-fn known_bug_a_seeds_client_that_keeps_asking_a_starved_node_runs_out_of_time() {
-    assert_eq!(run_seed(16333074, Options::default()).violation, None);
-}
-
-#[test]
-#[should_panic(expected = "group 0 is wanted on")]
-fn known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove() {
-    assert_eq!(run_seed(16394161, Options::default()).violation, None);
-}
-
-#[test]
-#[should_panic(expected = "while node 0 has SlowDisks")]
-fn known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller() {
-    assert_eq!(run_seed(16383122, Options::default()).violation, None);
-}
-
-/// The fault is the simulator's: that leader's term has passed, so it can commit nothing.
-#[test]
-#[should_panic(expected = "it leads with the commits up to")]
-fn known_bug_the_check_of_write_offs_objects_to_a_deposed_leader() {
-    assert_eq!(run_seed(16399849, Options::default()).violation, None);
-}
-
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {

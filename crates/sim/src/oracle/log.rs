@@ -12,6 +12,9 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use super::{Check, Judgement, Violation, require};
 
+/// More than a group holds while one of its candidates is paused.
+const ELECTIONS_MAX: u64 = 64;
+
 /// A node, and which of its starts.
 pub type Life = (NodeId, u32);
 
@@ -156,6 +159,11 @@ impl GroupLog {
     /// Whether a leader of `term` must have every commit so far.
     pub fn binds(&self, term: u64) -> bool {
         term > self.committed_by
+    }
+
+    /// Whether ordinary elections have left `term` behind. A takeover may skip to a lower term too, but not to one so near.
+    pub fn has_just_passed(&self, term: u64) -> bool {
+        self.committed_by.checked_sub(term).is_some_and(|gap| (1..ELECTIONS_MAX).contains(&gap))
     }
 
     /// Returns whether the replica is the first to know of a commit.

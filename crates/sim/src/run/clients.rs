@@ -128,10 +128,45 @@ impl Clients {
                 if let Some(scan) = page.next =>
             {
                 let (request, insist) = (Request::Scan { group, at, scan, limit }, job.insist);
-                self.submit(world.now(), request, None, insist);
+                // Progress is promised only to a caller that does not keep going back to a sick node.
+                self.submit(world.now(), request, Some(world.calls()[call].to.node), insist);
             }
             _ => {}
         }
         self.jobs.remove(&id);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use meridian_model::{Scan, Terms};
+
+    use super::*;
+    use crate::dice::micros;
+    use crate::run::workload::EUR;
+    use crate::{Fault, Shape};
+
+    /// Each try at the starved node takes 5 s to be refused.
+    #[test]
+    fn a_client_that_reads_pages_stays_away_from_a_starved_node() -> Result<(), Violation> {
+        let mut world = World::new(Shape { groups: 1, ..Shape::default() }, 1, Default::default());
+        let mut clients = Clients::new(Dice::new(1));
+        let terms = Terms { currency: EUR, opening_balance: 1, overdraft_limit: 0 };
+        clients.submit(
+            world.now(),
+            Request::Open { terms, wallets: (1..=60).collect() },
+            None,
+            true,
+        );
+        clients.run_for(&mut world, secs(8))?;
+        world.inject(Fault::Starve { node: 1, per_byte: micros(260), length: secs(100) });
+        clients.run_for(&mut world, secs(5))?;
+        let (at, scan) = (world.now(), Scan::Balances { from: 0 });
+        clients.submit(at, Request::Scan { group: 0, at, scan, limit: 1 }, Some(0), true);
+        clients.run_for(&mut world, secs(30))?;
+        assert_eq!(clients.unanswered(), None);
+        let pages = world.calls().iter().filter(|it| matches!(it.reply(), Some(Reply::Page(_))));
+        assert!(pages.count() >= 60);
+        Ok(())
     }
 }

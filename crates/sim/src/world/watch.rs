@@ -215,7 +215,8 @@ impl Watch<'_> {
     fn is_elected(&mut self, log: &mut GroupLog, replica: &ReplicaView) -> Judgement {
         self.note(replica.group, Step::Elected);
         let has = log.last_commit_in(replica.log_end);
-        if has < log.commit_index() && !log.written_off.is_empty() {
+        let may_take_over = !log.written_off.is_empty() && !log.has_just_passed(replica.term);
+        if has < log.commit_index() && may_take_over {
             return self.takes_over_after_write_off(log, replica, has);
         }
         require!(

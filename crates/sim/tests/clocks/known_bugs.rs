@@ -55,3 +55,22 @@ fn known_bug_a_step_after_two_dead_machines_were_replaced_stops_the_clocks() {
     let told = bank.try_for(ms(65_000), 0, &Request::Now).unwrap();
     assert!(told.is_some(), "the clocks wait for the replaced machines");
 }
+
+/// Under stock servers, three active nodes are on two machines and a retired one still runs. The sources step four times.
+#[test]
+#[should_panic(expected = "the retired node tells the time late")]
+fn known_bug_a_retired_node_tells_the_time_late_after_a_step() {
+    let shape = Shape { nodes: 4, on_one_machine: 2, groups: 2, liars: 1, ..Shape::default() };
+    let shape = Shape { stock_masters: true, clock_width: ms(12), ..shape };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.world.inject(Fault::Retire { node: 2 });
+    for offset in [157, 0, -245, 0].map(ms) {
+        bank.world.run_for(ms(6_500)).unwrap();
+        bank.world.inject(Fault::StepSources { offset, within: ms(275) });
+    }
+    bank.world.run_for(ms(1_000)).unwrap();
+    let asked_at = bank.world.now();
+    bank.insist(2, &Request::Now).unwrap();
+    let wait = bank.world.now() - asked_at;
+    assert!(wait < ms(500), "the retired node tells the time late, by {wait}");
+}

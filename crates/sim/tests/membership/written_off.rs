@@ -2,7 +2,7 @@
 
 use meridian_engine::{Role, Safeguard};
 use meridian_model::NodeId;
-use meridian_sim::{Check, Fault, Loss, Options, Shape, Step, Violation, World};
+use meridian_sim::{Check, Cut, Fault, Loss, Moment, Options, Shape, Step, Violation, World};
 use meridian_time::Span;
 
 use crate::story::*;
@@ -1083,5 +1083,64 @@ fn the_learner_takes_over_from_there_with_that_vote() -> Ending {
     assert!(story.write_off(&[learner], &[lost])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(lost);
+    story.end(&[])
+}
+
+/// The survivor is cut off before it has removed the last of three voters. That one returns, and comes to lead.
+#[test]
+#[should_panic(expected = "group 0 is wanted on")]
+fn known_bug_a_survivor_ignores_a_leader_that_it_had_yet_to_remove() {
+    with_the_last_written_off_voter_elected().unwrap();
+}
+
+fn with_the_last_written_off_voter_elected() -> Ending {
+    let mut story = Story::begin(5, 5, Options::default())?;
+    let [survivor, first, second, last, other] = story.nodes();
+    let lost = [first, second, last];
+    kill(&mut story, &lost);
+    story.wait(secs(7))?;
+    assert!(story.write_off(&[survivor], &lost)?);
+    // Each removal then takes long enough for the lost to start.
+    story.then(Fault::SlowSyncs { node: other, by: Span::from_millis(300), length: secs(3) });
+    assert!(story.wait_for(survivor, Step::Elected, secs(5))?);
+    lost.into_iter().for_each(|node| story.start(node));
+    assert!(story.wait_for(survivor, Step::Removes(last), secs(5))?);
+    story.mute(&[survivor], &[other]);
+    let role = |story: &Story| story.replica(last).unwrap().role;
+    assert!(story.wait_until(secs(10), |it| role(it) == Role::CatchingUp)?);
+    story.part(&[survivor], &[first, second, last, other]);
+    assert!(story.wait_until(secs(10), |it| role(it) == Role::Follower)?);
+    story.then(Fault::Stop { node: other, notice: secs(2), length: BRIEFLY });
+    assert!(story.wait_until(secs(10), |it| it.world.leader_of(0) == Some(last))?);
+    story.wait(secs(5))?;
+    story.end(&[])
+}
+
+/// The write-off never arrives, and its nodes return. Much later a candidate is paused, and wakes to a vote for a
+/// term that has passed. It can commit nothing, so the world must not take it for a survivor with a worse copy.
+#[test]
+fn the_check_of_write_offs_does_not_object_to_a_deposed_leader() -> Ending {
+    let mut story = Story::begin(3, 3, Options::default())?;
+    let [leader, second, third] = story.nodes();
+    kill(&mut story, &[leader, second]);
+    story.wait(secs(5))?;
+    story.then(Fault::LateWords { node: third, length: LONG, is_repeated: false });
+    story.then(Fault::WriteOff { node: third, group: 0, lost: vec![leader, second] });
+    [leader, second].into_iter().for_each(|node| story.start(node));
+    story.wait(secs(10))?;
+
+    story.then(Fault::Pause { node: leader, length: Span::from_millis(400) });
+    let vote = story.world.run_to(secs(5), |it| matches!(it.step, Step::Votes { .. }))?;
+    let Some(Moment { node: voter, step: Step::Votes { candidate }, .. }) = vote else {
+        panic!("nobody has voted");
+    };
+    story.then(Fault::Pause { node: candidate, length: secs(4) });
+    story.mute(&[leader], &[candidate]);
+    story.wait(Span::from_millis(20))?;
+    let cut = Cut { from: vec![voter], to: vec![candidate], delays: false };
+    story.then(Fault::Cut { cut, length: Span::from_millis(3_500) });
+    story.then(Fault::Stall { node: candidate, length: Span::from_millis(50) });
+    assert!(story.wait_for(candidate, Step::Elected, secs(7))?);
+    assert!(story.replica(candidate).unwrap().term < story.replica(voter).unwrap().term);
     story.end(&[])
 }
