@@ -21,7 +21,7 @@ pub struct Args {
     /// With more other nodes than this, reach most of them through relays, for fewer and fuller packets.
     #[arg(long, env = "MERIDIAN_DIRECT_PEERS", default_value_t = meridian_node::DIRECT_PEERS_MAX)]
     direct_peers: usize,
-    /// Take every start for one from an old disk. For a virtual machine whose memory may be restored from a snapshot.
+    /// Take every start for one from an old disk. For a machine that may be put back with its memory while the node is stopped, and whose host gives no signal.
     #[arg(long, env = "MERIDIAN_IGNORE_MARK")]
     ignore_mark: bool,
     /// Memory for telling that a transfer is new. Each MiB covers 390,000 in the node's books, and beyond that some need a read.

@@ -43,7 +43,7 @@ pub use engine::Engine;
 pub use ports::*;
 pub use sizes::FRAME_BYTES_MAX;
 pub use timing::{
-    LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, WRITE_OFF, WRITE_OFF_NOTICE,
+    LEADERLESS, LOGGED_AHEAD_MAX, PROVED_SAVING, SAVING_LATE, STAMP_AHEAD_MAX, WRITE_OFF,
 };
 
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.

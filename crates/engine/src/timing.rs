@@ -110,9 +110,6 @@ pub const LEADERLESS: Span = ms(5_000);
 /// When most of a group's voters have restarted, each node that they ask has this long to be offered a newer
 /// cluster file. It is the only defence against hosts that were all restored with their old ones.
 pub const NEWER_FILE: Span = ms(2_000);
-/// The nodes that a write-off names have had no process for this long, all at once. The command waits
-/// so long, and two replicas that were down together for less know that it did not name them both.
-pub const WRITE_OFF_NOTICE: Span = ms(5_000);
 /// A write-off is refused if its round of polls takes longer.
 pub const WRITE_OFF: Span = ms(2_000);
 /// How often a leader that has lost a voter asks its peers, the region and a spare how they are.

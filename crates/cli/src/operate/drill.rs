@@ -73,10 +73,9 @@ pub fn chaos(mut args: ChaosArgs) -> Result<()> {
         args.output.print(&report, |report| {
             let faults = report.faults.iter().map(|(kind, count)| format!("{count} {kind}"));
             format!(
-                "Faults: {}.\nThe longest recovery took {} ms. {} replicas had to be released.\n{}",
+                "Faults: {}.\nThe longest recovery took {} ms.\n{}",
                 faults.collect::<Vec<_>>().join(", "),
                 report.longest_recovery_ms,
-                report.replicas_released,
                 report.findings
             )
         })?;

@@ -16,7 +16,7 @@ use meridian_api::pb::release_request::Replica;
 use meridian_api::pb::{GroupStatus, ReleaseRequest};
 use meridian_client::{Client, Error, Options};
 use meridian_cluster::Change;
-use meridian_engine::WRITE_OFF_NOTICE;
+use meridian_engine::LEADERLESS;
 use meridian_fleet::{Canvass, Goal, Survey, Surveyor, block_on};
 use meridian_model::{GroupId, NodeId};
 use serde_json::json;
@@ -54,11 +54,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     if !args.write_off.is_empty() && args.accept_data_loss {
-        // The survivors take as long to show whom they miss. Each then holds the word back for its notice.
-        eprintln!(
-            "Waiting {WRITE_OFF_NOTICE}, twice. The named nodes must stay as they are until the end."
-        );
-        std::thread::sleep(WRITE_OFF_NOTICE.to_duration());
+        // The survivors take this long to show whom they miss.
+        eprintln!("Waiting {LEADERLESS}. The named nodes must stay as they are until the end.");
+        std::thread::sleep(LEADERLESS.to_duration());
     }
     // Only the newest file names every node that may hold a copy.
     let mut canvass = Canvass::of(&args.cluster.load()?)?;

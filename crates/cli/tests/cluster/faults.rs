@@ -191,7 +191,7 @@ fn with_one_node_gone_and_another_rebooted_only_the_operator_brings_shards_back(
 
 /// The first machine could start its own copy, proved, and outvote the release together with node2.
 #[test]
-fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
+fn a_folder_that_has_moved_is_not_released_until_its_old_machine_is_ruled_out() {
     let mut cluster = whole_cluster();
     cluster.fleet.kill("node2").unwrap();
     pay_all(&cluster, 1);
@@ -209,14 +209,7 @@ fn a_folder_that_has_moved_is_not_released_while_its_old_mark_lasts() {
     for _ in 0..2 {
         cluster.fleet.start("node1").unwrap();
         eventually("every group waits for node2", all_wait);
-        let seconds_left = || {
-            let ran = cluster.run("release --accept-data-loss");
-            let said = ran.fails(1, "node1 refuses: its data has moved");
-            let (_, rest) = said.split_once("repeat the command in ").unwrap();
-            rest.split_once(" s").unwrap().0.parse::<u32>().unwrap()
-        };
-        let at_first = seconds_left();
-        eventually("the wait runs down", || seconds_left() < at_first);
+        cluster.run("release --accept-data-loss").fails(1, "node1 refuses: its data has moved");
         assert!(all_wait());
         cluster.fleet.kill_process("node1").unwrap();
     }

@@ -1,4 +1,4 @@
-//! When a running node gives up the proof that its disk is not old, and when it keeps it.
+//! When a node gives up the proof that its disk is not old, and when it keeps it.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -18,7 +18,7 @@ pub fn short_of_a_node() -> Cluster {
     cluster
 }
 
-pub fn await_held(cluster: &Cluster) {
+fn await_held(cluster: &Cluster) {
     let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
     eventually("node1 waits for node2", || {
         let survey = surveyor.survey();
@@ -30,30 +30,71 @@ pub fn await_held(cluster: &Cluster) {
     });
 }
 
-/// That is all that a node sees of its machine's being put back to a snapshot.
+/// Whether these nodes' clocks have followed a step of 2 s.
+pub fn are_ahead(cluster: &Cluster, nodes: &[u16]) -> bool {
+    let survey = cluster.surveyor().survey();
+    let ahead = (UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(1_500)).as_nanos() as i64;
+    let clock = |node: u16| survey.nodes[usize::from(node)].as_ref().ok()?.clock;
+    nodes.iter().all(|&node| clock(node).is_some_and(|it| it.earliest > ahead))
+}
+
+/// How often any replica on the running nodes has ended a recovery.
+fn recoveries(cluster: &Cluster) -> u64 {
+    cluster.surveyor().survey().total("rejoined")
+}
+
 #[test]
-fn a_node_whose_counter_loses_time_recovers_and_a_restart_does_not_undo_that() {
+fn no_freeze_or_jump_of_a_counter_makes_a_replica_recover_or_spoils_its_proof() {
     let mut cluster = short_of_a_node();
-    cluster.run("fault node1 jump -5s").succeeds();
-    await_held(&cluster);
-    // The injected fault ends with the process, so the counter is put right first.
-    cluster.run("fault node1 jump 5s").succeeds();
+    let before = recoveries(&cluster);
+    for (id, fault) in (2..).zip(["freeze 1s", "jump -1s", "jump 1s"]) {
+        cluster.run(&format!("fault node1 {fault}")).succeeds();
+        cluster.pay(id, &[(1, -10), (2, 10)]);
+    }
+    assert_eq!(recoveries(&cluster), before);
     cluster.fleet.kill_process("node1").unwrap();
     cluster.fleet.start("node1").unwrap();
+    assert_eq!(cluster.balances(&[1, 2]), [60, 140]);
+}
+
+/// The record is what a process leaves when its host reports a restore.
+#[test]
+fn a_recorded_restore_overrides_the_mark_and_a_release_until_the_replicas_have_caught_up() {
+    let mut cluster = short_of_a_node();
+    let record = cluster.fleet.data_dir("node1").unwrap().join("restored");
+    cluster.fleet.kill_process("node1").unwrap();
+    std::fs::write(&record, "").unwrap();
+    for _ in 0..2 {
+        cluster.fleet.start("node1").unwrap();
+        await_held(&cluster);
+        cluster.run("release --accept-data-loss").fails(1, "its machine was restored");
+        cluster.fleet.kill_process("node1").unwrap();
+    }
+    ["node1", "node2"].iter().for_each(|name| cluster.fleet.start(name).unwrap());
+    assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
+    eventually("the record is cleared", || !record.exists());
+
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    ["node1", "node2"].iter().for_each(|name| cluster.fleet.kill(name).unwrap());
+    cluster.fleet.start("node1").unwrap();
     await_held(&cluster);
-    cluster.fleet.start("node2").unwrap();
+    cluster.release();
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 
 #[test]
-fn a_proof_outlasts_masters_that_are_silent_at_the_start() {
+fn a_proved_start_rejoins_beside_a_dead_node_while_its_masters_are_silent() {
     let mut cluster = short_of_a_node();
     let masters = cluster.fleet.names().into_iter().filter(|name| name.starts_with("master"));
     let masters: Vec<_> = masters.collect();
     masters.iter().for_each(|name| cluster.fleet.pause(name).unwrap());
     cluster.fleet.kill_process("node1").unwrap();
     cluster.fleet.start("node1").unwrap();
-    await_held(&cluster);
+    let (surveyor, groups) = (cluster.surveyor(), cluster.fleet.cluster().groups);
+    eventually("node1 has rejoined", || {
+        let survey = surveyor.survey();
+        (0..groups).all(|group| survey.replica(1, group).is_some_and(|it| it.role() != Role::Held))
+    });
     masters.iter().for_each(|name| cluster.fleet.resume(name).unwrap());
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
@@ -87,29 +128,11 @@ fn under_stock_servers_groups_elect_leaders_after_a_step_with_a_region_lost() {
     let Some((mut cluster, mut servers)) = on_real_servers() else { return };
     cluster.fleet.wait_for(Goal::Settled).unwrap();
     let surveyor = cluster.surveyor();
-    let await_counter = |nodes: &[u16], name: &str, least: u64| {
-        eventually(name, || {
-            let survey = surveyor.survey();
-            let counted =
-                |&node: &u16| survey.nodes[usize::from(node)].as_ref().ok()?.counters.get(name);
-            nodes.iter().all(|node| counted(node) >= Some(&least))
-        });
-    };
     let left = [1, 2, 4, 5];
-    await_counter(&left, "counters_heard", 100);
     servers.kill_region(0);
     ["node0", "node3"].iter().for_each(|node| cluster.fleet.kill(node).unwrap());
     servers.step_all(2_000);
-    // A node whose peers have shown it the step first never doubts its proofs.
-    eventually("every clock has followed the step", || {
-        let survey = surveyor.survey();
-        let ahead =
-            (UNIX_EPOCH.elapsed().unwrap() + Duration::from_millis(1_500)).as_nanos() as i64;
-        let clock = |node: u16| survey.nodes[usize::from(node)].as_ref().ok()?.clock;
-        left.iter().all(|&node| clock(node).is_some_and(|it| it.earliest > ahead))
-    });
-    // The marks are judged when the clocks' pause ends, and leaders from before that would prove nothing.
-    std::thread::sleep(Duration::from_secs(2));
+    eventually("every clock has followed the step", || are_ahead(&cluster, &left));
     eventually("every group has a leader", || {
         let survey = surveyor.survey();
         let leads = |node, group| {

@@ -113,14 +113,12 @@ fn nodes_that_share_a_file_can_change_their_sources_in_one_edit() {
     cluster.pay(1, &[(1, -1), (2, 1)]);
 }
 
-/// The new servers know nothing of the nodes' counters, so the step cannot be told from a restore.
 #[test]
-fn a_move_to_real_servers_beside_a_dead_node_waits_for_it_or_for_a_release() {
+fn a_move_to_real_servers_beside_a_dead_node_stops_no_group() {
     let mut cluster = crate::marks::short_of_a_node();
     let Some(servers) = Chronyds::start(cluster.folder(), 1, 2_000) else { return };
     switch_to(&mut cluster, &servers);
-    crate::marks::await_held(&cluster);
-    cluster.release();
+    eventually("every clock has followed the step", || crate::marks::are_ahead(&cluster, &[0, 1]));
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
 }
 

@@ -106,7 +106,7 @@ fn a_request_that_was_made_before_a_restart_writes_nothing_off() {
 
 /// The two are only cut off until just before the call, and are started as soon as it is answered.
 #[test]
-fn a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_each_other() {
+fn nodes_that_restart_at_once_after_a_write_off_through_the_api_do_not_back_each_other() {
     let mut cluster = Cluster::start();
     cluster.open(2, 100);
     cluster.fleet.wait_for(Goal::Whole).unwrap();
@@ -120,10 +120,9 @@ fn a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_
     let named = |group| Replica { group, view: survey.replica(0, group).unwrap().view.unwrap() };
     let replicas = (0..groups).map(named).collect();
     let request = ReleaseRequest { replicas, write_off: vec![1, 2], ..Default::default() };
-    let (hasty, patient) = (client_within(&cluster, 3), client_within(&cluster, 12));
+    let client = Client::new(cluster.fleet.cluster(), Options::default()).unwrap();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.kill_process(name).unwrap());
-    let hasty = block_on(hasty.release(0, request.clone()));
-    block_on(patient.release(0, request)).unwrap();
+    block_on(client.release(0, request)).unwrap();
     ["node1", "node2"].into_iter().for_each(|name| cluster.fleet.start(name).unwrap());
 
     eventually("both have waited for the survivor", || {
@@ -133,16 +132,10 @@ fn a_write_off_through_the_api_gives_notice_so_that_the_written_off_do_not_back_
         assert!(replicas.iter().all(|it| it.1.role() == Role::Held), "a second group is forming");
         replicas.len() == 2 * groups as usize && replicas.iter().all(|it| it.1.stalled)
     });
-    assert!(format!("{hasty:?}").contains("longer deadline"), "{hasty:?}");
     assert_eq!(surveyor.survey().total("write_offs"), u64::from(groups));
     cluster.run("fault node0 heal").succeeds();
     cluster.pay(1, &[(1, -10), (2, 10)]);
     assert_eq!(cluster.balances(&[1, 2]), [90, 110]);
-}
-
-fn client_within(cluster: &Cluster, seconds: u64) -> Client {
-    let deadline = std::time::Duration::from_secs(seconds);
-    Client::new(cluster.fleet.cluster(), Options { deadline, ..Options::default() }).unwrap()
 }
 
 /// A clock that has restarted needs two other machines, or a majority of every group, and has neither.

@@ -428,8 +428,7 @@ fn a_frame_counts_only_for_the_boot_that_its_sender_believes() {
         links.receive(peer, &header, now);
         links.welcomed(peer, &header, links.boot + links.links[&peer].adoptions);
     };
-    let [mut sender, mut old, mut new] =
-        [1, 2, 3].map(|it| Links::new(it << 50, timing::QUORUM));
+    let [mut sender, mut old, mut new] = [1, 2, 3].map(|it| Links::new(it << 50, timing::QUORUM));
     meet(&mut sender, frame_of(&mut old));
     meet(&mut old, frame_of(&mut sender));
     meet(&mut new, frame_of(&mut sender));

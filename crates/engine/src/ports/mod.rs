@@ -205,7 +205,7 @@ pub struct Word {
     pub id: u64,
     /// The [`GroupStatus::view`] that the operator had read when the word was true.
     pub view: u64,
-    /// A *write-off*: these nodes have no copy, or have had no process for [a while](crate::WRITE_OFF_NOTICE).
+    /// A *write-off*: these nodes have no copy, or have no process.
     /// Commits that only they held are given up. With none it is a
     /// *release*: this replica's disk is not an old one, so it may do without a minority of the voters.
     pub lost: Vec<NodeId>,

@@ -13,9 +13,6 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_api::pb::ReleaseRequest;
-use meridian_api::pb::group_status::Role;
-use meridian_api::pb::release_request::Replica;
 use meridian_cluster::{Change, LOOPBACK};
 use meridian_model::NodeId;
 use meridian_timekeeper::Fault;
@@ -26,13 +23,11 @@ use rand::{Rng, SeedableRng};
 use serde::Serialize;
 
 use crate::fleet::PATIENCE;
-use crate::{Findings, Fleet, Goal, LinkFault, Load, Survey, Surveyor, Traffic, block_on, disk};
+use crate::{Findings, Fleet, Goal, LinkFault, Load, Surveyor, Traffic, disk};
 use plan::{Loss, Trouble};
 
 /// A clock that was wrong stays so while its samples do, which is for eight polls.
 const POLLS_TO_FORGET: u32 = 12;
-/// A wait that needs no operator has ended by then, so a release does not cut it short.
-const OPERATOR_DELAY: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Serialize)]
 pub struct ChaosReport {
@@ -41,8 +36,6 @@ pub struct ChaosReport {
     pub faults: BTreeMap<&'static str, u32>,
     /// From the end of a round's faults until every replica voted again.
     pub longest_recovery_ms: u128,
-    /// Replicas that were released, since their counter had lost track of time beside a lost disk.
-    pub replicas_released: usize,
     #[serde(flatten)]
     pub findings: Findings,
 }
@@ -53,7 +46,6 @@ struct Chaos<'a> {
     started: Instant,
     /// A run that has been damaged in this round. Other damage is found at start.
     rotten: Option<PathBuf>,
-    replicas_released: usize,
 }
 
 /// Tells what it does on stderr. `fleet` must be new and serving.
@@ -64,7 +56,6 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
         rng: SmallRng::seed_from_u64(load.seed),
         started: Instant::now(),
         rotten: None,
-        replicas_released: 0,
     };
     let (mut faults, mut longest_recovery) = (BTreeMap::new(), Duration::ZERO);
     while !traffic.remaining().is_zero() {
@@ -81,8 +72,7 @@ pub fn chaos(fleet: &mut Fleet, load: Load) -> Result<ChaosReport> {
     let findings = traffic.finish()?;
     chaos.check_all_running()?;
     let longest_recovery_ms = longest_recovery.as_millis();
-    let replicas_released = chaos.replicas_released;
-    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, replicas_released, findings })
+    Ok(ChaosReport { seed: load.seed, faults, longest_recovery_ms, findings })
 }
 
 impl Chaos<'_> {
@@ -113,23 +103,14 @@ impl Chaos<'_> {
 
         let ended = Instant::now();
         let surveyor = Surveyor::new(self.fleet.cluster())?;
-        let doubted = plan::doubted_beside_a_lost_disk(&round);
-        let id = |name| self.fleet.cluster().node(name).ok().map(|it| it.0);
-        let doubted = doubted.and_then(|[name, lost]| id(name).zip(id(lost)));
         let rotten = self.rotten.take();
-        let mut watch = |survey: &Survey| {
-            if let Some((node, lost)) = doubted.filter(|_| ended.elapsed() >= OPERATOR_DELAY) {
-                self.release(&surveyor, survey, node, lost.into());
-            }
-            self.check_all_running()
-        };
         // Damage that it has not met yet would make the next round's loss a second one.
         while rotten.as_ref().is_some_and(|run| run.exists()) {
-            watch(&surveyor.survey())?;
+            self.check_all_running()?;
             ensure!(ended.elapsed() < PATIENCE, "the damaged run is still in use");
             sleep(Duration::from_millis(100));
         }
-        surveyor.wait_for(Goal::Whole, PATIENCE, watch)?;
+        surveyor.wait_for(Goal::Whole, PATIENCE, |_| self.check_all_running())?;
         let recovery = ended.elapsed();
         for trouble in &round {
             match trouble {
@@ -148,28 +129,6 @@ impl Chaos<'_> {
         }
         self.linger(0..500);
         self.check_all_running().map(|()| recovery)
-    }
-
-    /// Does as the runbook says, for a node whose disk we know to be good. A refusal is left to the next survey.
-    fn release(&mut self, surveyor: &Surveyor, survey: &Survey, node: NodeId, lost: u32) {
-        let held = |group| {
-            let replica = survey.replica(node, group)?;
-            // A group without the lost disk must come back unaided.
-            let waits = matches!(replica.role(), Role::Held | Role::CatchingUp)
-                && replica.voters.iter().chain(&replica.waiting_for).any(|it| *it == lost);
-            Some(Replica { group, view: replica.view.filter(|_| waits)? })
-        };
-        let replicas: Vec<_> =
-            survey.groups_short_of(Goal::Led).into_iter().filter_map(held).collect();
-        let request =
-            ReleaseRequest { replicas, epoch: survey.cluster.epoch, ..Default::default() };
-        if !request.replicas.is_empty()
-            && let Ok(groups) = block_on(surveyor.client().release(node, request))
-            && !groups.is_empty()
-        {
-            self.replicas_released += groups.len();
-            self.say(&format!("  released {} replicas on {}", groups.len(), survey.name(node)));
-        }
     }
 
     fn check_all_running(&self) -> Result<()> {

@@ -4,8 +4,7 @@
 //! - Any number of crashes, pauses and partitions may overlap.
 //! - At most one machine's clock is wrong, and only the first f masters of a region ever lie.
 //! - At most one disk loses data, and no other node restarts meanwhile: rule 4 would then rightly
-//!   wait for an operator. It does so too if another node's counter jumps or stands still. That is
-//!   drawn, and the run then releases that node alone.
+//!   wait for an operator.
 
 use std::fmt;
 
@@ -80,22 +79,6 @@ pub fn draw(rng: &mut SmallRng, cluster: &ClusterFile, active: Option<usize>) ->
     // Healing needs the other nodes well.
     round.sort_by_key(|trouble| !matches!(trouble, Trouble::Vanish(_)));
     round
-}
-
-/// The process that cannot tell what happened to its counter from a restore, while the lost disk
-/// cannot tell it what it may have forgotten. The node with that disk comes second.
-pub fn doubted_beside_a_lost_disk(round: &[Trouble]) -> Option<[&str; 2]> {
-    let lost = round.iter().find_map(|trouble| match trouble {
-        Trouble::LoseDisk(name, _) => Some(name.as_str()),
-        _ => None,
-    })?;
-    round.iter().find_map(|trouble| match trouble {
-        Trouble::BadClock(name, Fault::Jump(by) | Fault::Stall(by) | Fault::Freeze(by)) => {
-            // A node overlooks 100 ms, less the width of its intervals.
-            (by.as_nanos().abs() > Span::from_millis(80).as_nanos()).then_some([name, lost])
-        }
-        _ => None,
-    })
 }
 
 fn draw_one(

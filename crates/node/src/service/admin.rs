@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use futures_util::FutureExt;
 use meridian_api::pb;
 use meridian_cluster::{Change, Error, Role, Vote};
-use meridian_engine::{Input, Memory, WRITE_OFF, WRITE_OFF_NOTICE, Word};
+use meridian_engine::{Input, Memory, WRITE_OFF, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
 use tokio::task::spawn_blocking;
@@ -15,7 +15,6 @@ use tonic::{Request, Response, Status};
 
 use super::access::{caller, require};
 use super::answering::Answering;
-use super::deadline::Deadline;
 use crate::Node;
 
 /// The lock is for [`Admin::in_turn`].
@@ -23,8 +22,6 @@ pub struct Admin(pub Arc<Node>, pub Arc<tokio::sync::Mutex<()>>, pub Answering);
 
 /// How often a release looks for its replicas' rulings.
 const RULING_POLL: Duration = Duration::from_millis(20);
-/// For the drift of this machine's counter.
-const NOTICE_MARGIN: Duration = Duration::from_millis(100);
 
 impl Admin {
     fn check_has_the_newest_file(&self) -> Result<(), Status> {
@@ -70,18 +67,6 @@ fn no_such_node(number: u32) -> Status {
     Status::invalid_argument(format!("the cluster has no node {number}"))
 }
 
-/// Nodes that were down together for less than this back each other when they start. So a write-off has
-/// to be true for as long, whoever calls. A call that ends meanwhile does nothing.
-async fn give_notice(deadline: Deadline) -> Result<(), Status> {
-    let notice = WRITE_OFF_NOTICE.to_duration() + NOTICE_MARGIN;
-    if deadline.left().is_none_or(|left| left > 0 && u128::from(left) <= notice.as_millis()) {
-        let why = format!("a write-off takes over {WRITE_OFF_NOTICE}; give it a longer deadline");
-        return Err(Status::invalid_argument(why));
-    }
-    tokio::time::sleep(notice).await;
-    Ok(())
-}
-
 #[tonic::async_trait]
 impl pb::admin_server::Admin for Admin {
     async fn status(
@@ -97,7 +82,6 @@ impl pb::admin_server::Admin for Admin {
     ) -> Result<Response<pb::ReleaseReply>, Status> {
         require(&call, Role::Operator)?;
         self.check_has_the_newest_file()?;
-        let deadline = Deadline::of(&call);
         let pb::ReleaseRequest { replicas, write_off, epoch, era: mark_id } = call.into_inner();
         let lost = match self.nodes(&write_off) {
             Ok(lost) => lost,
@@ -118,10 +102,6 @@ impl pb::admin_server::Admin for Admin {
                 "its machine was restored from a snapshot, so its disk is an old one; bring back \
                  the missing nodes or write them off",
             ));
-        }
-        if !lost.is_empty() {
-            give_notice(deadline).await?;
-            self.check_has_the_newest_file()?;
         }
         let mut views: BTreeMap<_, _> = replicas.iter().map(|it| (it.group, it.view)).collect();
         let (id, mut undecided, mut released) = (rand::random(), Vec::new(), Vec::new());

@@ -1,7 +1,7 @@
 //! Faults for the seeds that attack membership: moves, nodes that should be gone, and disks that go
 //! back and forth in time. Some outlast every timeout of the engine, as real outages do.
 
-use meridian_engine::WRITE_OFF_NOTICE;
+use meridian_engine::LEADERLESS;
 use meridian_model::{GroupId, NodeId};
 use meridian_time::Span;
 
@@ -279,14 +279,14 @@ impl Nemesis {
         if !self.may_lose(world, &lost) {
             return Vec::new();
         }
-        let said_at = world.now() + WRITE_OFF_NOTICE;
+        let said_at = world.now() + LEADERLESS;
         for node in world.node_ids().filter(|it| !lost.contains(it)) {
             self.later.push(said_at, Later::WriteOffIfDown { node, group, lost: lost.clone() });
         }
         let most = self.dice.pick(&[millis(5), millis(500), secs(6)]);
         let kill = |&node: &NodeId| {
             self.damaged.add(world, node);
-            let length = WRITE_OFF_NOTICE + millis(1) + self.dice.up_to(most);
+            let length = LEADERLESS + millis(1) + self.dice.up_to(most);
             Fault::Kill { node, loss: Loss::Unsynced, length }
         };
         lost.iter().map(kill).collect()

@@ -195,6 +195,18 @@ impl Bank {
         self.world.run_for(ms(2))
     }
 
+    /// Each is backed by the others before the next one ends, so no group waits for a dead node.
+    pub fn restart_processes_in_turn(
+        &mut self,
+        nodes: impl IntoIterator<Item = NodeId>,
+    ) -> Result<(), Violation> {
+        for node in nodes {
+            self.restart_processes([node])?;
+            self.world.run_for(ms(1_000))?;
+        }
+        Ok(())
+    }
+
     /// They bring no time with them, but are no longer missing.
     pub fn start_empty(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
         for node in nodes {

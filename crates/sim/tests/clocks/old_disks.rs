@@ -106,6 +106,8 @@ fn a_retired_founder_on_an_old_or_empty_disk_lets_no_successor_in() -> Result<()
         bank.world.inject(Fault::BackUp { node: 2 });
         let said = last_time_told(&mut bank, 0, ms(80_000))?;
         bank.kill(0..3);
+        // A frame that was still on its way would tell the next start that time.
+        bank.world.run_for(ms(10))?;
         bank.step(ms(-70_000));
         bank.world.inject(Fault::Start { node: 2, loss });
         (3..6).for_each(|node| bank.world.inject(Fault::Start { node, loss: Loss::Unsynced }));
@@ -167,7 +169,7 @@ fn a_group_that_has_stopped_does_not_stop_the_others_at_the_next_step_or_restart
             bank.world.run_for(ms(10_000))?;
             let paid = bank.insist(0, &bank.payment_in(well))?;
             bank.step(ms(offset));
-            bank.restart_processes(restarted)?;
+            bank.restart_processes_in_turn(restarted)?;
             bank.world.run_for(ms(300))?;
             let next = bank.try_for(ms(5_000), 0, &bank.payment_in(well))?;
             assert!(next > Some(paid), "all groups stop: {harm}, {offset}");
@@ -349,6 +351,10 @@ fn a_release_lets_a_node_without_replicas_count_unless_its_disk_is_empty() -> Re
         assert_eq!(told.is_some(), loss == Loss::Unsynced);
         bank.world.inject(Fault::ClockWord { node: 0, lost: vec![2] });
         bank.world.inject(Fault::ClockWord { node: 1, lost: vec![2] });
+        // The two voters restarted together, so neither has backed the other.
+        bank.world.run_for(ms(6_000))?;
+        bank.world.inject(Fault::WriteOff { node: 0, group: 0, lost: vec![2] });
+        bank.world.inject(Fault::WriteOff { node: 1, group: 0, lost: vec![2] });
         bank.insist(3, &bank.payment(1, 2))?;
     }
     Ok(())
@@ -361,9 +367,10 @@ fn a_power_cut_during_a_drain_stops_only_the_groups_that_are_held() -> Result<()
     let mut bank = Bank::open(Shape { nodes: 4, groups: 12, lanes: 2, ..Shape::default() }, None)?;
     bank.kill([0]);
     bank.world.inject(Fault::AddNode { region: 0 });
-    bank.part(&[4], &[1, 2, 3], ms(1_001));
+    bank.part(&[4], &[1, 2, 3], ms(6_001));
     bank.world.inject(Fault::Retire { node: 0 });
-    bank.world.run_for(ms(1_000))?;
+    // Long enough for every node to get that file, and for every group to log it.
+    bank.world.run_for(ms(6_000))?;
     bank.restart(1..4)?;
     assert!(bank.try_for(ms(30_000), 3, &Request::Now)?.is_some(), "all groups stop");
     bank.world.run_for(ms(10_000))?;
@@ -414,38 +421,29 @@ fn doubted_nodes_are_no_sponsor_although_they_are_a_quorum() -> Result<(), Viola
     waits_for(bank, 2, &[0, 1], Some(said))
 }
 
-/// Node 1 comes back empty across a step, so the other two have one referee each, and their replicas wait.
-/// Returns whether the time is told before an operator has released those, and checks that all goes on after.
-pub fn tells_the_time_after_a_step_beside_a_lost_disk(
-    has_retired: bool,
-) -> Result<bool, Violation> {
-    let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None)?;
-    if has_retired {
-        bank.world.inject(Fault::AddNode { region: 0 });
-        bank.world.inject(Fault::Retire { node: 2 });
-        bank.world.run_for(ms(30_000))?;
-        bank.kill([2]);
-    }
-    bank.kill([1]);
-    // A reboot sets the counter back.
-    bank.world.inject(Fault::Jump { node: 1, by: ms(-5_000) });
-    bank.step(ms(216));
-    bank.world.run_for(ms(2_000))?;
-    bank.start_empty([1]);
-    bank.world.run_for(ms(10))?;
-    let told = bank.try_for(ms(70_000), 0, &Request::Now)?;
-    assert_eq!(bank.try_for(ms(10_000), 0, &bank.payment(1, 2))?, None);
-    for node in if has_retired { [0, 3] } else { [0, 2] } {
-        (0..Shape::default().groups)
-            .for_each(|group| bank.world.inject(Fault::Release { node, group }));
-    }
-    assert!(Some(bank.insist(0, &bank.payment(1, 2))?) > told);
-    Ok(told.is_some())
-}
-
+/// Node 1 comes back empty across a step. The other two have lost nothing, and wait for no retired node.
 #[test]
-fn nodes_that_are_all_doubted_tell_the_time_if_none_was_ever_retired() {
-    assert_eq!(tells_the_time_after_a_step_beside_a_lost_disk(false), Ok(true));
+fn a_step_beside_a_lost_disk_stops_neither_the_clocks_nor_the_groups() -> Result<(), Violation> {
+    for has_retired in [false, true] {
+        let mut bank = Bank::open(Shape { stock_masters: true, ..Shape::default() }, None)?;
+        if has_retired {
+            bank.world.inject(Fault::AddNode { region: 0 });
+            bank.world.inject(Fault::Retire { node: 2 });
+            bank.world.run_for(ms(30_000))?;
+            bank.kill([2]);
+        }
+        bank.kill([1]);
+        // A reboot sets the counter back.
+        bank.world.inject(Fault::Jump { node: 1, by: ms(-5_000) });
+        bank.step(ms(216));
+        bank.world.run_for(ms(2_000))?;
+        bank.start_empty([1]);
+        bank.world.run_for(ms(10))?;
+        let told = bank.try_for(ms(70_000), 0, &Request::Now)?;
+        assert!(told.is_some(), "the clocks wait for a retired node");
+        assert!(bank.try_for(ms(10_000), 0, &bank.payment(1, 2))? > told);
+    }
+    Ok(())
 }
 
 /// As in `an_old_disk_whose_replicas…`, but node 4 comes back. Its proof is a little below the last answer, and
@@ -475,8 +473,10 @@ fn an_old_disk_that_hears_a_proof_late_waits_for_what_was_told_beyond_it() -> Re
 }
 
 /// The seeds' operator would end such a wait, so here there is none. One node or one region dies, and is replaced.
+/// Voters that restart together do not back each other, so their groups do need a write-off.
 #[test]
-fn restarts_around_the_replacement_of_the_dead_need_no_operator() -> Result<(), Violation> {
+fn the_clocks_need_no_operator_after_restarts_around_the_replacement_of_the_dead()
+-> Result<(), Violation> {
     for (regions, nodes, dead) in [(1, 3, &[2][..]), (1, 5, &[2]), (3, 6, &[2, 5])] {
         for (restarts_first, gap) in [(false, 10), (true, 10), (false, 3_000), (true, 3_000)] {
             let mut bank = Bank::open(Shape { regions, nodes, ..Shape::default() }, None)?;
@@ -488,11 +488,19 @@ fn restarts_around_the_replacement_of_the_dead_need_no_operator() -> Result<(), 
                 bank.world.inject(Fault::Retire { node });
             }
             bank.world.run_for(ms(gap))?;
-            bank.restart_processes(live)?;
+            bank.restart_processes(live.iter().copied())?;
             // Without a region, the rest may have to outlast its support.
             let patience = ms(if dead.len() > 1 { 65_000 } else { 5_000 });
-            let paid = bank.try_for(patience, 0, &bank.payment(1, 2))?;
-            assert!(paid.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
+            let told = bank.try_for(patience, 0, &Request::Now)?;
+            assert!(told.is_some(), "{nodes} nodes, {restarts_first}, {gap} ms");
+            for node in live {
+                bank.world.run_for(ms(3_000))?;
+                for group in 0..Shape::default().groups {
+                    bank.world.inject(Fault::WriteOff { node, group, lost: dead.to_vec() });
+                }
+            }
+            let paid = bank.try_for(ms(5_000), 0, &bank.payment(1, 2))?;
+            assert!(paid > told, "after the write-off");
             bank.world.run_for(ms(10_000))?;
             bank.restart(bank.world.node_ids().filter(|it| !dead.contains(it)))?;
             assert!(bank.try_for(ms(30_000), 0, &bank.payment(1, 2))? > paid, "after a power cut");

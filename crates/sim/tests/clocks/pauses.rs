@@ -7,7 +7,7 @@ use meridian_time::Span;
 use crate::bank::{Bank, ms, read, timestamp_of};
 
 /// Each running node has callers that ask only it, one request after another, and send again what is refused.
-pub fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
+fn longest_wait(bank: &mut Bank, length: Span) -> Result<Span, Violation> {
     let (start, mut longest) = (bank.world.now(), Span::ZERO);
     let next = |bank: &Bank, caller: usize| {
         let n = bank.world.calls().len() as u64;
@@ -77,9 +77,9 @@ fn a_step_forward_costs_a_second_although_the_clocks_wait_for_their_referees()
     bank.world.judge_timing()
 }
 
-/// During a step back one node loses its disk, one reboots and the third is paused, so all are doubted.
-/// Returns whether the time is told a second after the next step, and checks that a release ends the wait.
-pub fn tells_the_time_after_a_step_that_all_missed(has_retired: bool) -> Result<bool, Violation> {
+/// During a step back one node loses its disk, one reboots and the third is paused.
+/// Returns whether the time is told a second after the next step.
+fn tells_the_time_after_a_step_that_all_missed(has_retired: bool) -> Result<bool, Violation> {
     let shape = Shape { regions: 3, stock_masters: true, wan_delay: ms(2), ..Shape::default() };
     let mut bank = Bank::open(shape, None)?;
     let paused = if has_retired { 3 } else { 1 };
@@ -98,17 +98,41 @@ pub fn tells_the_time_after_a_step_that_all_missed(has_retired: bool) -> Result<
     bank.world.run_for(ms(9_300))?;
     bank.step(Span::ZERO);
     bank.world.run_for(ms(1_000))?;
-    let tells = bank.tells_the_time(0)?;
-    assert_eq!(bank.try_for(ms(70_000), 0, &Request::Now)?.is_some(), tells);
-    for node in [0, paused] {
-        (0..Shape::default().groups)
-            .for_each(|group| bank.world.inject(Fault::Release { node, group }));
-    }
-    bank.insist(0, &Request::Now)?;
-    Ok(tells)
+    bank.tells_the_time(0)
 }
 
 #[test]
-fn a_step_that_all_missed_does_not_lengthen_the_next_pause_if_no_node_was_ever_retired() {
-    assert_eq!(tells_the_time_after_a_step_that_all_missed(false), Ok(true));
+fn a_step_that_all_missed_does_not_lengthen_the_next_pause() {
+    for has_retired in [false, true] {
+        assert_eq!(tells_the_time_after_a_step_that_all_missed(has_retired), Ok(true));
+    }
+}
+
+#[test]
+fn a_step_under_stock_servers_holds_payments_for_at_most_a_second() {
+    let shape = Shape { regions: 3, nodes: 6, groups: 6, wan_delay: ms(30), ..Shape::default() };
+    let mut bank = Bank::open(Shape { stock_masters: true, ..shape }, None).unwrap();
+    bank.kill([5]);
+    bank.world.run_for(ms(9_000)).unwrap();
+    bank.step(ms(2_000));
+    let wait = longest_wait(&mut bank, ms(4_000)).unwrap();
+    assert!(wait <= ms(1_000), "payments wait for over a second: {wait}");
+}
+
+/// Under stock servers, three active nodes are on two machines and a retired one still runs. The sources step four times.
+#[test]
+fn a_retired_node_tells_the_time_soon_after_a_step() {
+    let shape = Shape { nodes: 4, on_one_machine: 2, groups: 2, liars: 1, ..Shape::default() };
+    let shape = Shape { stock_masters: true, clock_width: ms(12), ..shape };
+    let mut bank = Bank::open(shape, None).unwrap();
+    bank.world.inject(Fault::Retire { node: 2 });
+    for offset in [157, 0, -245, 0].map(ms) {
+        bank.world.run_for(ms(6_500)).unwrap();
+        bank.world.inject(Fault::StepSources { offset, within: ms(275) });
+    }
+    bank.world.run_for(ms(1_000)).unwrap();
+    let asked_at = bank.world.now();
+    bank.insist(2, &Request::Now).unwrap();
+    let wait = bank.world.now() - asked_at;
+    assert!(wait < ms(500), "the retired node tells the time late, by {wait}");
 }
