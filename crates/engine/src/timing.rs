@@ -196,6 +196,8 @@ pub const QUICK_ANSWER: Span = ERROR_BOUND_MAX;
 
 /// Timeouts stretch with a peer's lag and its backlog, each up to this.
 pub const LAG_MAX: Span = ms(2_000);
+/// The least time between two frames to a peer whose round trip has a queue of more than this in it.
+pub const PACED_GAP: Span = ms(100);
 /// Beyond this, fronts refuse a share of the requests that need a leader.
 pub const DELAY_BEARABLE: Span = ms(400);
 /// Beyond this, they refuse them all.

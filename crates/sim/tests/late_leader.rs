@@ -147,10 +147,9 @@ fn reign_after_a_pause(seed: u64) -> Result<Span, Violation> {
     Ok(world.now() - began)
 }
 
-/// It is slow to find itself sick, and its word of that then waits in a long queue. About one seed in twelve shows it.
+/// It is slow to find itself sick, and its word of that then waits in a long queue.
 #[test]
-#[should_panic(expected = "the starved leader keeps its group")]
-fn known_bug_a_starved_leader_that_has_just_been_paused_keeps_its_group() {
+fn a_starved_leader_that_has_just_been_paused_loses_its_group() {
     for seed in 1..=80 {
         let reign = reign_after_a_pause(seed).unwrap();
         assert!(reign < SECOND * 25, "the starved leader keeps its group for {reign}, seed {seed}");

@@ -176,7 +176,7 @@ impl Lags {
         self.excess(own.max(self.usual_round_trip))
     }
 
-    fn excess(&self, took: Span) -> Span {
+    pub fn excess(&self, took: Span) -> Span {
         (took - self.healthy).max(Span::ZERO)
     }
 }
@@ -199,11 +199,9 @@ impl super::Lane {
     pub fn delay_beyond_distance(&self, leader: Endpoint) -> Span {
         let to_leader = self.links.trips(leader, self.now).and_then(|it| it.distance());
         let distance = to_leader.unwrap_or(Span::ZERO).max(self.health.nearest_region);
-        let far = self.links.lags.excess(distance);
-        let trip = far.min(EXCUSED_MAX);
-        let commit = (far * 2).min(EXCUSED_MAX);
+        let trip = self.links.lags.excess(distance).min(EXCUSED_MAX);
         let (lag, backlog, lasting) = self.delays_at(leader);
-        (beyond(lag, trip) + beyond(backlog, commit)).max(lasting - trip - commit)
+        (beyond(lag, trip) + beyond(backlog, trip)).max(lasting - trip * 2)
     }
 
     /// How much longer than usual a leader takes to answer what it must first commit.

@@ -34,6 +34,8 @@ struct Link {
     frame: Vec<u8>,
     /// Whether the frame holds a message that [`Message::is_urgent`].
     urgent: bool,
+    /// In this turn, since it has a message whose delay could cost an election.
+    must_leave: bool,
     /// Zero until a boot has answered a challenge.
     boot: BootId,
     adoptions: u64,
@@ -62,6 +64,16 @@ struct Link {
     trips: Trips,
     /// Since when its frames have come without a gap, and said that it is fit.
     fit_since: Option<Monotonic>,
+}
+
+impl Link {
+    /// More frames would gain little, and their headers would lengthen the queue. Distance is no queue.
+    #[inline]
+    fn is_paced(&self, lags: &Lags, now: Monotonic) -> bool {
+        let distance = lags.excess(self.trips.distance().unwrap_or(Span::ZERO));
+        now - self.sent_at < timing::PACED_GAP
+            && lags.of(Some(&self.round_trips), now) - distance > timing::PACED_GAP
+    }
 }
 
 pub struct Links {
@@ -103,15 +115,15 @@ impl Links {
 
     #[inline(always)]
     pub fn send(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, message.is_urgent()), message);
+        wire::put(self.frame_for(to, message, message.is_urgent()), message);
     }
 
     /// By the relays, whatever it is.
     pub fn send_at_leisure(&mut self, to: Endpoint, message: &Message) {
-        wire::put(self.frame_for(to, false), message);
+        wire::put(self.frame_for(to, message, false), message);
     }
 
-    fn frame_for(&mut self, to: Endpoint, is_urgent: bool) -> &mut Vec<u8> {
+    fn frame_for(&mut self, to: Endpoint, message: &Message, is_urgent: bool) -> &mut Vec<u8> {
         let link = self.links.entry(to).or_default();
         if link.frame.len() > FRAME_BYTES_FULL {
             self.closed.push((to, std::mem::take(&mut link.frame), true));
@@ -122,6 +134,7 @@ impl Links {
             self.filling.push(to);
         }
         link.urgent |= is_urgent;
+        link.must_leave |= matches!(message, Message::Replica { .. });
         prefetch_end(&link.frame);
         &mut link.frame
     }
@@ -371,14 +384,18 @@ impl Links {
         vitals: Vitals,
         effects: &mut Vec<Effect>,
     ) -> (u64, u64) {
-        for to in self.filling.drain(..) {
+        self.filling.retain(|&to| {
             let link = self.links.get_mut(&to).expect("it has a frame");
-            // A link is listed again for each frame that it has filled.
-            if !link.frame.is_empty() {
-                let direct = std::mem::take(&mut link.urgent);
-                self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            if link.frame.is_empty() {
+                return false;
+            } else if !std::mem::take(&mut link.must_leave) && link.is_paced(&self.lags, now) {
+                link.streak = 0;
+                return true;
             }
-        }
+            let direct = std::mem::take(&mut link.urgent);
+            self.closed.push((to, std::mem::take(&mut link.frame), direct));
+            false
+        });
         let (mut frames, mut bytes) = (0, 0);
         let backlog_ms = (self.lags.own_backlog().as_micros() / 1_000) as u16;
         for (to, mut frame, direct) in self.closed.drain(..) {

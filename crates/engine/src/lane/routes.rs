@@ -235,6 +235,14 @@ impl Lane {
         }
     }
 
+    /// `peer` has spoken as the group's leader, in no stated term. If its frames are very late, it may have lost the group since.
+    pub fn take_for_leader(&mut self, group: GroupId, peer: Endpoint) {
+        let is_late = self.links.lag(peer, self.now) > timing::DELAY_BEARABLE;
+        if !is_late || self.routes.leader(group).is_none() {
+            self.routes.learn(group, peer);
+        }
+    }
+
     pub fn hear_announcement(&mut self, group: GroupId, leader: Endpoint, term: u64) {
         let current = self.routes.leader(group).map(|it| it.node);
         let known = &mut self.routes.announced[group as usize];

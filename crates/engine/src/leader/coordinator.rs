@@ -367,7 +367,7 @@ impl<B: Book> Leader<'_, B> {
             self.hear_of_term(serial.term);
             return self.tell_not_leading(from, None);
         }
-        self.lane.routes.learn(participant, from);
+        self.lane.take_for_leader(participant, from);
         if self.tenure.attempts.contains_key(&serial) {
             return;
         }
