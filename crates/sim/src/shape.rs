@@ -21,6 +21,8 @@ pub enum Safeguard {
     MarkLog,
     /// Nor on a machine that has lost time, whose running node must recover too.
     MarkTime,
+    /// A running node checks its host's generation before each turn puts anything out.
+    RestoreCheck,
     LiarFilter,
     /// A clock refuses for a while after its sources step, and begins a new run.
     StepPause,
@@ -32,7 +34,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 26] = [
+    pub const ALL: [(&str, Self); 27] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
@@ -44,6 +46,7 @@ impl Safeguard {
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
         ("joining", Self::Engine(meridian_engine::Safeguard::Joining)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
+        ("restore-check", Self::RestoreCheck),
         ("mark-log", Self::MarkLog),
         ("mark-time", Self::MarkTime),
         ("crash-vectors", Self::Engine(meridian_engine::Safeguard::CrashVectors)),
@@ -129,6 +132,8 @@ pub struct Shape {
     pub real_store: bool,
     /// Whether most crashes end only the process, and half of the old disks come with old memory.
     pub keeps_marks: bool,
+    /// Whether a host changes its generation when it restores or clones a machine.
+    pub signals_restores: bool,
     pub sync_delay: Span,
     pub checkpoint_delay: Span,
     /// For each wallet and decision that a copy brings. They stand for its bytes.
@@ -159,6 +164,7 @@ impl Default for Shape {
             wan_delay: millis(30),
             real_store: true,
             keeps_marks: false,
+            signals_restores: true,
             sync_delay: micros(500),
             checkpoint_delay: millis(20),
             copy_delay: Span::ZERO,
@@ -207,6 +213,7 @@ impl Shape {
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),
             real_store: true,
             keeps_marks: false,
+            signals_restores: true,
             sync_delay: dice.scaled(micros(50), millis(10)),
             checkpoint_delay: dice.scaled(millis(1), millis(500)),
             wake_delay: dice.scaled(micros(5), micros(500)),

@@ -117,7 +117,11 @@ impl Nemesis {
         let at = world.now() + self.soon(world);
         let (loss, length) =
             (self.some_backup(world, node), self.dice.scaled(millis(1), millis(300)));
-        self.later.push(at, Later::Damage { node, loss, length });
+        let is_restored = self.may_snapshot(world, node) && self.dice.percent(20);
+        match is_restored {
+            true => self.plan_restore(world, node, at),
+            false => self.later.push(at, Later::Damage { node, loss, length }),
+        }
         if self.dice.percent(80) {
             let to = world.node_ids().filter(|&it| it != candidate).collect();
             let cut = Cut { from: vec![candidate], to, delays: false };
@@ -128,7 +132,7 @@ impl Nemesis {
             faults.extend(sever(&[candidate], &unheard, false, FAULT_LENGTH_MAX));
             faults.into_iter().for_each(|fault| self.later.push(at, Later::Inject(fault)));
         }
-        Vec::new()
+        Vec::from_iter(is_restored.then_some(Fault::Snapshot { node }))
     }
 
     /// What `node` has just decided reaches only `subject`, or all but that one, or a few at random.
@@ -170,10 +174,11 @@ impl Nemesis {
             let at = world.now() + self.dice.scaled(millis(10), secs(1));
             self.later.push(at, Later::RestartUnheard(group));
         }
-        match self.dice.below(6) {
+        match self.dice.below(7) {
             0 => self.put_back(world, node, length),
             1 => self.damage(world, node, Loss::Everything, length),
             2 => self.twin(world, node, length),
+            3 => self.snapshot(world, node, length),
             _ => self.outage(world, node, length),
         }
     }

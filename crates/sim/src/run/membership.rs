@@ -3,7 +3,7 @@
 
 use meridian_engine::WRITE_OFF_NOTICE;
 use meridian_model::{GroupId, NodeId};
-use meridian_time::Span;
+use meridian_time::{Span, Timestamp};
 
 use super::nemesis::{Later, NODES_MAX, Nemesis, Plan, sever};
 use super::operator::{Patience, words_for};
@@ -15,7 +15,7 @@ pub const OUTAGE_MAX: Span = secs(12);
 
 pub const MOVE: (&str, Plan) = ("fault: node replaced, its disk intact", Nemesis::retire);
 pub const ABSENCE: (&str, Plan) = ("fault: node gone until further notice", Nemesis::absence);
-pub const KINDS: [(&str, Plan); 15] = [
+pub const KINDS: [(&str, Plan); 16] = [
     MOVE,
     ("fault: a move to be forgotten", Nemesis::move_to_forget),
     ("fault: retired node brought back", Nemesis::bring_back),
@@ -29,7 +29,8 @@ pub const KINDS: [(&str, Plan); 15] = [
     ("fault: machine restarts", Nemesis::restart_machine),
     ("fault: most voters lost", Nemesis::lose_majority),
     ("fault: hasty operator", Nemesis::hasty_operator),
-    ("fault: running machine put back", Nemesis::snapshot),
+    ("fault: running machine put back or cloned", Nemesis::snapshot),
+    ("fault: restore that a commit depends on", Nemesis::restore_in_the_quorum),
     ("fault: most voters killed and written off", Nemesis::write_off_the_killed),
 ];
 
@@ -167,13 +168,23 @@ impl Nemesis {
         faults
     }
 
-    /// The two take turns, at a pace from seconds to milliseconds, until one is killed.
     pub(super) fn twin(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
-        if !world.is_up(node) || world.has_twin(node) || !self.damaged.allows_twin(world, node) {
+        if !self.may_have_twin(world, node) {
             return Vec::new();
         }
         self.damaged.add(world, node);
-        let (mut at, end) = (world.now() + self.dice.up_to(secs(3)), world.now() + OUTAGE_MAX);
+        let from = world.now() + self.dice.up_to(secs(3));
+        self.take_turns(node, from, world.now() + OUTAGE_MAX);
+        let backup = self.some_backup(world, node);
+        vec![Fault::Twin { node, loss: self.dice.pick(&[Loss::Unsynced, backup]) }]
+    }
+
+    pub(super) fn may_have_twin(&self, world: &World, node: NodeId) -> bool {
+        world.is_up(node) && !world.has_twin(node) && self.damaged.allows_twin(world, node)
+    }
+
+    /// The node's two processes take turns, at a pace from seconds to milliseconds, until one is killed.
+    pub(super) fn take_turns(&mut self, node: NodeId, mut at: Timestamp, end: Timestamp) {
         let pace = self.dice.pick(&[millis(20), millis(500), secs(4), secs(4)]);
         for _ in 0..self.dice.between(1, 200) {
             self.later.push(at, Later::SwapTwins(node));
@@ -183,23 +194,6 @@ impl Nemesis {
             }
         }
         self.later.push(at, Later::KillTwin(node));
-        let backup = self.some_backup(world, node);
-        vec![Fault::Twin { node, loss: self.dice.pick(&[Loss::Unsynced, backup]) }]
-    }
-
-    /// It is put back while the cluster is in any state, a moment later or many seconds.
-    fn snapshot(&mut self, world: &World, node: NodeId, _: Span) -> Vec<Fault> {
-        let is_alone = world.nodes_on_machine_of(node) == [node];
-        if !world.is_up(node) || world.has_twin(node) || !is_alone {
-            return Vec::new();
-        }
-        if !self.damaged.allows_twin(world, node) {
-            return Vec::new();
-        }
-        self.damaged.add(world, node);
-        let at = world.now() + millis(200) + self.dice.up_to(secs(8));
-        self.later.push(at, Later::Revert(node));
-        vec![Fault::Snapshot { node }]
     }
 
     fn restart_unheard(&mut self, world: &World, _: NodeId, _: Span) -> Vec<Fault> {

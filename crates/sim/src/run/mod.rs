@@ -14,6 +14,7 @@ mod load;
 mod membership;
 mod nemesis;
 mod operator;
+mod restores;
 mod steps;
 mod workload;
 

@@ -93,7 +93,11 @@ pub enum Later {
     },
     SwapTwins(NodeId),
     KillTwin(NodeId),
-    Revert(NodeId),
+    /// The host may then set its counter forward.
+    Revert {
+        node: NodeId,
+        set_forward: Span,
+    },
     WriteOffIfDown {
         node: NodeId,
         group: GroupId,
@@ -188,10 +192,7 @@ impl Nemesis {
                 Later::Operate => self.operate(world),
                 Later::RestartUnheard(group) => self.restart_unheard_in(world, group),
                 Later::SwapTwins(node) => vec![Fault::SwapTwins { node }],
-                Later::Revert(node) => {
-                    self.damaged.add(world, node);
-                    vec![Fault::Revert { node }, Fault::KillTwin { node }]
-                }
+                Later::Revert { node, set_forward } => self.revert(world, node, set_forward),
                 Later::WriteOffIfDown { node, group, lost } => {
                     let is_true = lost.iter().all(|&it| !world.is_up(it));
                     Vec::from_iter(is_true.then_some(Fault::WriteOff { node, group, lost }))
@@ -227,7 +228,7 @@ impl Nemesis {
         world.node_ids().filter(|&other| other != node && self.dice.percent(50)).collect()
     }
 
-    fn perhaps_mid_turn(&mut self, node: NodeId, fault: Fault) -> Fault {
+    pub(super) fn perhaps_mid_turn(&mut self, node: NodeId, fault: Fault) -> Fault {
         if self.dice.percent(50) { Fault::MidTurn { node, fault: Box::new(fault) } } else { fault }
     }
 

@@ -117,8 +117,8 @@ impl World {
 
     pub(super) fn take_reply(&mut self, from: Endpoint, id: CallId, reply: Reply) {
         let (call, node) = (&self.calls[id], &self.nodes[usize::from(from.node)]);
-        // Its caller had an answer, or lost its connection, in the time that was undone.
-        if node.second_future == Some(node.life) && call.life != node.life && call.end.is_some() {
+        // Its caller's connection is to the machine that ran on after the snapshot.
+        if node.second_future == Some(node.life) && call.life != node.life {
             return;
         }
         if call.end.is_some() || call.to != from {

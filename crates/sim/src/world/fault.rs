@@ -68,6 +68,10 @@ pub enum Fault {
     Revert {
         node: NodeId,
     },
+    /// That snapshot wakes as a second machine, and the first becomes its frozen twin.
+    StartClone {
+        node: NodeId,
+    },
     /// The node is told to stop, and does so after `notice`, whether or not it has handed over.
     Stop {
         node: NodeId,
@@ -348,6 +352,7 @@ impl World {
                 self.restore_memory(node, backup.expect("the node was backed up").2.clone());
             }
             Fault::Snapshot { node } => self.take_snapshot(node),
+            Fault::StartClone { node } => self.start_clone(node),
             Fault::Revert { node } => self.revert(node),
             Fault::Stop { node, notice, length } => {
                 for lane in 0..self.shape.lanes {

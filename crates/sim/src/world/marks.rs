@@ -6,15 +6,13 @@ use meridian_clock::counters;
 use meridian_engine::Standing;
 use meridian_model::{Endpoint, NodeId, Topology};
 use meridian_store::{Fresh, Mark, Referees};
-use meridian_time::{CounterAnswer, HeardTally, Span, Timestamp};
+use meridian_time::{CounterAnswer, Generation, HeardTally, Span, Timestamp};
 
+use super::World;
 use super::node::{Node, Process};
-use super::{Loss, Rehearsal, World};
+use super::restores::RESTORING;
+use crate::Safeguard;
 use crate::dice::millis;
-use crate::{Check, Safeguard};
-
-/// The least time for which a machine stands still while it is restored from a snapshot.
-const RESTORING: Span = millis(150);
 
 /// As in the daemon.
 pub const CLOCK_WAIT: Span = millis(1_000);
@@ -28,6 +26,7 @@ pub struct Memory {
     mark: Option<Mark>,
     tallies: Tallies,
     at: Timestamp,
+    generation: Generation,
 }
 
 /// Never the same twice, as the kernel's randomness would be.
@@ -134,36 +133,6 @@ impl World {
         }
     }
 
-    /// Without a rehearsal the process stays in the snapshot, as a frozen twin. What the machine goes on to do
-    /// is then played by another, which proves the same disk and so keeps the incarnation.
-    pub(super) fn take_snapshot(&mut self, node: NodeId) {
-        match std::mem::take(&mut self.rehearsal) {
-            Rehearsal::UnderWay => {
-                self.set_aside(node);
-                self.rehearsal = Rehearsal::EndedAt(node);
-                self.object(Check::Progress, "the rehearsal is over".into());
-            }
-            Rehearsal::Gave(twin) => {
-                self.count("snapshots of a process that runs on");
-                self.keep_as_snapshot(node, *twin);
-            }
-            unchanged => {
-                self.rehearsal = unchanged;
-                self.leave_mark(node);
-                self.start_twin(node, Loss::Unsynced);
-            }
-        }
-    }
-
-    pub(super) fn revert(&mut self, node: NodeId) {
-        let Some(taken_at) = self.frozen_since(node).filter(|_| self.is_up(node)) else { return };
-        self.count("running machines put back");
-        self.swap_twins(node);
-        self.kill_twin(node);
-        let lost = (self.now - taken_at).max(RESTORING);
-        self.break_oscillator(node, Span::ZERO).jump(lost * -1);
-    }
-
     pub(super) fn advance_mark(&mut self, node: NodeId) {
         if let Some(running) = self.real_store(node).and_then(|it| it.running()) {
             let position = running.store.log_position();
@@ -176,7 +145,7 @@ impl World {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
         let tallies = node.process.as_ref().map_or(&node.tallies, |it| &it.tallies).clone();
-        Memory { mark, tallies, at: self.now }
+        Memory { mark, tallies, at: self.now, generation: self.generation(id) }
     }
 
     /// Its process is about to end, and its machine stays up.
@@ -188,7 +157,8 @@ impl World {
 
     /// To move the mark's counter forward is the same as to set the machine's back.
     pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
-        let Memory { mut mark, tallies, at } = memory;
+        let Memory { mut mark, tallies, at, generation } = memory;
+        self.signal_restore(node, generation);
         mark.iter_mut().for_each(|it| it.move_forward((self.now - at) + RESTORING));
         self.count("machines restored from a snapshot");
         let node = &mut self.nodes[usize::from(node)];

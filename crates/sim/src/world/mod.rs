@@ -14,6 +14,7 @@ mod narrate;
 mod network;
 mod node;
 mod queue;
+mod restores;
 mod sickness;
 mod store;
 mod twin;
@@ -61,6 +62,7 @@ enum Event {
     Exit {
         length: Span,
     },
+    ExitRestored,
     DriftEnds,
     NewestFile,
     Frame {
@@ -342,6 +344,7 @@ impl World {
             Event::Start { .. } => {}
             Event::NewestFile => self.give_newest_file(node),
             Event::Exit { length } => self.crash(node, Loss::Unsynced, length),
+            Event::ExitRestored => self.exit_restored(node),
             Event::DriftEnds => {
                 let machine = self.machine_of(node);
                 let machine = &mut self.machines[machine];

@@ -8,7 +8,7 @@ use meridian_engine::{
 };
 use meridian_model::{Endpoint, GroupId, NodeId, Topology};
 use meridian_store::{Job, Mark, Referees, Remembered};
-use meridian_time::{Span, Timestamp};
+use meridian_time::{Generation, Span, Timestamp};
 
 use super::clocks::NodeClock;
 use super::cpu::Core;
@@ -34,6 +34,8 @@ pub struct Node {
     /// The disks that faults have taken from it.
     pub lost_disks: Vec<MemoryDisk>,
     pub twin: Option<Twin>,
+    /// What its host reports.
+    pub generation: Generation,
     /// The cluster file that it has in place of the newest.
     pub own_file: Option<Arc<Topology>>,
     pub starts: u32,
@@ -81,6 +83,8 @@ impl Node {
 
 pub struct Process {
     pub clock: NodeClock,
+    /// What its host reported when it started.
+    pub generation: Generation,
     pub mark: Mark,
     pub tallies: Tallies,
     pub referees: Referees,
@@ -101,7 +105,7 @@ pub struct Lane {
     pub engine: Engine<NodeDisk>,
     pub(super) inbox: Vec<Input<NodeBook>>,
     /// What a pause kept the last turn from doing.
-    unfinished: Vec<Effect>,
+    pub(super) unfinished: Vec<Effect>,
     wake: Timestamp,
     /// Turns in a row in which nothing came in or went out.
     idle_turns: u32,
@@ -176,6 +180,7 @@ impl World {
         node.life = node.starts;
         node.process = Some(Process {
             clock,
+            generation: node.generation,
             mark,
             tallies,
             referees,
@@ -244,6 +249,9 @@ impl World {
         self.lane(me).wake = Timestamp::MAX;
         for effect in std::mem::take(&mut self.lane(me).unfinished) {
             self.carry_out(me, effect);
+        }
+        if self.finds_itself_restored(me.node) {
+            return Vec::new();
         }
         let load = match self.shape.hardware {
             Some(_) => self.process(me.node).daemon.crew.load(me.lane),

@@ -6,7 +6,7 @@
 
 use meridian_engine::Proof;
 use meridian_model::NodeId;
-use meridian_time::{Span, Timestamp};
+use meridian_time::{Generation, Span, Timestamp};
 
 use super::node::Process;
 use super::{Event, Loss, World};
@@ -17,6 +17,7 @@ pub struct Twin {
     process: Process,
     pub disk: NodeDisk,
     pub life: u32,
+    generation: Generation,
     /// What has come due for it.
     pub(super) events: Vec<Event>,
     since: Timestamp,
@@ -38,8 +39,9 @@ pub enum Rehearsal {
 }
 
 impl World {
+    /// Or is about to have one.
     pub fn has_twin(&self, node: NodeId) -> bool {
-        self.nodes[usize::from(node)].twin.is_some()
+        self.nodes[usize::from(node)].twin.is_some() || self.awaits_snapshot(node)
     }
 
     pub(super) fn frozen_since(&self, node: NodeId) -> Option<Timestamp> {
@@ -62,6 +64,7 @@ impl World {
             process,
             disk,
             life,
+            generation: node.generation,
             events: vec![],
             since,
             saved,
@@ -116,6 +119,7 @@ impl World {
         std::mem::swap(process, &mut twin.process);
         std::mem::swap(&mut node.disk, &mut twin.disk);
         std::mem::swap(&mut node.life, &mut twin.life);
+        std::mem::swap(&mut node.generation, &mut twin.generation);
         match twin.shares_proof {
             true => std::mem::swap(&mut node.saved_past.0.whole_at, &mut twin.saved.whole_at),
             false => std::mem::swap(&mut node.saved_past.0, &mut twin.saved),

@@ -174,9 +174,10 @@ impl Watch<'_> {
         Ok(())
     }
 
+    /// Whether the process goes on from a snapshot and cannot know. With the signal, a restore excuses nothing.
     fn is_second_future(&self) -> bool {
         let node = &self.world.nodes[usize::from(self.node)];
-        node.second_future == Some(node.life)
+        node.second_future == Some(node.life) && !self.world.shape.signals_restores
     }
 
     fn note(&mut self, group: GroupId, step: Step) {

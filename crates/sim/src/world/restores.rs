@@ -1,0 +1,104 @@
+//! Snapshots of running machines, and the signal by which a host tells a guest that it was restored or cloned.
+//!
+//! A snapshot is a frozen [twin](super::twin). It may hold effects that a turn has decided on and not carried out.
+//! Those passed their check before the snapshot, so the restored process sends them again before it checks anew.
+
+use meridian_model::NodeId;
+use meridian_time::{Generation, Span};
+
+use super::{Event, Fault, Loss, Rehearsal, World};
+use crate::dice::millis;
+use crate::{Check, Safeguard};
+
+/// The least time for which a machine stands still while it is restored from a snapshot.
+pub const RESTORING: Span = millis(150);
+/// How soon the supervisor starts a node that has exited.
+const RESTARTING: Span = millis(100);
+
+impl World {
+    /// What the host of the node's running machine reports.
+    pub(super) fn generation(&self, node: NodeId) -> Generation {
+        self.nodes[usize::from(node)].generation
+    }
+
+    /// The machine goes on from a snapshot, at which its host reported `then`.
+    pub(super) fn signal_restore(&mut self, node: NodeId, then: Generation) {
+        let generation = if self.shape.signals_restores { then.next() } else { then };
+        self.nodes[usize::from(node)].generation = generation;
+    }
+
+    /// The driver's check, for when a turn has all its inputs and has put nothing out. The process then exits.
+    pub(super) fn finds_itself_restored(&mut self, node: NodeId) -> bool {
+        let has_changed = self.generation(node) != self.process(node).generation;
+        if !has_changed || self.options.without == Some(Safeguard::RestoreCheck) {
+            return false;
+        }
+        // If the disk is full, the mark still has the old generation.
+        let store = self.real_store(node);
+        store.and_then(|it| it.change(None, |it| it.store.restore_record().write_before_exit()));
+        self.schedule_for(node, self.now, Event::ExitRestored);
+        true
+    }
+
+    pub(super) fn exit_restored(&mut self, node: NodeId) {
+        self.narrate(format_args!("node {node} exits, since its machine was restored"));
+        self.count("exits after a restore");
+        self.crash(node, Loss::Unsynced, RESTARTING);
+        self.nodes[usize::from(node)].mark = None;
+    }
+
+    /// Whether a snapshot is to be taken in the middle of the node's next turn.
+    pub(super) fn awaits_snapshot(&self, node: NodeId) -> bool {
+        let process = self.nodes[usize::from(node)].process.as_ref();
+        process.is_some_and(|it| matches!(it.ambush, Some(Fault::Snapshot { .. })))
+    }
+
+    /// Without a rehearsal the process stays in the snapshot, as a frozen twin. What the machine goes on to do
+    /// is then played by another, which proves the same disk and so keeps the incarnation.
+    pub(super) fn take_snapshot(&mut self, node: NodeId) {
+        if self.process(node).lanes.iter().any(|it| !it.unfinished.is_empty()) {
+            self.count("snapshots between a check and a send");
+        }
+        match std::mem::take(&mut self.rehearsal) {
+            Rehearsal::UnderWay => {
+                self.set_aside(node);
+                self.rehearsal = Rehearsal::EndedAt(node);
+                self.object(Check::Progress, "the rehearsal is over".into());
+            }
+            Rehearsal::Gave(twin) => {
+                self.count("snapshots of a process that runs on");
+                self.keep_as_snapshot(node, *twin);
+            }
+            unchanged => {
+                self.rehearsal = unchanged;
+                self.leave_mark(node);
+                self.start_twin(node, Loss::Unsynced);
+            }
+        }
+    }
+
+    pub(super) fn revert(&mut self, node: NodeId) {
+        let Some(age) = self.wake_snapshot(node) else { return };
+        self.count("running machines put back");
+        self.kill_twin(node);
+        self.break_oscillator(node, Span::ZERO).jump(age.max(RESTORING) * -1);
+    }
+
+    /// The two share a counter, so the clone's has been set forward.
+    pub(super) fn start_clone(&mut self, node: NodeId) {
+        if self.wake_snapshot(node).is_some() {
+            self.count("running machines cloned");
+        }
+    }
+
+    /// The machine that ran becomes the frozen twin. Returns the age of the snapshot, if there is one and the node is up.
+    fn wake_snapshot(&mut self, node: NodeId) -> Option<Span> {
+        if self.awaits_snapshot(node) {
+            self.process(node).ambush = None;
+        }
+        let taken_at = self.frozen_since(node).filter(|_| self.is_up(node))?;
+        self.swap_twins(node);
+        self.signal_restore(node, self.generation(node));
+        Some(self.now - taken_at)
+    }
+}
