@@ -81,6 +81,7 @@ Faults of a node, a master or a reference:
   jump -3s             the clock steps
   stall 3s             the clock stands still while the process runs
   freeze 3s            clock and process both stand still, like a paused virtual machine
+  new-generation       the host reports a restore or a clone, so the process exits with 75
   heal                 ends every fault; a jump stays until the clock has resynchronised
 Faults of a node:
   cut node1            its link to that one node silently carries nothing, either way

@@ -69,6 +69,7 @@ pub fn exit_code(error: &anyhow::Error) -> ExitCode {
     use meridian_cluster::Error::{BadChange, Exposed, Faulty, NoSuch};
     let misuse = |cause: &(dyn std::error::Error + 'static)| {
         cause.is::<Usage>()
+            || cause.is::<meridian_timekeeper::generation::Unprotected>()
             || matches!(
                 cause.downcast_ref(),
                 Some(Faulty { .. } | BadChange { .. } | NoSuch { .. } | Exposed(_))

@@ -3,7 +3,7 @@
 use meridian_time::Span;
 use serde::{Deserialize, Serialize};
 
-/// The first four act on any process's [`Oscillator`](crate::Oscillator), the rest on a
+/// The first four act on any process's [`Oscillator`](crate::Oscillator), and the next five on a
 /// [`Master`](crate::Master).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -25,6 +25,8 @@ pub enum Fault {
     Queue(Span),
     /// Every answer is this long on its way.
     Slow(Span),
+    /// The simulated host reports that the machine was restored or cloned.
+    NewGeneration,
     Heal,
 }
 
@@ -52,7 +54,7 @@ pub enum FaultSyntax {
 
 impl Fault {
     pub const KINDS: &str = "drift, jump, stall, freeze, lose-reference, lie, lie-narrow, \
-                             lie-slide, lie-split, widen, queue, slow and heal";
+                             lie-slide, lie-split, widen, queue, slow, new-generation and heal";
 
     /// Reads the command line's `KIND [AMOUNT]`, such as `jump -3s` or `drift 150ppm`.
     pub fn parse(kind: &str, amount: Option<&str>) -> Result<Self, FaultSyntax> {
@@ -80,7 +82,8 @@ impl Fault {
             "queue" => Self::Queue(length()?),
             "slow" => Self::Slow(length()?),
             "heal" if amount.is_none() => Self::Heal,
-            "heal" => return Err(FaultSyntax::Amount("no amount")),
+            "new-generation" if amount.is_none() => Self::NewGeneration,
+            "heal" | "new-generation" => return Err(FaultSyntax::Amount("no amount")),
             _ => return Err(FaultSyntax::UnknownKind(kind.to_owned())),
         })
     }

@@ -15,7 +15,9 @@ mod fault;
 mod master;
 pub mod ntp;
 mod oscillator;
+pub mod protection;
 pub mod reference;
+mod signed;
 
 pub use client::{
     Client, ClientOptions, Diagnostics, Doubt, Role, SourceDiagnostics, SourceOptions,

@@ -79,7 +79,11 @@ impl Master {
             Fault::Queue(delay) => self.faults.queue = delay,
             Fault::Slow(delay) => self.faults.slow = delay,
             Fault::Heal => self.faults = Faults::default(),
-            Fault::Drift { .. } | Fault::Jump(_) | Fault::Stall(_) | Fault::Freeze(_) => {}
+            Fault::Drift { .. }
+            | Fault::Jump(_)
+            | Fault::Stall(_)
+            | Fault::Freeze(_)
+            | Fault::NewGeneration => {}
         }
     }
 
@@ -123,6 +127,10 @@ impl Master {
             time: stamped.map_or(Timestamp::ZERO, |it| it.receive.to_timestamp()),
         };
         counters::encode_answer(answer, self.key.as_ref())
+    }
+
+    pub fn key(&self) -> Option<&Key> {
+        self.key.as_ref()
     }
 
     pub fn answered(&self) -> u64 {

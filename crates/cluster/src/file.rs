@@ -71,6 +71,8 @@ pub struct Settings {
     pub time_offset_s: u32,
     /// How long a node may be silent before other nodes stand in for its replicas. 0 is never.
     pub heal_after_s: u32,
+    /// Without it, no process starts on a virtual machine that lacks VMClock.
+    pub restores: Option<Restores>,
     /// Whether processes open their control ports and obey `meridian fault`.
     pub allow_faults: bool,
     /// Whether processes may listen beyond loopback although there are no secrets.
@@ -78,6 +80,16 @@ pub struct Settings {
     /// For runs on one machine: nodes of different regions delay what they send each other by half
     /// of this. 0 is off.
     pub simulated_wan_round_trip_ms: u32,
+}
+
+/// The operator's word on what becomes of virtual machines. No guest can find that out for itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Restores {
+    /// No machine's memory is ever put back from a snapshot, or cloned.
+    Never,
+    /// The host gives a machine a new generation ID each time that it does either.
+    Signalled,
 }
 
 fn is_zero(number: &u32) -> bool {
@@ -92,6 +104,7 @@ impl Default for Settings {
             clock_poll_ms: 100,
             time_offset_s: 0,
             heal_after_s: 300,
+            restores: None,
             allow_faults: false,
             insecure: false,
             simulated_wan_round_trip_ms: 0,

@@ -7,7 +7,7 @@
 use std::fmt::Write;
 use std::fs::File;
 
-use crate::{ClusterFile, Error, Pin, Result, validate};
+use crate::{ClusterFile, Error, Pin, Restores, Result, validate};
 
 impl ClusterFile {
     /// Equal for two copies only if they have the same history.
@@ -42,13 +42,26 @@ impl ClusterFile {
 
     /// Extends the file as it now is on disk, and returns once that is durable.
     pub fn adopt(&self, other: &Self) -> Result<Self> {
+        self.rewrite(|current| current.extended_by(other))
+    }
+
+    /// States `restores` in the file as it now is on disk, unless that has a statement already.
+    pub fn state_restores(&self, restores: Restores) -> Result<Self> {
+        self.rewrite(|current| {
+            let mut next = current.clone();
+            next.settings.restores.get_or_insert(restores);
+            Ok(next)
+        })
+    }
+
+    fn rewrite(&self, change: impl FnOnce(&Self) -> Result<Self>) -> Result<Self> {
         // Several nodes may share a file. It is replaced and not written to, so it cannot be the lock.
         let lock_path = self.path.with_extension("lock");
         let lock = File::create(&lock_path).and_then(|it| it.lock().map(|()| it));
         let _lock = lock.map_err(Error::io("lock", &lock_path))?;
         let current = Self::load(&self.path)?;
-        let next = current.extended_by(other)?;
-        if next.epoch > current.epoch {
+        let next = change(&current)?;
+        if next != current {
             next.save()?;
         }
         Ok(next)

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::path::{Path, PathBuf};
 
-use crate::{Address, ClusterFile, Master, Node, Reference, Settings, secrets};
+use crate::{Address, ClusterFile, Master, Node, Reference, Restores, Settings, secrets};
 
 /// The name of the cluster file in a cluster's folder.
 pub const FILE_NAME: &str = "cluster.toml";
@@ -98,6 +98,9 @@ impl ClusterFile {
 }
 
 impl LocalLayout {
+    /// A restore of the one host takes every replica back alike, which no signal could make up for.
+    pub const RESTORES: Restores = Restores::Never;
+
     /// How many ports [`LocalLayout::found`] takes.
     pub fn ports(&self) -> usize {
         let masters = usize::from(self.masters) * self.shape.regions as usize;
@@ -131,7 +134,9 @@ impl LocalLayout {
             let node = Node::on(&name, index % regions, LOOPBACK, take(Node::PORTS));
             Node { machine: name, lanes: self.lanes, ..node }
         });
-        ClusterFile::found(folder, self.shape, references, masters, nodes.collect())
+        let mut shape = self.shape;
+        shape.settings.restores.get_or_insert(LocalLayout::RESTORES);
+        ClusterFile::found(folder, shape, references, masters, nodes.collect())
     }
 }
 

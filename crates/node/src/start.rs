@@ -12,6 +12,7 @@ use meridian_cluster::{Address, ClusterFile};
 use meridian_engine::{Config, Engine, Limits, Proof, Stored};
 use meridian_model::{Endpoint, GroupId, Topology, limits};
 use meridian_store::{Book, Disk, Store};
+use meridian_timekeeper::generation;
 use ring::rand::SystemRandom;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -24,7 +25,7 @@ use crate::past::PastFile;
 use crate::peers::{Credentials, Duplex, Receiver, Transport};
 use crate::port::{self, Ports};
 use crate::service::Access;
-use crate::{Node, Options, folder, leave, observe, reload, service, spread};
+use crate::{LogOutput, Node, Options, folder, leave, observe, reload, service, spread};
 
 /// Over all lanes: the log kept for replicas that fall behind, and the log to replay at a restart.
 const RETAINED_BYTES: u64 = 2 << 30;
@@ -58,6 +59,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let api_tls = secrets.map(|secrets| secrets.api_server_tls(name).map(Arc::new)).transpose()?;
     let peer_tls = secrets.map(|secrets| secrets.peer_tls(name)).transpose()?;
 
+    generation::watch(&cluster, name)?;
     // The folder before the ports: it has the clearer message for a node that is already running.
     let limits = limits(entry.lanes);
     let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
@@ -68,6 +70,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         ..Default::default()
     };
     let (store, stored) = folder::open(&cluster, id, store_options)?;
+    record_any_restore(store.clone());
     let (clock, _fault_port) =
         meridian_timekeeper::cluster::start_node_clock(&cluster, name, options.insecure)?;
     // It may wait for the clock, and meanwhile callers are better refused than kept waiting.
@@ -140,6 +143,16 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     tokio::spawn(node.moved.clone().wait_out(move || clock.last_told()));
     leave::on_sigterm(node.clone())?;
     node.follow_cluster_file()
+}
+
+/// If the record cannot be written, the next start still finds a mark from another generation, or none.
+fn record_any_restore(store: Store) {
+    generation::before_exit(move || {
+        if let Err(error) = store.restore_record().write_before_exit() {
+            tracing::error!(%error, "cannot record the restore in the data folder");
+        }
+        LogOutput::drain();
+    });
 }
 
 fn limits(lanes: u16) -> Limits {

@@ -1,12 +1,24 @@
 //! How a host tells its guest that it was restored from a snapshot, or cloned.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
 
 /// What the host's signals read. It differs after a restore or a clone, and stays the same through a pause.
 ///
 /// Compare it only with an earlier value from the same machine's memory. Two restores of one snapshot may
 /// read alike, so it cannot serve as a name for a machine. The default is that of a machine with no signal.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
 pub struct Generation {
     /// VMClock's generation counter, or its disruption marker where it has none.
     pub vmclock: Option<u64>,

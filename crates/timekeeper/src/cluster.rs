@@ -1,16 +1,19 @@
 //! The one place where a cluster file becomes the options of the clock's processes.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use anyhow::{Context, Result, bail, ensure};
 use meridian_clock::Fault;
 use meridian_clock::ntp::Key;
+use meridian_clock::protection::{Inquiry, Protection};
+use meridian_clock::reference::Message;
 use meridian_cluster::{Address, ClusterFile, Role};
 use meridian_time::Span;
 
 use crate::{
     Clock, ClockOptions, FaultPort, FaultTarget, MasterOptions, MasterServer, Reference,
-    ReferenceOptions, TimeSource, reference, send_fault,
+    ReferenceOptions, TimeSource, generation, inquiry, reference, send_fault,
 };
 
 /// Starts the clock of the node called `name`, and its fault port if the file allows faults.
@@ -34,6 +37,7 @@ pub fn start_master(
     let master = cluster.master(name)?;
     ensure!(!master.external, "{name} is an external NTP server, which Meridian does not run");
     let listen = cluster.listen_address(&master.address, master.bind, insecure)?;
+    generation::watch(cluster, name)?;
     let options =
         MasterOptions { listen, key: key(cluster)?, references: reference_sources(cluster)? };
     let server = MasterServer::start_with(options, Some(&cluster.tallies_path(name)))
@@ -49,8 +53,10 @@ pub fn start_reference(
     insecure: bool,
 ) -> Result<(Reference, Option<FaultPort>)> {
     let (place, it) = cluster.reference(name)?;
+    let listen = cluster.listen_address(&it.address, it.bind, insecure)?;
+    generation::watch(cluster, name)?;
     let reference = Reference::start(ReferenceOptions {
-        listen: cluster.listen_address(&it.address, it.bind, insecure)?,
+        listen,
         key: key(cluster)?,
         state_file: cluster.locate(&it.state_file),
         addresses: std::array::from_fn(|place| cluster.references[place].address.clone()),
@@ -64,8 +70,30 @@ pub fn start_reference(
 /// For each reference in the file: whether it is active, and what it is doing, if it answers.
 pub fn ask_references(cluster: &ClusterFile) -> Result<Vec<Option<(bool, &'static str)>>> {
     let addresses: Vec<_> = cluster.references.iter().map(|it| it.address.clone()).collect();
-    let answers = reference::ask(&addresses, key(cluster)?.as_ref())?;
+    let key = key(cluster)?;
+    let question = |nonce| Message::Question { nonce }.encode(key.as_ref());
+    let answer = |datagram: &[u8]| match Message::decode(datagram, key.as_ref())? {
+        Message::Answer { nonce, status } => Some((nonce, status)),
+        Message::Question { .. } => None,
+    };
+    let answers = inquiry::ask(&addresses, question, answer)?;
     Ok(answers.iter().map(|it| it.map(|it| (it.active, reference::role(&it)))).collect())
+}
+
+/// What protects the machine of each master and reference that answers, by name.
+pub fn ask_protections(cluster: &ClusterFile) -> Result<BTreeMap<&str, Protection>> {
+    let masters =
+        cluster.masters.iter().filter(|it| !it.external).map(|it| (&it.name, &it.address));
+    let references = cluster.references.iter().map(|it| (&it.name, &it.address));
+    let (names, addresses): (Vec<_>, Vec<_>) =
+        masters.chain(references).map(|(name, address)| (name.as_str(), address.clone())).unzip();
+    let key = key(cluster)?;
+    let question = |nonce| Inquiry { nonce, answer: None }.encode(key.as_ref());
+    let answer = |datagram: &[u8]| {
+        Inquiry::decode(datagram, key.as_ref()).and_then(|it| Some((it.nonce, it.answer?)))
+    };
+    let answers = inquiry::ask(&addresses, question, answer)?;
+    Ok(names.into_iter().zip(answers).filter_map(|(name, it)| Some((name, it?))).collect())
 }
 
 /// Gives a fault to the running reference, master or node called `name`.

@@ -16,6 +16,7 @@ use ring::hmac;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::generation;
 use crate::os::{self, socket::StampedSocket, worker::Worker};
 
 const TAG_LEN: usize = 32;
@@ -97,17 +98,23 @@ impl FaultPort {
                 };
                 let Some(order) = seal.open::<Order>(arrival.bytes()) else { continue };
                 let (verdict, due) = desk.judge(&order, &target);
-                // A frozen process cannot answer, so that one fault is acknowledged beforehand.
-                let freeze = due.filter(|fault| matches!(fault, Fault::Freeze(_)));
+                let receipt = seal.close(&Receipt { id: order.id, verdict });
+                let acknowledge = || socket.reply(&receipt, &arrival);
                 if let Some(fault) = due {
                     tracing::warn!(?fault, from = %arrival.from, "injecting a fault");
-                    if freeze.is_none() {
-                        target.inject(fault);
-                    }
                 }
-                socket.reply(&seal.close(&Receipt { id: order.id, verdict }), &arrival);
-                if let Some(fault) = freeze {
-                    target.inject(fault);
+                match due {
+                    None => acknowledge(),
+                    Some(Fault::NewGeneration) => generation::simulate_restore(acknowledge),
+                    // A frozen process cannot answer, so that one fault is acknowledged beforehand.
+                    Some(freeze @ Fault::Freeze(_)) => {
+                        acknowledge();
+                        target.inject(freeze);
+                    }
+                    Some(fault) => {
+                        target.inject(fault);
+                        acknowledge();
+                    }
                 }
             }
         })?;
@@ -133,7 +140,7 @@ impl Desk {
     fn judge(&mut self, order: &Order, target: &impl FaultTarget) -> (Verdict, Option<Fault>) {
         let verdict = if order.name != self.name {
             Verdict::Refused(format!("that address belongs to {}", self.name))
-        } else if !target.accepts(order.fault) {
+        } else if order.fault != Fault::NewGeneration && !target.accepts(order.fault) {
             Verdict::Refused("only a master can have that fault".into())
         } else if self.done.contains(&order.id) {
             Verdict::Done

@@ -7,6 +7,8 @@ pub mod bench;
 mod clock;
 pub mod cluster;
 mod control;
+pub mod generation;
+mod inquiry;
 mod os;
 mod reference;
 mod server;

@@ -20,7 +20,7 @@ use crate::clock::View;
 use crate::os::counter::raw_counter;
 use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
-use crate::{Clock, ClockOptions, FaultTarget, TimeSource, shared_memory};
+use crate::{Clock, ClockOptions, FaultTarget, TimeSource, generation, shared_memory};
 
 /// Dropped datagrams are logged as totals, at most this often, so a flood cannot fill the disk.
 const LOG_PERIOD: Span = Span::from_secs(10);
@@ -128,11 +128,16 @@ fn serve(
     bell: &Bell,
 ) {
     let (mut logged, mut next_log) = (Dropped::default(), Monotonic::ZERO);
+    let key = lock(master).key().cloned();
     while !bell.stopping() {
         let Some(arrival) = socket.receive() else {
             bell.wait(Some(socket.as_fd()), LOG_PERIOD);
             continue;
         };
+        if let Some(answer) = generation::answer_inquiry(arrival.bytes(), key.as_ref()) {
+            socket.reply(&answer, &arrival);
+            continue;
+        }
         let queue = lock(master).queue_delay();
         if queue > Span::ZERO && raw_counter() < arrival.at + queue {
             bell.wait(None, arrival.at + queue - raw_counter());
@@ -142,6 +147,7 @@ fn serve(
         // Each answer is stamped and sent by itself. In a batch, all would wait for the slowest
         // and that wait would be in their bounds.
         let answer = lock(master).answer(arrival.bytes(), client.finish(), moment(arrival.at));
+        generation::check();
         let record = lock(master).take_record();
         if let Some((file, (place, bytes))) = memory.as_ref().zip(record) {
             // Only the first write to a page needs room, so a failure leaves no older record behind.

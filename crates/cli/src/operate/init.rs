@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, bail, ensure};
-use meridian_cluster::{Address, ClusterFile, FILE_NAME, Master, Node, Reference};
+use meridian_cluster::{Address, ClusterFile, FILE_NAME, Master, Node, Reference, Restores};
 use meridian_timekeeper::allow_creation;
 use serde_json::json;
 
-use super::shape::ShapeArgs;
+use super::shape::{ShapeArgs, as_in_file};
 use crate::common::{Output, Usage};
 
 /// The processes of a host take their ports from the base upward: a range for masters, one for
@@ -52,6 +52,11 @@ pub struct Args {
     /// On each host masters take the ports from 1 above this, references from 90, nodes from 100.
     #[arg(long, default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..=60_000))]
     base_port: u16,
+    /// What becomes of virtual machines. `never`: their memory is never put back from a snapshot, or
+    /// cloned. `signalled`: their host then gives them a new generation ID. Without it, processes start
+    /// only on bare metal or with VMClock.
+    #[arg(long, value_name = "never|signalled", value_parser = as_in_file::<Restores>)]
+    restores: Option<Restores>,
     /// Obey `meridian fault`. Never for a cluster that holds real money.
     #[arg(long)]
     allow_faults: bool,
@@ -190,10 +195,17 @@ pub fn run(args: Args) -> Result<()> {
     let fewest = (0..=last_region).map(masters_in).min().unwrap_or(0);
     let mut shape = args.shape.shape(u32::from(last_region) + 1, fewest as u32);
     shape.settings.allow_faults = args.allow_faults;
+    shape.settings.restores = args.restores;
     let cluster = ClusterFile::found(&args.dir, shape, references, masters, nodes);
     cluster.create()?;
     if let Some(first) = cluster.references.first() {
         allow_creation(&cluster.locate(&first.state_file))?;
+    }
+    if args.restores.is_none() {
+        eprintln!(
+            "Without --restores, processes start only on bare metal or with VMClock. For other virtual \
+             machines, add `restores` to the file's [settings]: see docs/deploy.md."
+        );
     }
     args.output.print(&json!({ "cluster": cluster.path, "id": cluster.id }), |_| {
         format!(

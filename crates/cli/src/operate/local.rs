@@ -132,6 +132,7 @@ pub fn up(args: UpArgs) -> Result<()> {
     let mut fleet = if path.exists() {
         let cluster = ClusterFile::load(path)?;
         args.check_against(&cluster)?;
+        let cluster = cluster.state_restores(LocalLayout::RESTORES)?;
         Fleet::of(&std::env::current_exe()?, cluster, lifetime)
     } else {
         args.layout.create(&args.dir, args.base_port, lifetime)?

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_cluster::{ClusterFile, FILE_NAME, LocalLayout};
 use meridian_fleet::running;
 use meridian_node::FORMAT;
 use serde::Serialize;
@@ -65,7 +65,11 @@ fn migrate_local_cluster(folder: &Path) -> Result<Vec<Folder>> {
 
 fn migrate_node(cluster: &ClusterFile, name: &str) -> Result<Folder> {
     let data_dir = cluster.locate(&cluster.node(name)?.1.data_dir);
-    Ok(Folder { name: name.to_owned(), data_dir, was: meridian_node::migrate(cluster, name)? })
+    let was = meridian_node::migrate(cluster, name)?;
+    if cluster.is_local() {
+        cluster.state_restores(LocalLayout::RESTORES)?;
+    }
+    Ok(Folder { name: name.to_owned(), data_dir, was })
 }
 
 impl Folder {

@@ -5,6 +5,7 @@ pub mod init;
 pub mod local;
 pub mod migrate;
 pub mod placement;
+mod protection;
 pub mod rebalance;
 pub mod release;
 pub mod resize;

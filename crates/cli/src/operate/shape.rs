@@ -29,7 +29,7 @@ pub struct ShapeArgs {
     insecure: bool,
 }
 
-fn as_in_file<T: DeserializeOwned>(word: &str) -> Result<T, serde::de::value::Error> {
+pub fn as_in_file<T: DeserializeOwned>(word: &str) -> Result<T, serde::de::value::Error> {
     T::deserialize(word.into_deserializer())
 }
 

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use meridian_api::pb::group_status::Role;
 use meridian_fleet::{Goal, Survey, Surveyor, running};
-use meridian_timekeeper::cluster::ask_references;
+use meridian_timekeeper::cluster::{ask_protections, ask_references};
 use serde::Serialize;
 
+use super::protection;
 use crate::common::{ClusterArg, Output, table};
 
 /// A group that is only changing its leader has not stopped.
@@ -83,6 +84,8 @@ struct NodeReport {
     sick_because: Option<String>,
     retired: bool,
     error_bound_us: Option<u64>,
+    /// What protects its machine against restores, if it answers.
+    restore_protection: Option<String>,
     /// The shards that it leads.
     leaders: u32,
     groups_led: u32,
@@ -114,6 +117,7 @@ struct MasterReport {
     doubted_by: usize,
     /// What a node of its region makes of it: a doubting one, if there is any.
     verdict: Option<String>,
+    restore_protection: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -124,6 +128,7 @@ struct ReferenceReport {
     /// Whether it says that it keeps the time line. One that does not answer is not active.
     active: bool,
     state: &'static str,
+    restore_protection: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
@@ -179,6 +184,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
                 sick_because: Some(it.sick_because.clone()).filter(|it| !it.is_empty()),
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
+                restore_protection: Some(it.restore_protection.clone()),
                 leaders: it.shards_led,
                 groups_led: it.groups_led,
                 groups_borrowed: it.groups.iter().filter(|replica| replica.on_loan).count(),
@@ -202,6 +208,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             },
         }
     });
+    let protections = ask_protections(cluster)?;
+    let protection_of = |name: &str| protections.get(name).map(|it| it.name().to_owned());
     let masters = cluster.masters.iter().map(|master| {
         let opinions = survey.nodes.iter().flatten().flat_map(|node| &node.masters);
         let opinions = opinions.filter(|opinion| opinion.name == master.name);
@@ -210,6 +218,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             region: master.region,
             pid: pid(&master.name),
             address: master.address.to_string(),
+            restore_protection: protection_of(&master.name),
             doubted_by: opinions.clone().filter(|opinion| opinion.doubted).count(),
             verdict: opinions.max_by_key(|it| it.doubted).map(|it| it.verdict.clone()),
         }
@@ -221,6 +230,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
             ReferenceReport {
                 name: reference.name.clone(),
                 pid: pid(&reference.name),
+                restore_protection: protection_of(&reference.name),
                 active,
                 state,
             }
@@ -281,6 +291,10 @@ fn render(report: &Report) -> String {
         let row = |it: &ReferenceReport| [it.name.clone(), or_dash(it.pid), it.state.to_owned()];
         text += &(table(["REFERENCE", "PID", "STATE"], report.references.iter().map(row)) + "\n");
     }
+    let protections = (report.nodes.iter().map(|it| (&it.name, &it.restore_protection)))
+        .chain(report.masters.iter().map(|it| (&it.name, &it.restore_protection)))
+        .chain(report.references.iter().map(|it| (&it.name, &it.restore_protection)));
+    text += &protection::describe(protections);
     text.extend(report.groups.iter().map(|group| format!("{group}\n")));
     for node in report.nodes.iter().filter(|node| !node.quarantined.is_empty()) {
         let groups = node.quarantined.iter().take(10).map(|(id, what)| format!("{id} ({what})"));

@@ -81,6 +81,7 @@ fn init_lays_out_six_hundred_hosts_and_names_a_bad_line() {
     let references = cluster.references.iter().map(|it| (it.region, &*it.machine));
     assert!(references.eq([(0, "host0.example"), (1, "host1.example"), (2, "host2.example")]));
     assert!(!cluster.settings.allow_faults);
+    assert_eq!(cluster.settings.restores, None, "only the operator can state that");
     let add = format!("add-node --cluster {} --host new.example --no-wait", cluster.path.display());
     meridian(&add).fails(1, "needs a majority of the nodes");
     assert!(cluster.secrets().unwrap().peer_tls("node600").is_err());
@@ -97,7 +98,11 @@ fn a_cluster_from_init_gets_its_time_with_no_further_word() {
     let lines = "master 127.0.0.1 machine=a\nnode 127.0.0.1 machine=a\nnode 127.0.0.1 machine=b\n";
     std::fs::write(&hosts, lines).unwrap();
     let ports = Ports::reserve(120).unwrap();
-    let flags = format!("--hosts {} --replicas 1 --base-port {}", hosts.display(), ports.base);
+    let flags = format!(
+        "--hosts {} --replicas 1 --restores never --base-port {}",
+        hosts.display(),
+        ports.base
+    );
     meridian(&format!("init --dir {} {flags}", dir.display())).succeeds();
 
     let cluster = ClusterFile::load(dir.join(FILE_NAME)).unwrap();

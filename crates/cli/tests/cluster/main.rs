@@ -34,6 +34,7 @@ mod rebuilding;
 mod references;
 mod released;
 mod resizing;
+mod restores;
 mod searching;
 mod sick_disk;
 mod sick_node;

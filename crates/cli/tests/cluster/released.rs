@@ -5,7 +5,7 @@ use std::fs::read_to_string;
 use std::path::Path;
 use std::process::Command;
 
-use meridian_cluster::{ClusterFile, FILE_NAME};
+use meridian_cluster::{ClusterFile, FILE_NAME, Restores};
 use meridian_fleet::{Fleet, Goal, Lifetime, Ports};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -129,6 +129,8 @@ fn a_local_cluster_of_format_24_opens_whole_after_its_migration() {
 #[test]
 fn folders_of_format_24_open_whole_after_each_host_has_migrated_its_own() {
     let mut released = Released::unpack(24);
+    // The other step of the upgrade, which is the operator's.
+    released.fleet.cluster().state_restores(Restores::Never).unwrap();
     released.run("node --name node0").fails(1, "meridian migrate");
     // As if an earlier migration had lost power in its first write.
     std::fs::write(released.fleet.data_dir("node3").unwrap().join("label"), "format: 2").unwrap();

@@ -21,6 +21,7 @@
 //! 2. Then call [`Reference::poll_transmit`] until it gives `None`, as for a [`Client`].
 //! 3. Pass each datagram to [`Reference::receive`], and send back what that returns.
 //! 4. Write what [`Reference::unsaved`] gives, in order, and report each to [`Reference::saved`].
+//! 5. Send nothing once the host's generation differs from [`Options::generation`], and start again.
 
 mod founding;
 mod knowing;
@@ -29,7 +30,7 @@ mod peer;
 mod pledging;
 mod wire;
 
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Generation, Interval, Monotonic, Span, Timestamp};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
@@ -82,6 +83,8 @@ pub struct Options {
     pub masters: Option<ClientOptions>,
     /// Must differ at every start.
     pub seed: u64,
+    /// The host's, read before the saved state was.
+    pub generation: Generation,
 }
 
 /// What a reference keeps on its disk.
@@ -100,6 +103,13 @@ pub struct State {
     /// How often a known time was dropped as wrong. It takes no other until the disk has this number.
     corrections: u32,
     pledge: Option<Pledge>,
+    /// The host's when this was saved. A clone or a restored machine has the same boot id, but not this.
+    #[serde(default, skip_serializing_if = "is_unsignalled")]
+    generation: Generation,
+}
+
+fn is_unsignalled(generation: &Generation) -> bool {
+    *generation == Generation::default()
 }
 
 /// What is on the disk. Nothing beyond it is said.
@@ -187,14 +197,16 @@ pub struct Reference {
 
 impl Reference {
     pub fn new(options: Options, saved: State, now: Monotonic) -> Self {
-        let Options { place, key, masters, seed } = options;
+        let Options { place, key, masters, seed, generation } = options;
         assert!(place < COUNT);
         // Copies of one virtual machine share a boot id, so that alone is no proof.
-        let rebooted = saved.known.is_some_and(|known| now < known.at);
+        let rebooted =
+            saved.generation != generation || saved.known.is_some_and(|known| now < known.at);
         let durable = saved.durable();
         // The counter will pass that reading again, so the file must not stay as it is.
         let corrections = saved.corrections.wrapping_add(1);
-        let state = if rebooted { State { corrections, ..saved.in_new_boot() } } else { saved };
+        let state =
+            if rebooted { State { corrections, generation, ..saved.in_new_boot() } } else { saved };
         let (mut server, mut rng) = (Master::new(key.clone()), SmallRng::seed_from_u64(seed));
         server.rename(rng.random());
         Self {

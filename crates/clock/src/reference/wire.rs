@@ -7,10 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::{Interval, Timestamp};
 
 use super::COUNT;
-use crate::ntp::{Key, TRAILER_LEN};
-
-/// No NTP packet begins with this, as it would be of version 0.
-const MARK: u8 = 1;
+use crate::ntp::Key;
+use crate::signed::{self, BETWEEN_REFERENCES};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -63,23 +61,14 @@ pub struct Status {
 
 impl Message {
     pub fn is_one(datagram: &[u8]) -> bool {
-        datagram.first() == Some(&MARK)
+        datagram.first() == Some(&BETWEEN_REFERENCES)
     }
 
     pub fn encode(&self, key: Option<&Key>) -> Vec<u8> {
-        let mut bytes = borsh::to_vec(&(MARK, self)).expect("a vector takes any bytes");
-        if let Some(key) = key {
-            bytes.extend(key.sign(&bytes));
-        }
-        bytes
+        signed::encode(BETWEEN_REFERENCES, self, key)
     }
 
     pub fn decode(datagram: &[u8], key: Option<&Key>) -> Option<Self> {
-        let signed = datagram.len().checked_sub(key.map_or(0, |_| TRAILER_LEN))?;
-        let (body, trailer) = datagram.split_at(signed);
-        if key.is_some_and(|key| !key.signed(body, trailer)) {
-            return None;
-        }
-        borsh::from_slice(body.strip_prefix(&[MARK])?).ok()
+        signed::decode(BETWEEN_REFERENCES, datagram, key)
     }
 }

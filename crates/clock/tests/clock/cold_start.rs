@@ -14,7 +14,13 @@ fn one_counter_that_jumps_does_not_begin_time_far_ahead() {
     let mut pair = [0, 1].map(|place| {
         let sources = vec![SourceOptions { name: String::new(), key: None }];
         let masters = (place == 0).then(|| ClientOptions::new(sources, 0, POLL, 0));
-        let options = Options { place, key: None, masters, seed: place as u64 };
+        let options = Options {
+            place,
+            key: None,
+            masters,
+            seed: place as u64,
+            generation: Default::default(),
+        };
         let mut reference = Reference::new(options, State::default(), Monotonic::ZERO);
         reference.create();
         reference

@@ -83,6 +83,8 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
+        // After the turn's last input, and before anything that it sends or writes.
+        meridian_timekeeper::generation::check();
         let wait = self.engine.turn(reading, inputs, &mut effects);
         for (node, answer) in self.engine.take_referees_answers() {
             self.node.mark.hear_referee(node.into(), answer, clock.counter);

@@ -14,6 +14,7 @@ use meridian_engine::{
 use meridian_model::limits::STATUS_GAP;
 use meridian_model::{Failure, GroupId, NodeId, Refusal, Reply, Request};
 use meridian_time::{ClockRefusal, Interval, Span};
+use meridian_timekeeper::generation;
 use meridian_timekeeper::{Diagnostics, SourceDiagnostics};
 
 use super::disk::DiskHealth;
@@ -304,6 +305,7 @@ impl Node {
             shards_led: led().map(|group| cluster.sharding().shards_in(group.group)).sum(),
             groups_led: led().count() as u32,
             disk_trouble: disk.trouble().unwrap_or_default(),
+            restore_protection: generation::protection().map_or("", |it| it.name()).into(),
             wallets_max: self.wallets_max,
             disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             disk_hung: disk.is_hung(),

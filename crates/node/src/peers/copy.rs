@@ -112,6 +112,7 @@ impl Read for Blocking {
 
 impl Write for Blocking {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        meridian_timekeeper::generation::check();
         self.wait(async |connection| connection.write(bytes).await)
     }
 

@@ -10,6 +10,7 @@ use meridian_cluster::{Change, Error, Role, Vote};
 use meridian_engine::{Input, Memory, WRITE_OFF, WRITE_OFF_NOTICE, Word};
 use meridian_model::NodeId;
 use meridian_store::sickness::{Sickness, sicken};
+use meridian_timekeeper::generation;
 use tokio::task::spawn_blocking;
 use tonic::{Request, Response, Status};
 
@@ -62,7 +63,9 @@ impl Admin {
     ) -> T {
         let turn = self.1.clone().lock_owned().await;
         let work = tokio::spawn(work.inspect(move |_| drop(turn)));
-        work.await.expect("a panic ends the process")
+        let answer = work.await.expect("a panic ends the process");
+        generation::check();
+        answer
     }
 }
 
@@ -192,6 +195,7 @@ impl pb::admin_server::Admin for Admin {
         super::check_room(&caller.place, 0)?;
         let text = is_news.then(|| ours.to_text()).transpose();
         let text = text.map_err(|error| Status::internal(error.to_string()))?;
+        generation::check();
         Ok(Response::new(pb::GetClusterFileReply { text, is_behind: ours.epoch < theirs.epoch }))
     }
 

@@ -232,13 +232,16 @@ impl Run {
         Ok(())
     }
 
-    /// One side takes the victim for dead, and starts a copy of its disk under its address.
+    /// One side takes the victim for dead, and starts a copy of its disk, or a clone of the running
+    /// machine, under its address.
     fn copy(&mut self, victim: usize) -> Result<(), Violation> {
         let beside_copy = (victim + 1 + self.dice.below(2)) % REFERENCES;
         self.split(1 << SPARE | 1 << beside_copy | 0b011000);
-        self.hosts.machines[SPARE].disk = self.hosts.machines[victim].disk.clone();
+        self.hosts.restore(SPARE, &self.hosts.snapshot(victim));
         self.hosts.copy_of = Some(victim);
-        self.hosts.reboot(SPARE);
+        if self.dice.percent(50) {
+            self.hosts.reboot(SPARE);
+        }
         self.hosts.start(SPARE);
         self.run_for(secs(5))
     }

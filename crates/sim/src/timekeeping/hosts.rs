@@ -10,7 +10,7 @@ use meridian_clock::{
     Client, ClientOptions, DRIFT_PPM_MAX, Drift, Fault, Master, Moment, Oscillator, Role,
     SourceOptions,
 };
-use meridian_time::{Interval, Monotonic, Span, Timestamp};
+use meridian_time::{Generation, Interval, Monotonic, Span, Timestamp};
 
 use super::SYSTEM_CLOCK_ERROR_MAX;
 use crate::dice::{Dice, micros, millis, secs};
@@ -63,6 +63,8 @@ pub struct Machine {
     pub oscillator: Oscillator,
     pub healthy_drift_ppb: i64,
     pub system_clock_error: Span,
+    /// What its host reports.
+    pub generation: Generation,
     pub disk: State,
     pub disk_delay: Span,
     pub disk_is_dead: bool,
@@ -81,6 +83,12 @@ pub struct Machine {
     running: Option<Processes>,
 }
 
+pub struct Snapshot {
+    oscillator: Oscillator,
+    disk: State,
+    taken: Timestamp,
+}
+
 pub struct Hosts {
     pub now: Timestamp,
     pub machines: [Machine; MACHINES + 1],
@@ -88,6 +96,7 @@ pub struct Hosts {
     /// Which reference the spare machine is a copy of. It has that one's address for all who are cut
     /// from the original.
     pub copy_of: Option<usize>,
+    newest_generation: Generation,
     lan_delay: Span,
     queue: Queue<(usize, Event)>,
     dice: Dice,
@@ -102,6 +111,7 @@ impl Hosts {
             machines: Default::default(),
             lost_percent: 0,
             copy_of: None,
+            newest_generation: Generation::default(),
             lan_delay: dice.scaled(micros(5), micros(300)),
             queue: Queue::default(),
             dice,
@@ -158,6 +168,22 @@ impl Hosts {
         machine.disk = machine.disk.clone().in_new_boot();
     }
 
+    pub fn snapshot(&self, machine: usize) -> Snapshot {
+        let Machine { oscillator, disk, .. } = &self.machines[machine];
+        Snapshot { oscillator: *oscillator, disk: disk.clone(), taken: self.now }
+    }
+
+    /// The machine goes on from `snapshot`, in the same boot. Its processes see the new generation before they
+    /// send anything, and exit. So it is down, and all that is left of their memory is the counter.
+    pub fn restore(&mut self, machine: usize, snapshot: &Snapshot) {
+        self.crash(machine);
+        self.newest_generation = self.newest_generation.next();
+        let machine = &mut self.machines[machine];
+        (machine.oscillator, machine.disk) = (snapshot.oscillator, snapshot.disk.clone());
+        machine.oscillator.jump(snapshot.taken - self.now);
+        machine.generation = self.newest_generation;
+    }
+
     /// The counter takes another rate within the assumptions, usually at their edge.
     pub fn wander(&mut self, machine: usize) {
         let (most, raw) = (DRIFT_PPM_MAX * 1_000, self.raw());
@@ -193,7 +219,8 @@ impl Hosts {
         let place = if machine == SPARE { self.copy_of } else { Some(machine) };
         let place = place.filter(|&place| place < REFERENCES)?;
         let (masters, seed) = (Some(self.client(MASTERS, LIARS, POLL)), self.dice.seed());
-        let options = reference::Options { place, key: None, masters, seed };
+        let generation = self.machines[machine].generation;
+        let options = reference::Options { place, key: None, masters, seed, generation };
         let saved = self.machines[machine].disk.clone();
         let mut reference = Reference::new(options, saved, self.references_counter(machine));
         if let Some(Safeguard::Reference(safeguard)) = self.options.without {

@@ -274,20 +274,54 @@ fn a_cold_start_is_not_begun_again_for_a_reference_that_comes_late() {
 
 /// A running machine is cloned, so the copy is in the same boot. Each other reference hears one of the
 /// two, and reads what it would if the third were dead.
+fn clone_behind_a_partition(
+    run: &mut Run,
+    roles: [usize; REFERENCES],
+    is_signalled: bool,
+) -> Story {
+    let [beside_original, cloned, beside_copy] = roles.map(|role| run.cast()[role]);
+    run.split(1 << SPARE | 1 << beside_copy | 0b011000);
+    let (raw, hosts) = (run.hosts.raw(), &mut run.hosts);
+    hosts.restore(SPARE, &hosts.snapshot(cloned));
+    if !is_signalled {
+        hosts.machines[SPARE].generation = hosts.machines[cloned].generation;
+    }
+    hosts.copy_of = Some(cloned);
+    hosts.start(SPARE);
+    for (machine, ppm) in
+        [(beside_original, 200), (cloned, 200), (SPARE, -200), (beside_copy, -200)]
+    {
+        hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
+    }
+    run.run_for(secs(60))
+}
+
+#[test]
+fn a_clone_of_a_running_reference_behind_a_partition_makes_no_second_line() {
+    for roles in [[0, 1, 2], [1, 0, 2], [1, 2, 0]] {
+        tell(3, |run| clone_behind_a_partition(run, roles, true));
+    }
+}
+
+/// It shows that the story above rests on the host's signal.
 #[test]
 #[should_panic(expected = "said had passed")]
-fn known_bug_a_clone_of_a_running_reference_behind_a_partition_makes_a_second_line() {
-    tell(1, |run| {
-        let [active, cloned, beside_copy] = run.cast();
-        run.split(1 << SPARE | 1 << beside_copy | 0b011000);
-        let (raw, hosts) = (run.hosts.raw(), &mut run.hosts);
-        hosts.machines[SPARE].disk = hosts.machines[cloned].disk.clone();
-        hosts.machines[SPARE].oscillator = hosts.machines[cloned].oscillator;
-        hosts.copy_of = Some(cloned);
-        hosts.start(SPARE);
-        for (machine, ppm) in [(active, 200), (cloned, 200), (SPARE, -200), (beside_copy, -200)] {
-            hosts.machines[machine].oscillator.set_drift(raw, ppm * 1_000);
-        }
-        run.run_for(secs(60))
+fn a_clone_of_a_reference_makes_a_second_line_if_restores_never_is_false() {
+    tell(1, |run| clone_behind_a_partition(run, [0, 1, 2], false));
+}
+
+/// The machine was the active one at the snapshot, and has given that up since.
+#[test]
+fn a_restored_reference_does_not_take_up_its_old_pledge_or_its_old_time() {
+    tell(5, |run| {
+        let restored = run.cast()[0];
+        let snapshot = run.hosts.snapshot(restored);
+        run.hosts.crash(restored);
+        run.run_for(secs(3))?;
+        run.hosts.restore(restored, &snapshot);
+        run.hosts.start(restored);
+        let Status { has_joined, pledge, time, .. } = run.status(restored);
+        assert_eq!((has_joined, pledge, time), (false, None, None));
+        run.run_for(secs(5))
     });
 }

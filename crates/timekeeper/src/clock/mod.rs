@@ -302,7 +302,8 @@ pub(crate) fn break_oscillator(it: &mut Oscillator, fault: Fault, publish: impl 
         | Fault::Lie(_)
         | Fault::Widen(_)
         | Fault::Queue(_)
-        | Fault::Slow(_) => {}
+        | Fault::Slow(_)
+        | Fault::NewGeneration => {}
     }
     publish(*it);
 }

@@ -8,20 +8,20 @@ use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::Context;
 use meridian_clock::ntp::Key;
-use meridian_clock::reference::{self as logic, COUNT, Destination, Message, State, Status, TICK};
+use meridian_clock::reference::{self as logic, COUNT, Destination, State, Status, TICK};
 use meridian_clock::{Fault, Oscillator};
 use meridian_cluster::Address;
 use meridian_time::{Monotonic, Span, Timestamp};
 
-use crate::clock::{break_oscillator, is_clock_fault, socket_for};
+use crate::clock::{break_oscillator, is_clock_fault};
 use crate::os::counter::{raw_counter, system_time};
 use crate::os::socket::StampedSocket;
 use crate::os::worker::{Bell, Worker};
-use crate::{ClockOptions, FaultTarget, os};
+use crate::{ClockOptions, FaultTarget, generation, os};
 use file::StateFile;
 pub use file::{allow_creation, checksum};
 
@@ -29,7 +29,6 @@ pub use file::{allow_creation, checksum};
 const DATAGRAMS_PER_TURN: usize = 64;
 /// How often it looks up names, looks for leave to create, and tries a failed write again.
 const CHORES: Span = Span::from_secs(1);
-const ASK_FOR: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug)]
 pub struct ReferenceOptions {
@@ -82,7 +81,8 @@ impl Reference {
         let sources = masters.iter().flat_map(|it| &it.sources).map(|it| it.address.clone());
         let names: Vec<_> = addresses.into_iter().chain(sources).collect();
         let masters = masters.map(|masters| masters.client()).transpose()?;
-        let options = logic::Options { place, key, masters, seed: os::random() };
+        let (seed, generation) = (os::random(), generation::at_start());
+        let options = logic::Options { place, key: key.clone(), masters, seed, generation };
         let logic = logic::Reference::new(options, saved, oscillator.read(raw_counter()));
         let addresses = vec![None; names.len()];
         let shared = Arc::new(Mutex::new(Running { oscillator, logic, addresses, unsaved: None }));
@@ -92,8 +92,9 @@ impl Reference {
         let resolver =
             Worker::spawn("reference-dns", move |bell| resolve(&for_names, &names, bell))?;
         let disk = Worker::spawn("reference-disk", move |bell| keep(&for_disk, &file, bell))?;
-        let server =
-            Worker::spawn("reference", move |bell| serve(&for_socket, socket, &disk, bell))?;
+        let server = Worker::spawn("reference", move |bell| {
+            serve(&for_socket, socket, key.as_ref(), &disk, bell)
+        })?;
         Ok(Self { address, shared, _workers: Arc::new([server, resolver]) })
     }
 
@@ -149,7 +150,13 @@ fn lock(shared: &Mutex<Running>) -> MutexGuard<'_, Running> {
     shared.lock().expect("a reference's thread panicked")
 }
 
-fn serve(shared: &Mutex<Running>, mut socket: StampedSocket, disk: &Worker, bell: &Bell) {
+fn serve(
+    shared: &Mutex<Running>,
+    mut socket: StampedSocket,
+    key: Option<&Key>,
+    disk: &Worker,
+    bell: &Bell,
+) {
     let (mut next_tick, mut logged) = (Instant::now(), None);
     while !bell.stopping() {
         let mut guard = lock(shared);
@@ -157,7 +164,10 @@ fn serve(shared: &Mutex<Running>, mut socket: StampedSocket, disk: &Worker, bell
         for arrival in (0..DATAGRAMS_PER_TURN).map_while(|_| socket.receive()).collect::<Vec<_>>() {
             let master = running.addresses[COUNT..].iter().position(|it| *it == Some(arrival.from));
             let (received, now) = (running.oscillator.read(arrival.at), running.counter());
-            if let Some(answer) = running.logic.receive(master, arrival.bytes(), received, now) {
+            let answer = generation::answer_inquiry(arrival.bytes(), key)
+                .or_else(|| running.logic.receive(master, arrival.bytes(), received, now));
+            if let Some(answer) = answer {
+                generation::check();
                 socket.reply(&answer, &arrival);
             }
         }
@@ -174,6 +184,7 @@ fn serve(shared: &Mutex<Running>, mut socket: StampedSocket, disk: &Worker, bell
                     Destination::Reference(place) => place,
                     Destination::Master(place) => COUNT + place,
                 };
+                generation::check();
                 running.addresses[place].inspect(|&address| socket.send(&question, address));
             }
         }
@@ -255,27 +266,4 @@ fn resolve(shared: &Mutex<Running>, names: &[Address], bell: &Bell) {
         }
         bell.wait(None, CHORES);
     }
-}
-
-/// What each of the references at `addresses` says of itself, if it answers soon.
-pub fn ask(addresses: &[Address], key: Option<&Key>) -> std::io::Result<Vec<Option<Status>>> {
-    let addresses: Vec<_> = addresses.iter().map(|address| address.resolve().ok()).collect();
-    let (mut socket, nonce) = (socket_for(&addresses)?, os::random());
-    let (mut answers, began) = (vec![None; addresses.len()], Instant::now());
-    while answers.contains(&None) && began.elapsed() < ASK_FOR {
-        for (address, _) in addresses.iter().zip(&answers).filter(|(_, answer)| answer.is_none()) {
-            address.inspect(|&to| socket.send(&Message::Question { nonce }.encode(key), to));
-        }
-        std::thread::sleep(TICK.to_duration() / 2);
-        while let Some(arrival) = socket.receive() {
-            if let Some(Message::Answer { nonce: echo, status }) =
-                Message::decode(arrival.bytes(), key)
-                && let Some(answer) = answers.get_mut(usize::from(status.place))
-                && echo == nonce
-            {
-                *answer = Some(status);
-            }
-        }
-    }
-    Ok(answers)
 }

@@ -1,0 +1,107 @@
+//! The host's signal of a restore, as `meridian fault` simulates it. `checkers/restore` restores a real guest.
+
+use std::process::Child;
+
+use meridian_cluster::Restores;
+use meridian_fleet::{Goal, Lifetime, spawn};
+use meridian_timekeeper::generation::EXIT_RESTORED;
+use serde_json::Value;
+
+use crate::harness::{Cluster, assert_sound, eventually, meridian, small};
+
+const ONE_OF_EACH: [(&str, &str); 3] =
+    [("node", "node1"), ("master", "master1"), ("reference", "reference1")];
+
+/// As the test's own child, so that its exit code can be seen.
+fn start_own(cluster: &Cluster, kind: &str, name: &str) -> Child {
+    let mut command = cluster.fleet.command(kind);
+    command.args(["--name", name]).env("MERIDIAN_LOG", "error");
+    let child = spawn(command, Lifetime::Tied).unwrap();
+    eventually("it answers", || status_of(cluster, kind, name)["restore_protection"].is_string());
+    child
+}
+
+fn status_of(cluster: &Cluster, kind: &str, name: &str) -> Value {
+    let status: Value = serde_json::from_slice(&cluster.run("status --json").0.stdout).unwrap();
+    let processes = status[format!("{kind}s")].as_array().unwrap();
+    processes.iter().find(|it| it["name"] == name).unwrap().clone()
+}
+
+fn restore(cluster: &Cluster, name: &str) {
+    cluster.run(&format!("fault {name} new-generation")).succeeds();
+    eventually("it has exited", || cluster.fleet.process(name).is_none());
+}
+
+#[test]
+fn each_kind_of_process_exits_with_75_on_a_new_generation_and_comes_back_under_load() {
+    let mut cluster = Cluster::create(&small());
+    let children = ONE_OF_EACH.map(|(kind, name)| (name, start_own(&cluster, kind, name)));
+    cluster.fleet.up().unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    let traffic = cluster.load(8);
+    for (name, mut child) in children {
+        restore(&cluster, name);
+        assert_eq!(child.wait().unwrap().code(), Some(EXIT_RESTORED), "{name}");
+    }
+    assert!(cluster.fleet.data_dir("node1").unwrap().join("restored").exists());
+    cluster.fleet.up().unwrap();
+    cluster.fleet.wait_for(Goal::Whole).unwrap();
+    assert_sound(traffic);
+}
+
+#[test]
+fn a_node_answers_nothing_once_its_host_has_a_new_generation() {
+    let cluster = Cluster::start();
+    cluster.run("now --node node1").succeeds();
+    cluster.run("fault node1 new-generation").succeeds();
+    assert!(!cluster.run("now --node node1 --timeout 1s").0.status.success());
+}
+
+#[test]
+fn a_restored_reference_waits_to_hear_both_others_though_a_restarted_one_does_not() {
+    let mut cluster = Cluster::start();
+    let state = |cluster: &Cluster| status_of(cluster, "reference", "reference1")["state"].clone();
+    let has_time = |cluster: &Cluster| state(cluster) == "active" || state(cluster) == "standby";
+    eventually("it has the time", || has_time(&cluster));
+    cluster.fleet.kill("reference2").unwrap();
+    cluster.fleet.kill_process("reference1").unwrap();
+    cluster.fleet.start("reference1").unwrap();
+    eventually("it has the time again", || has_time(&cluster));
+
+    restore(&cluster, "reference1");
+    cluster.fleet.start("reference1").unwrap();
+    eventually("it answers", || state(&cluster) != "does not answer");
+    assert_eq!(state(&cluster), "waits to hear both other references, or for --create");
+    cluster.fleet.start("reference2").unwrap();
+    eventually("it has rejoined", || has_time(&cluster));
+}
+
+/// What must happen depends on the machine that runs the test, so it asks first.
+#[test]
+fn a_machine_without_a_signal_starts_no_process_until_the_file_states_restores() {
+    let mut cluster = Cluster::start();
+    assert_eq!(cluster.fleet.cluster().settings.restores, Some(Restores::Never));
+    let protection = status_of(&cluster, "node", "node1")["restore_protection"].clone();
+    for (kind, name) in ONE_OF_EACH {
+        assert_eq!(status_of(&cluster, kind, name)["restore_protection"], protection);
+    }
+    let text = cluster.run("status --wait serving").succeeds();
+    assert!(text.contains("Protection against restores, for every process that answers"), "{text}");
+    cluster.fleet.stop_all().unwrap();
+
+    let mut unstated = cluster.fleet.cluster().clone();
+    unstated.settings.restores = None;
+    unstated.save().unwrap();
+    for (kind, name) in ONE_OF_EACH {
+        if protection == "never" {
+            let said = cluster.run(&format!("{kind} --name {name}")).fails(2, "refusing to start");
+            assert!(said.contains("restores = \"never\"") && said.contains("\"signalled\""));
+        } else {
+            let mut child = start_own(&cluster, kind, name);
+            child.kill().and_then(|()| child.wait()).unwrap();
+        }
+    }
+    meridian(&format!("up --detach --dir {}", cluster.folder().display())).succeeds();
+    cluster.fleet.reload().unwrap();
+    assert_eq!(cluster.fleet.cluster().settings.restores, Some(Restores::Never));
+}

@@ -1,0 +1,40 @@
+//! Asks masters or references one question each, for `meridian status`.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use meridian_cluster::Address;
+
+use crate::clock::socket_for;
+use crate::os;
+
+const ASK_FOR: Duration = Duration::from_millis(300);
+const RESEND_AFTER: Duration = Duration::from_millis(10);
+
+/// What each process at `addresses` says, if it answers soon. `question` makes a datagram from a nonce, and
+/// `answer` gives the nonce that a datagram echoes.
+pub fn ask<T>(
+    addresses: &[Address],
+    question: impl Fn(u64) -> Vec<u8>,
+    answer: impl Fn(&[u8]) -> Option<(u64, T)>,
+) -> io::Result<Vec<Option<T>>> {
+    let addresses: Vec<_> = addresses.iter().map(|address| address.resolve().ok()).collect();
+    let mut socket = socket_for(&addresses)?;
+    let nonces: Vec<_> = addresses.iter().map(|_| os::random()).collect();
+    let mut answers: Vec<_> = addresses.iter().map(|_| None).collect();
+    let began = Instant::now();
+    while answers.iter().any(Option::is_none) && began.elapsed() < ASK_FOR {
+        for place in (0..answers.len()).filter(|&place| answers[place].is_none()) {
+            addresses[place].inspect(|&to| socket.send(&question(nonces[place]), to));
+        }
+        std::thread::sleep(RESEND_AFTER);
+        while let Some(arrival) = socket.receive() {
+            if let Some((echo, said)) = answer(arrival.bytes())
+                && let Some(place) = nonces.iter().position(|&nonce| nonce == echo)
+            {
+                answers[place] = Some(said);
+            }
+        }
+    }
+    Ok(answers)
+}
