@@ -1,6 +1,7 @@
 //! The ledger's vocabulary, shared by nodes, clients and the simulator. It holds no behaviour
 //! beyond checking its own invariants and spelling itself.
 
+mod currency;
 mod few;
 pub mod limits;
 pub mod packing;
@@ -10,6 +11,7 @@ mod settings;
 mod topology;
 mod transfer;
 
+pub use currency::Currency;
 pub use few::Few;
 pub use prefetch::{prefetch, prefetch_all, prefetch_beyond, prefetch_end, prefetch_whole};
 pub use request::*;

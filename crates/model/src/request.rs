@@ -247,7 +247,7 @@ pub enum Invalid {
     OwnerNotALeg { owner: WalletId },
     #[error("the reference is longer than {REFERENCE_BYTES_MAX} bytes")]
     ReferenceTooLong,
-    #[error("a currency is three capital letters, such as EUR")]
+    #[error("a currency is three to five capital letters, such as EUR or USDC")]
     CurrencyCode,
     #[error("the overdraft limit is negative, or the opening balance is beyond it")]
     Terms,

@@ -1,12 +1,9 @@
 //! Wallets, transfers and their outcomes.
 
-use std::fmt;
-use std::str::FromStr;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use meridian_time::Timestamp;
 
-use crate::{Few, Invalid};
+use crate::{Currency, Few, Invalid};
 
 pub type WalletId = u64;
 /// Chosen by the client, and unique only among the transfers of one owner wallet.
@@ -14,28 +11,6 @@ pub type TransferId = u128;
 
 pub const LEGS_MAX: usize = 1_000;
 pub const REFERENCE_BYTES_MAX: usize = 140;
-
-/// Three capital letters, as in ISO 4217.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
-)]
-pub struct Currency(pub [u8; 3]);
-
-impl FromStr for Currency {
-    type Err = Invalid;
-    fn from_str(code: &str) -> Result<Self, Invalid> {
-        match <[u8; 3]>::try_from(code.as_bytes()) {
-            Ok(letters) if letters.iter().all(u8::is_ascii_uppercase) => Ok(Self(letters)),
-            _ => Err(Invalid::CurrencyCode),
-        }
-    }
-}
-
-impl fmt::Display for Currency {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&String::from_utf8_lossy(&self.0))
-    }
-}
 
 /// What a wallet is opened with. Terms never change afterwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]

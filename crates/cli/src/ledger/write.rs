@@ -18,7 +18,7 @@ pub struct Open {
     /// Wallet numbers, and ranges such as 1-1000 with both ends included.
     #[arg(required = true, value_parser = parse_range, value_delimiter = ',')]
     wallets: Vec<RangeInclusive<WalletId>>,
-    /// Three capital letters.
+    /// Three to five capital letters.
     #[arg(long, default_value = "EUR")]
     currency: Currency,
     /// What each wallet opens with, in minor units such as cents.
