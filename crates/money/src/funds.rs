@@ -1,18 +1,11 @@
-//! The rules of money: whether a wallet can take a change to its balance.
+//! Whether a balance can take a change, while other changes to it are undecided.
 //!
-//! Nothing here knows of time, queues or logs. A leader asks before it prepares a leg, with the
-//! sums of what is still undecided, and every replica asks again as it posts, when nothing is.
-//! What to do about [`Fit::Undecided`] is scheduling, and belongs to `leader::escrow`.
-//!
-//! A new rule, such as a frozen wallet or money that is set aside, goes into [`Funds`], into
-//! [`fits_any_terms`] if it can refuse a wallet that is not overdrawn, and into the tests' twin.
+//! A leader asks before it prepares a leg, with the sums of what is still undecided, and every
+//! replica asks again as it posts, when nothing is. What to do about [`Fit::Undecided`] is
+//! scheduling, and belongs to the engine's escrow.
 
-use crate::ports::Account;
-use crate::sizes::OPEN_PREPARES_MAX;
-
-/// A credit is small if so many like it would fit in its wallet. All the small ones that can be
-/// undecided at once then take an eighth of the room at most.
-const SMALL_CREDITS: i128 = 8 * OPEN_PREPARES_MAX as i128;
+/// A credit is small if so many like it would fit in its wallet.
+pub const SMALL_CREDITS: i128 = 1 << 20;
 
 /// The sums of the legs that are prepared on a wallet, and may yet commit or abort.
 #[derive(Clone, Copy, Debug, Default)]
@@ -36,7 +29,7 @@ pub enum Fit {
     MayOverflow,
 }
 
-/// All that the rules need to know of one wallet.
+/// A balance, its limit, and what is undecided on it.
 #[derive(Clone, Copy, Debug)]
 pub struct Funds {
     balance: i128,
@@ -45,10 +38,10 @@ pub struct Funds {
 }
 
 impl Funds {
+    /// No debit may take the balance below `lowest_balance`.
     #[inline(always)]
-    pub fn of(account: Account, undecided: Undecided) -> Self {
-        let lowest_balance = -i128::from(account.terms.overdraft_limit);
-        Self { balance: account.balance.into(), lowest_balance, undecided }
+    pub fn new(balance: i64, lowest_balance: i128, undecided: Undecided) -> Self {
+        Self { balance: balance.into(), lowest_balance, undecided }
     }
 
     /// What it can pay if all the undecided debits commit, and none of the credits.
@@ -120,17 +113,21 @@ pub fn fits_any_terms(balance: i64, change: i64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use meridian_model::{Currency, Terms};
-    use meridian_time::Timestamp;
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
 
     use super::*;
 
+    #[derive(Clone, Copy)]
+    struct Account {
+        balance: i64,
+        lowest_balance: i128,
+    }
+
     /// The twin: the rule for one posting, as the API states it.
     fn posted(account: Account, balance: i128, change: i64) -> Fit {
         let after = balance + i128::from(change);
-        if change < 0 && after < -i128::from(account.terms.overdraft_limit) {
+        if change < 0 && after < account.lowest_balance {
             Fit::Short
         } else if change > 0 && after > i64::MAX.into() {
             Fit::Overflows
@@ -162,9 +159,7 @@ mod tests {
     }
 
     fn account(random: &mut SmallRng) -> Account {
-        let overdraft_limit = amount(random).max(0);
-        let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit };
-        Account { wallet: 1, terms, opened_at: Timestamp::ZERO, balance: amount(random) }
+        Account { lowest_balance: -i128::from(amount(random).max(0)), balance: amount(random) }
     }
 
     #[test]
@@ -176,7 +171,7 @@ mod tests {
             let endings = endings(account, &legs);
             let count =
                 |fit| endings.iter().filter(|&&it| posted(account, it, change) == fit).count();
-            let funds = Funds::of(account, sums(&legs));
+            let funds = Funds::new(account.balance, account.lowest_balance, sums(&legs));
             let fit = funds.fit(change);
             met.insert(std::mem::discriminant(&fit));
             match fit {

@@ -6,7 +6,7 @@
 use meridian_model::Leg;
 use meridian_model::packing::Unpacker;
 
-use crate::money::{self, Fit, Funds, Undecided};
+use crate::money::{self, Fit, Undecided};
 use crate::ports::{Account, Rule};
 
 /// Why this replica cannot be trusted. Its peers may be sound, so it is replaced from them.
@@ -29,7 +29,7 @@ pub(super) fn broken_by_posting(
     if money::fits_any_terms(balance, change) {
         return None;
     }
-    match Funds::of(account(), Undecided::default()).fit(change) {
+    match account().funds(Undecided::default()).fit(change) {
         Fit::Fits => None,
         Fit::Overflows | Fit::MayOverflow => Some(Rule::NoOverflow),
         Fit::Short | Fit::Undecided { .. } => Some(Rule::NoOverdraft),

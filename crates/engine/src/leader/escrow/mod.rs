@@ -331,7 +331,7 @@ impl Escrow {
 
 #[inline(always)]
 fn funds(book: &impl Book, slot: Slot, claims: Option<&Claims>) -> Funds {
-    Funds::of(book.account(slot), claims.map_or_else(Undecided::default, Claims::undecided))
+    book.account(slot).funds(claims.map_or_else(Undecided::default, Claims::undecided))
 }
 
 impl Claims {

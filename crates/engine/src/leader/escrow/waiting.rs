@@ -18,7 +18,6 @@ use super::queue::{Queued, Turn};
 use super::{Age, Bid, CHAIN_MAX, Claims, Escrow, Horizon, Waiter};
 use crate::lane::Counters;
 use crate::ledger::Posting;
-use crate::money::Funds;
 use crate::ports::{Book, Slot};
 use crate::wire::AttemptId;
 
@@ -96,7 +95,7 @@ impl Escrow {
         crowd.is_woken = false;
         let Some(((age, _), first)) = crowd.queue.oldest_first().next() else { return };
         counters.chains_cut += u64::from(crowd.chain() >= CHAIN_MAX);
-        let lacks_money = first.amount > Funds::of(book.account(slot), crowd.undecided()).least();
+        let lacks_money = first.amount > book.account(slot).funds(crowd.undecided()).least();
         let patience = if lacks_money { self.starving } else { self.starving * DRAGGING };
         let starves = now - first.came > patience;
         crowd.drain.take_if(|drain| age.since > drain.began);
@@ -121,11 +120,7 @@ impl Escrow {
         let claims = self.wallets.get(&slot)?;
         let crowd = claims.crowd().filter(|crowd| !crowd.is_in_order())?;
         let spare = if claims.is_moving(horizon) { crowd.spare } else { 0 };
-        crowd.queue.next_within(
-            Funds::of(book.account(slot), crowd.undecided()).least(),
-            spare,
-            after,
-        )
+        crowd.queue.next_within(book.account(slot).funds(crowd.undecided()).least(), spare, after)
     }
 
     /// Finds the wallet's lows, and returns the waiters that it cannot pay or at some time could not.
@@ -138,7 +133,7 @@ impl Escrow {
     ) -> Vec<Waiter> {
         let Some(Claims::Crowded(crowd)) = self.wallets.get_mut(&slot) else { return vec![] };
         let account = book.account(slot);
-        let funds = Funds::of(account, crowd.undecided());
+        let funds = account.funds(crowd.undecided());
         let most = funds.most();
         let mut short: Vec<_> = crowd.queue.wanting_more_than(most).map(|turn| turn.1).collect();
         let is_any_overdue = crowd
