@@ -18,7 +18,7 @@ A plain transfer is a plan of `Post` steps with no draw and no bound, so a batch
 
 What commit and the store must provide:
 
-- **Stamps above the floor,** and a floor that rises with every commit, decline, read and lookup. The model loses a promise without either of the two that are new (`COMMIT_LEAVES_THE_FLOOR`, `LOOKUP_LEAVES_THE_FLOOR`).
+- **Stamps above the floor,** and a floor that rises with every commit, decline, read and lookup. The model plants the first and the last (`COMMIT_LEAVES_THE_FLOOR`, `LOOKUP_LEAVES_THE_FLOOR`).
 - **A rider's final stamp** in `decide`, not the one that it logged (`BOUND_IGNORES_RIDING`). A lender that misses its bound is declined, which is an abort to its riders.
 - **A wallet's `held` as of the stamp.** Expiry needs no record in the log: whoever stamps above it takes the reservation off. Followers must do so at logged stamps only, or their digests differ. A past snapshot needs each reservation's history, as a balance needs its postings.
 - **The plan's legs with the outcome,** for a capture that gave none. A refund of that capture draws on them.
@@ -41,7 +41,7 @@ Nine rules were then removed from the code in turn. Eight removals failed within
 The twin had taken the plan's legs on trust. Once it did not, it found a real fault at seed 74. Such a capture waited at the hold's owner for a partial capture, which the wallet had applied already.
 The wallet said that too little was left, and "capture the rest" was declined for good. It is now planned again whenever another draw is undecided.
 
-Two rules were not in the first sketch:
+Two rules were added on paper, before any check ran:
 
 - **A privileged debit that passes the limit waits for undecided debits.** It could otherwise commit below one of them, and overdraw a payment that was promised its money (`PRIVILEGE_DOES_NOT_WAIT`).
 - **A void passes a closed wallet.** Of two held wallets, one may have been captured to zero and closed.

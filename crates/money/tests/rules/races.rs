@@ -14,6 +14,8 @@ use crate::{WALLETS, capture, chargeback, legs, refund, transfer};
 
 const BALANCE: i64 = 4;
 
+type Legs = Vec<(WalletId, i64)>;
+
 enum Event {
     Outcome(Operation, Changes, Decision),
     Read(WalletId, Wallet),
@@ -26,7 +28,8 @@ struct Run {
     voting: Vec<Attempt>,
     /// Each with the parts that have yet to hear of it.
     decided: Vec<(Attempt, Decision, Vec<usize>)>,
-    confirmed: Vec<(Identity, bool, Vec<(WalletId, i64)>)>,
+    /// Each with whether it is a hold.
+    confirmed: Vec<(Identity, bool, Legs)>,
     events: Vec<(Timestamp, Event)>,
 }
 
@@ -44,7 +47,7 @@ impl Run {
         }
     }
 
-    fn changes(&mut self) -> Vec<(WalletId, i64)> {
+    fn changes(&mut self) -> Legs {
         let amount = self.random.random_range(1..=4);
         let wallets: Vec<_> = [1, 2, 3, 4].choose_multiple(&mut self.random, 3).copied().collect();
         let [a, b, c] = wallets[..] else { unreachable!() };
@@ -57,7 +60,7 @@ impl Run {
     }
 
     /// A recent hold or transfer, and part of one of its debits, for one of its payees or for another.
-    fn part_of(&mut self, is_hold: bool) -> Option<(Identity, Vec<(WalletId, i64)>)> {
+    fn part_of(&mut self, is_hold: bool) -> Option<(Identity, Legs)> {
         let recent = self.confirmed.iter().rev().filter(|it| it.1 == is_hold).take(2);
         let (identity, _, changes) = *recent.collect::<Vec<_>>().choose(&mut self.random)?;
         let &(payer, change) = changes.iter().find(|it| it.1 < 0)?;
