@@ -2,7 +2,7 @@
 
 use meridian_engine::{GroupStatus, Limits, Role};
 use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
-use meridian_sim::{Fault, Loss, Options, Shape, Violation};
+use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
 use meridian_time::Span;
 
 use crate::story::{BRIEFLY, Ending, Story, secs};

@@ -116,6 +116,13 @@ impl Story {
         self.then(Fault::Start { node, loss });
     }
 
+    /// These time masters forget all that they were told.
+    pub fn reboot_masters(&mut self, masters: std::ops::Range<usize>) {
+        masters.for_each(|master| {
+            self.then(Fault::RestartMaster { region: 0, master, reboots: true })
+        });
+    }
+
     /// Gives a restarted replica a moment to hear from its peers.
     pub fn wait_while_recovering(&mut self, node: NodeId) -> Ending {
         let is_free =

@@ -6,7 +6,6 @@ use meridian_model::NodeId;
 use meridian_sim::{Check, Fault, Loss, Options, Step};
 use meridian_time::Span;
 
-use crate::steps_or_restores::restart_masters;
 use crate::story::*;
 
 /// If the replica is removed, it goes down before it is a voter again. A real copy takes minutes.
@@ -48,7 +47,7 @@ fn three_go_down_to_one(options: Options, loss: Loss, masters_forget: bool) -> E
     story.start(first);
     story.start(second);
     if masters_forget {
-        restart_masters(&mut story, 5, true);
+        story.reboot_masters(0..5);
     } else if loss == Loss::SinceBackup && options.without.is_none() {
         // Its masters know that its disk is old, and no peer has its last entry.
         story.do_without(leader, &[first, second])?;

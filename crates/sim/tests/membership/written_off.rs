@@ -533,7 +533,7 @@ fn nor_if_a_step_back_has_hidden_a_freeze() -> Ending {
         story.then(Fault::Jump { node: frozen, by: lost });
         story.then(Fault::StepSources { offset: lost, within: Span::ZERO });
         if have_masters_rebooted {
-            crate::steps_or_restores::restart_masters(&mut story, 5, true);
+            story.reboot_masters(0..5);
         }
         gone.into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;

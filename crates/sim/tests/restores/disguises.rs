@@ -272,7 +272,12 @@ fn a_snapshot_from_before_the_machine_could_tell_the_time_does_not_hide_a_restor
         story.restart(it.restored, Loss::Unsynced);
         story.wait(secs(3))
     };
-    let before_the_transfer: Act = &|story, _| story.wait(secs(8));
+    let before_the_transfer: Act = &|story, it| {
+        story.then(Fault::Mend);
+        story.wait(secs(3))?;
+        story.part(&[it.laggard], &[it.partner, it.restored]);
+        Ok(())
+    };
     Disguise { may_lead: false, before_the_snapshot, before_the_transfer, ..undisguised() }
         .hides_nothing()
 }

@@ -119,11 +119,4 @@ impl Story {
         masters
             .for_each(|master| self.then(Fault::Master { region: 0, master, fault: None, length }));
     }
-
-    /// They forget all that they were told.
-    pub fn reboot_masters(&mut self, masters: std::ops::Range<usize>) {
-        masters.for_each(|master| {
-            self.then(Fault::RestartMaster { region: 0, master, reboots: true })
-        });
-    }
 }
