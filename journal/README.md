@@ -158,7 +158,8 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
-- [cloned-reference](cloned-reference.md) †: a clone of a running reference makes a second line.
+- [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+- [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 
 ### Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../docs/design.md#joining).

@@ -1,6 +1,6 @@
 # A clone of a running reference makes a second line
 
-This is not mended.
+[The host's signal](host-signal.md) has since mended this. The entry tells how it stood before.
 
 **How it shows.** A reference's running machine is cloned, with its address, and a partition leaves each of the other two references with one of the pair. Each side then has a reference with a backer,
 and narrows its intervals around its own line. In the story the intervals that the two sides serve no longer overlap after about 3 s. The lines part at up to 600 ppm, and timestamps could be out of order by as much.
