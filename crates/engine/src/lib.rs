@@ -50,10 +50,9 @@ pub use timing::{
 /// Runs every decoder of peers' and disks' bytes over `bytes`, for fuzzing. None may panic.
 #[cfg(feature = "sabotage")]
 pub fn decode_all(bytes: &[u8]) {
-    use borsh::BorshDeserialize;
     wire::messages_of(bytes);
     ledger::decode_all(bytes);
-    drop(<(replica::Base, ledger::State)>::try_from_slice(bytes));
+    drop(group::decode_checkpoint(bytes));
 }
 
 /// A frame's messages in words, for the simulator's trace.

@@ -264,8 +264,7 @@ fn a_breach_that_only_the_followers_have_found_stops_the_leader_too() -> Result<
 }
 
 #[test]
-#[should_panic(expected = "it goes on after an overdraft")]
-fn known_bug_a_leader_that_missed_a_breach_goes_on_until_the_next_digests() {
+fn a_leader_that_missed_a_breach_hears_of_it_before_the_next_digests_are_due() {
     let mut scene = Scene::new(1, Limits::default()).unwrap();
     let leader = scene.nodes[0];
     scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
@@ -347,17 +346,57 @@ fn a_follower_gives_no_copy_that_a_majority_has_not_borne_out() -> Result<(), Vi
 }
 
 /// The wrong replica leads again before its first comparison, and the third has just lost its disk.
-#[test]
-#[should_panic(expected = "a wrong copy outvoted the right replica")]
-fn known_bug_a_copy_of_a_wrong_leader_outvotes_the_right_replica() {
-    let mut scene = Scene::new(1, Limits::default()).unwrap();
-    let [wrong, right, empty] = scene.nodes;
-    scene.rejoin_with_another_log(wrong).unwrap();
+fn with_a_copy_of_a_wrong_leader(seed: u64) -> Result<Scene, Violation> {
+    let mut scene = Scene::new(seed, Limits::default())?;
+    let [wrong, _, empty] = scene.nodes;
+    scene.rejoin_with_another_log(wrong)?;
     while scene.world.leader_of(0) != Some(wrong) {
         assert_eq!(scene.count(wrong, "flawed_ledgers"), 0, "it was found before it led");
-        scene.world.run_for(Span::from_millis(1)).unwrap();
+        scene.world.run_for(Span::from_millis(1))?;
     }
     scene.restart(empty, Loss::Everything);
-    scene.keep_paying(12).unwrap();
-    assert_eq!(scene.count(right, "flawed_ledgers"), 0, "a wrong copy outvoted the right replica");
+    scene.keep_paying(12)?;
+    assert_eq!(scene.count(empty, "installs"), 1);
+    Ok(scene)
+}
+
+#[test]
+fn a_copy_of_a_wrong_leader_does_not_outvote_the_right_replica() -> Result<(), Violation> {
+    let mut scene = with_a_copy_of_a_wrong_leader(1)?;
+    let [wrong, right, copy] = scene.nodes;
+    for restarted in [copy, wrong] {
+        scene.restart(restarted, Loss::Unsynced);
+        scene.wait(20)?;
+        assert_eq!(scene.nodes.map(|node| scene.count(node, "flawed_ledgers")), [0; 3]);
+        assert_eq!(scene.nodes.map(|node| scene.status(node).is_disputed), [true; 3]);
+    }
+
+    for node in [wrong, copy] {
+        scene.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
+    }
+    scene.restart(right, Loss::Unsynced);
+    for _ in 0..5 {
+        scene.wait(6)?;
+        play_the_operator(&mut scene.world, &|node, _| node != right);
+    }
+    assert_eq!(scene.pay(RENT.id, 10, "rent")?, Some(Verdict::Confirmed));
+    assert_eq!(scene.pay(8, 1, "")?, Some(Verdict::Confirmed));
+    Ok(())
+}
+
+#[test]
+fn a_confirmed_copy_helps_its_source_to_outvote_a_wrong_replica() -> Result<(), Violation> {
+    for seed in SEEDS {
+        let mut scene = Scene::new(seed, Limits::default())?;
+        let [_, wrong, copy] = scene.nodes;
+        scene.restart(copy, Loss::Everything);
+        scene.wait(15)?;
+        assert_eq!(scene.count(copy, "installs"), 1);
+        scene.corrupt(wrong, OTHER_LOG);
+        for node in [copy, wrong] {
+            scene.restart(node, Loss::Unsynced);
+        }
+        scene.assert_repaired(wrong)?;
+    }
+    Ok(())
 }

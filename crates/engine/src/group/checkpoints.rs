@@ -27,6 +27,12 @@ pub struct Checkpoints {
     is_copied: bool,
 }
 
+impl Checkpoints {
+    pub fn has_saved(&self, index: u64) -> bool {
+        self.saved_index >= index
+    }
+}
+
 struct Saving {
     state: Arc<[u8]>,
     index: u64,
@@ -35,9 +41,14 @@ struct Saving {
     since: Monotonic,
 }
 
-fn read_checkpoint(book: &impl Book) -> Option<(Base, State)> {
-    let decoded = BorshDeserialize::try_from_slice(&book.saved()?);
-    Some(decoded.expect("a checkpoint that passed its checksum decodes"))
+/// The last part is the book's sources: see `comparing`. A checkpoint of format 24 ends without them.
+pub fn decode_checkpoint(mut bytes: &[u8]) -> std::io::Result<(Base, State, Vec<NodeId>)> {
+    let (base, state) = BorshDeserialize::deserialize(&mut bytes)?;
+    Ok((base, state, if bytes.is_empty() { vec![] } else { borsh::from_slice(bytes)? }))
+}
+
+fn read_checkpoint(book: &impl Book) -> Option<(Base, State, Vec<NodeId>)> {
+    Some(decode_checkpoint(&book.saved()?).expect("a checkpoint that passed its checksum decodes"))
 }
 
 impl<B: Book> Group<B> {
@@ -46,8 +57,8 @@ impl<B: Book> Group<B> {
         let Stored { group, state, entries, book } = stored;
         let saved = read_checkpoint(&book);
         let has_checkpoint = saved.is_some();
-        let (base, ledger_state) =
-            saved.unwrap_or_else(|| (first_base(lane, group, &state), State::default()));
+        let (base, ledger_state, sources) =
+            saved.unwrap_or_else(|| (first_base(lane, group, &state), State::default(), vec![]));
         let index = base.applied.index;
         let damage = book.damage();
         let is_apart = entries.first().map_or(state.commit > index, |it| it.index > index + 1);
@@ -60,10 +71,11 @@ impl<B: Book> Group<B> {
         let mut ledger = Ledger::new(group, book, ledger_state);
         ledger.note(ledger.state.check_whole(&ledger.book));
         replica.log().is_damaged.set(is_apart || damage == Some(Damage::Log));
+        let loaded = entries.last().map_or(index, |it| it.index);
         let mut group = Self {
             replica,
             ledger,
-            comparison: Comparison::new(entries.last().map_or(index, |it| it.index)),
+            comparison: Comparison::new(loaded, lane.config.me.node, sources),
             has_reported_breach: false,
             records_seen: 0,
             tenure: None,
@@ -103,9 +115,9 @@ impl<B: Book> Group<B> {
         if self.ledger.flaw.is_some() {
             return;
         }
-        let base = self.replica.base();
+        let (base, sources) = (self.replica.base(), self.comparison.sources(self.replica.id.node()));
         let state: Arc<[u8]> =
-            borsh::to_vec(&(&base, &self.ledger.state)).expect("it encodes").into();
+            borsh::to_vec(&(&base, &self.ledger.state, sources)).expect("it encodes").into();
         self.ledger.book.checkpoint(state.clone());
         let bytes = std::mem::take(&mut self.checkpoints.unsaved_bytes);
         let earlier = self.checkpoints.saving.replace(Saving {
@@ -186,10 +198,11 @@ impl<B: Book> Group<B> {
         let leader = self.replica.leader().map(ReplicaId::node);
         let is_from_leader = leader.is_some() && self.copying.asked == leader;
         let may_be_lost = self.copying.asked.is_some_and(|it| self.replica.may_be_lost(lane, it));
+        let source = self.copying.asked;
         self.copying.end_round(lane.now, progress, book.is_some() && !is_from_leader);
         self.copying.has_failed = book.is_none();
         let Some(mut book) = book else { return };
-        let Some((base, state)) = read_checkpoint(&book) else { return };
+        let Some((base, state, mut sources)) = read_checkpoint(&book) else { return };
         if self.damage.is_some() || !self.replica.lacks(base.applied) {
             return;
         }
@@ -211,8 +224,11 @@ impl<B: Book> Group<B> {
         self.copying = Copying::default();
         lane.counters.installs += 1;
         lane.note(self.id(), self.replica.term(), "installed a copied checkpoint");
-        self.checkpoints =
-            Checkpoints { saved_index: base.applied.index, ..Checkpoints::default() };
+        // Only a checkpoint of our own can name the source of one that names none.
+        let (saved_index, is_due) = (base.applied.index, sources.is_empty());
+        self.checkpoints = Checkpoints { saved_index, is_due, ..Checkpoints::default() };
+        sources.extend(source);
+        self.comparison.load(saved_index, lane.config.me.node, sources);
         self.ledger = Ledger::new(self.id(), book, state);
         self.replica.jump_to(lane, reader, base);
         self.replica.log_mut().has_checkpoint = true;

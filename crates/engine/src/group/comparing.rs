@@ -4,9 +4,14 @@
 //! log's timestamps pass a multiple of [`timing::COMPARING`], and wherever it has rested for as long.
 //! Each sends its last few to the others, and judges only itself. The leader's word counts for no more
 //! than another voter's.
+//!
+//! A copy has the faults of the book that it was copied from. So books count as separate votes only if they have no
+//! source in common. A copy forgets its sources once separate votes have confirmed it, or no voter differs from it.
+//! `models/copies.pml` has these rules.
 
 use std::collections::VecDeque;
 
+use meridian_model::NodeId;
 use meridian_time::{Monotonic, Timestamp};
 
 use super::Group;
@@ -31,8 +36,14 @@ pub struct Comparison {
     tied_since: Option<Monotonic>,
     /// The tie has lasted. Either side may be wrong, so neither serves, and neither is replaced.
     pub is_disputed: bool,
-    /// Where the log ended at this start. An earlier digest does not cover all that was replayed.
+    /// Where the log ended at this start, or the last copy did. An earlier digest does not cover all that was loaded.
     loaded: u64,
+    /// As in [`Digests`]. Each checkpoint has them, with this node, so they outlast a restart and pass to the next copy.
+    copied_from: Vec<NodeId>,
+    /// The index that it had applied when it was outvoted.
+    outvoted_at: Option<u64>,
+    /// The breach in the last digests that it sent.
+    told_breach: Option<Breach>,
     /// The last finding was that a majority has our digest, there or later.
     pub is_borne_out: bool,
     /// The last that an operator has let us go on from. The others may not have been told yet.
@@ -46,9 +57,44 @@ enum Finding {
     Tied,
 }
 
+/// A voter's digest at one index.
+struct Vote {
+    value: u64,
+    /// Its own node, and those that its book was copied from.
+    sources: Vec<NodeId>,
+}
+
+/// Counts each vote that shares no source with one that was counted before it.
+fn count_separate<'a>(votes: impl Iterator<Item = &'a Vote>) -> usize {
+    let mut counted: Vec<&Vote> = vec![];
+    for vote in votes {
+        if counted.iter().all(|it| it.sources.iter().all(|node| !vote.sources.contains(node))) {
+            counted.push(vote);
+        }
+    }
+    counted.len()
+}
+
 impl Comparison {
-    pub fn new(loaded: u64) -> Self {
-        Self { loaded, ..Self::default() }
+    /// For a book from a checkpoint with these sources.
+    pub fn new(loaded: u64, me: NodeId, sources: Vec<NodeId>) -> Self {
+        let mut comparison = Self::default();
+        comparison.load(loaded, me, sources);
+        comparison
+    }
+
+    pub fn load(&mut self, loaded: u64, me: NodeId, mut sources: Vec<NodeId>) {
+        sources.retain(|&it| it != me);
+        sources.sort_unstable();
+        sources.dedup();
+        (self.loaded, self.copied_from) = (loaded, sources);
+        (self.is_borne_out, self.outvoted_at) = (false, None);
+        self.own.clear();
+    }
+
+    /// For a checkpoint.
+    pub fn sources(&self, me: NodeId) -> Vec<NodeId> {
+        [&self.copied_from[..], &[me]].concat()
     }
 
     fn add(&mut self, digest: Digest) {
@@ -64,17 +110,26 @@ impl Comparison {
     fn judge(&self, me: ReplicaId, term: u64, voters: &[ReplicaId]) -> Option<(u64, Finding)> {
         let peer = |voter| self.peers.iter().find(|it| it.from == voter && it.term >= term);
         self.own.iter().rev().find_map(|own| {
-            let said_by = |voter: &ReplicaId| match peer(*voter) {
-                _ if *voter == me => Some(own.value),
-                peer => Some(peer?.list.iter().find(|it| it.index == own.index)?.value),
+            let vote_of = |&voter: &ReplicaId| {
+                let (value, copied_from) = match peer(voter) {
+                    _ if voter == me => (own.value, &self.copied_from),
+                    peer => {
+                        let Digests { list, copied_from, .. } = peer?;
+                        (list.iter().find(|it| it.index == own.index)?.value, copied_from)
+                    }
+                };
+                Some(Vote { value, sources: [&copied_from[..], &[voter.node()]].concat() })
             };
-            let said = || voters.iter().filter_map(said_by);
-            let finding = match said()
-                .find(|&value| 2 * said().filter(|&it| it == value).count() > voters.len())
-            {
+            let mut votes = Vec::from_iter(voters.iter().filter_map(vote_of));
+            votes.sort_by_key(|it| it.sources.len());
+            let wins = |value: &u64| {
+                let alike = || votes.iter().filter(|it| it.value == *value);
+                alike().count() == voters.len() || 2 * count_separate(alike()) > voters.len()
+            };
+            let finding = match votes.iter().map(|it| it.value).find(wins) {
                 Some(value) if value == own.value => Some(Finding::Agreed),
                 Some(_) => Some(Finding::Outvoted),
-                None => said().any(|value| value != own.value).then_some(Finding::Tied),
+                None => votes.iter().any(|it| it.value != own.value).then_some(Finding::Tied),
             };
             Some((own.index, finding?))
         })
@@ -107,36 +162,61 @@ impl<B: Book> Group<B> {
         let (peers, members) = (&mut self.comparison.peers, &self.replica.members);
         peers.retain(|peer| peer.from != digests.from);
         let list = digests.list.iter().take(DIGESTS_KEPT).copied().collect();
-        peers.push(Digests { list, ..*digests });
+        peers.push(Digests { list, copied_from: digests.copied_from.clone(), ..*digests });
         peers.retain(|peer| members.all().any(|member| member == peer.from));
     }
 
-    /// Returns whether it was due.
+    /// Returns whether it did anything.
     pub(super) fn compare(&mut self, lane: &mut Lane) -> bool {
-        if lane.now < self.comparison.due_at {
-            return false;
+        let is_due = lane.now >= self.comparison.due_at;
+        if is_due {
+            self.rest(lane.now);
         }
-        self.comparison.due_at = lane.now + timing::COMPARING;
+        // A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
+        if self.tenure.is_some() && self.ledger.state.breach.is_none() {
+            self.ledger.state.breach = self.comparison.breach_of_most(&self.replica.members.voters);
+            self.report_breach(lane);
+        }
+        if is_due || self.comparison.told_breach != self.ledger.state.breach {
+            self.send_digests(lane);
+        }
+        if is_due && self.comparison.outvoted_at.is_none() {
+            self.act_on_comparison(lane);
+        }
+        self.replica.log_mut().withholds_checkpoint = self.comparison.is_disputed;
+        self.give_up_if_outvoted(lane) || is_due
+    }
+
+    /// Takes a digest if nothing was applied in the period that ends now.
+    fn rest(&mut self, now: Monotonic) {
+        self.comparison.due_at = now + timing::COMPARING;
         let index = self.replica.applied.index;
         if std::mem::replace(&mut self.comparison.index_then, index) == index {
             self.take_digest();
         }
+    }
+
+    fn send_digests(&mut self, lane: &mut Lane) {
         let (group, from, term) = (self.id(), self.replica.id, self.replica.term());
         let breach = self.ledger.state.breach;
+        self.comparison.told_breach = breach;
         for member in self.replica.members.all().filter(|member| member.node() != from.node()) {
             if let Some(to) = lane.endpoint(member.node(), group) {
                 let list = self.comparison.own.iter().copied().collect();
-                let digests = Box::new(Digests { from, term, list, breach });
+                let copied_from = self.comparison.copied_from.clone();
+                let digests = Box::new(Digests { from, term, list, copied_from, breach });
                 lane.send(to, Message::Digests { group, digests });
             }
         }
-        self.act_on_comparison(lane);
-        // A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
-        if self.tenure.is_some() && breach.is_none() {
-            self.ledger.state.breach = self.comparison.breach_of_most(&self.replica.members.voters);
-            self.report_breach(lane);
+    }
+
+    /// The quarantine keeps only the last checkpoint, so one is saved first. Returns whether it was outvoted.
+    fn give_up_if_outvoted(&mut self, lane: &mut Lane) -> bool {
+        let Some(index) = self.comparison.outvoted_at else { return false };
+        self.replica.step_down(lane);
+        if self.checkpoints.has_saved(index) {
+            self.ledger.note(Err("its digest differs from that of a majority of its group"));
         }
-        self.replica.log_mut().withholds_checkpoint = self.comparison.is_disputed;
         true
     }
 
@@ -145,6 +225,9 @@ impl<B: Book> Group<B> {
         let finding = comparison.judge(self.replica.id, term, &self.replica.members.voters);
         if let Some((index, finding)) = finding {
             comparison.is_borne_out = finding == Finding::Agreed && index >= comparison.loaded;
+        }
+        if comparison.is_borne_out && !std::mem::take(&mut comparison.copied_from).is_empty() {
+            self.checkpoints.is_due = true;
         }
         match finding.map(|it| it.1) {
             None => {}
@@ -156,7 +239,10 @@ impl<B: Book> Group<B> {
                 }
             }
             Some(Finding::Outvoted) => {
-                self.ledger.note(Err("its digest differs from that of a majority of its group"));
+                comparison.outvoted_at = Some(self.replica.applied.index);
+                comparison.is_disputed = true;
+                self.checkpoints.is_due = true;
+                self.stop_serving(lane, None);
             }
             Some(Finding::Tied) => {
                 // The deciding digest may be on its way.
@@ -181,23 +267,31 @@ mod tests {
     use super::*;
 
     /// Replica 0 judges. Each string is a replica's digests by index, with a space where it has none.
+    /// After a `<` come the replicas that it was copied from.
     fn judge(voters: Range<u64>, digests: &[&str]) -> Option<Finding> {
         judge_in(1, voters, digests)
     }
 
     fn judge_in(term: u64, voters: Range<u64>, digests: &[&str]) -> Option<Finding> {
         let list = |letters: &str| {
-            let given = (0..).zip(letters.bytes()).filter(|it| it.1 != b' ');
+            let given = (0..).zip(letters.bytes().take_while(|&it| it != b'<'));
+            let given = given.filter(|it| it.1 != b' ');
             Vec::from_iter(given.map(|(index, value)| Digest { index, value: value.into() }))
+        };
+        let sources = |letters: &str| {
+            let digits = letters.bytes().filter(u8::is_ascii_digit);
+            Vec::from_iter(digits.map(|it| NodeId::from(it - b'0')))
         };
         let peer = |(id, it): (u64, &&str)| Digests {
             from: ReplicaId(id),
             term: 1,
             list: list(it),
+            copied_from: sources(it),
             breach: None,
         };
         let peers = (1..).zip(&digests[1..]).map(peer).collect();
-        let comparison = Comparison { own: list(digests[0]).into(), peers, ..Default::default() };
+        let (own, copied_from) = (list(digests[0]).into(), sources(digests[0]));
+        let comparison = Comparison { own, copied_from, peers, ..Default::default() };
         comparison.judge(ReplicaId(0), term, &Vec::from_iter(voters.map(ReplicaId))).map(|it| it.1)
     }
 
@@ -214,6 +308,24 @@ mod tests {
         // A learner has its book from the leader, so it is no second opinion.
         assert_eq!(judge(0..2, &["x", "a", "a"]), Some(Tied));
         assert_eq!(judge(1..4, &["x", "a", "a", "x"]), Some(Outvoted));
+    }
+
+    #[test]
+    fn books_with_a_source_in_common_are_one_vote() {
+        assert_eq!(judge(0..3, &["x", "a", "a<1"]), Some(Tied));
+        assert_eq!(judge(0..3, &["a", "x", "a<0"]), Some(Tied));
+        assert_eq!(judge(0..3, &["x", "a<7", "a<7"]), Some(Tied));
+        assert_eq!(judge(0..3, &["a<1", "a", ""]), None);
+        assert_eq!(judge(0..5, &["x", "a", "a<1", "a<1", "a"]), Some(Tied));
+        assert_eq!(judge(0..5, &["x", "a<2", "a", "a", "a"]), Some(Outvoted));
+        // A copy is a second vote against its source, and beside any other book.
+        assert_eq!(judge(0..3, &["x", "a<0", "a"]), Some(Outvoted));
+        assert_eq!(judge(0..3, &["x<1", "a", "a"]), Some(Outvoted));
+    }
+
+    #[test]
+    fn copies_of_one_book_are_confirmed_when_no_voter_differs() {
+        assert_eq!(judge(0..3, &["a<1", "a", "a<1"]), Some(Agreed));
     }
 
     #[test]

@@ -24,6 +24,8 @@ use crate::replica::{self, Replica};
 use crate::timing;
 use crate::wire::{Answer, LedgerMessage, Message, Query, ReplicaId, Vote};
 use checkpoints::Checkpoints;
+#[cfg(feature = "sabotage")]
+pub use checkpoints::decode_checkpoint;
 use comparing::Comparison;
 use copying::Copying;
 pub use set::Groups;

@@ -3,7 +3,8 @@
 //! A damaged replica counts as a lost disk. It stops serving and voting at once and for good, but
 //! stays where it is, with its log and its book, until a leader vouches for it. That takes a
 //! majority of the others, so a group that has none stops with nothing erased. Then it begins again
-//! blank, and the disk keeps the old book beside it until it has caught up.
+//! blank, and the disk keeps the old book beside it until it has caught up. A book that has diverged is
+//! kept for good, since it may have been the right one.
 
 use meridian_model::GroupId;
 
@@ -96,14 +97,15 @@ impl<D: Disk> Groups<D> {
     }
 
     fn end_quarantine(&mut self, lane: &mut Lane, id: GroupId, keeps_files: bool) {
-        lane.quarantined.remove(&id);
+        let has_diverged =
+            lane.quarantined.remove(&id).is_some_and(|it| it.damage == Damage::Diverged);
         lane.counters.replicas_repaired += 1;
-        if keeps_files {
-            lane.note(
-                id,
-                0,
-                "the damaged replica is repaired; its files stay, because of a write-off",
-            );
+        if keeps_files || has_diverged {
+            let what = match keeps_files {
+                true => "the damaged replica is repaired; its files stay, because of a write-off",
+                false => "the replica that differed is repaired; its files stay",
+            };
+            lane.note(id, 0, what);
             return self.disk().preserve_quarantined(id);
         }
         lane.note(id, 0, "the damaged replica is repaired, so its old files go");

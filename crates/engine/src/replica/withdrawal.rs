@@ -17,6 +17,13 @@ impl Replica {
         self.taking_over_until = Default::default();
     }
 
+    pub fn step_down(&mut self, lane: &mut Lane) {
+        if self.leads() {
+            self.raft.raft.become_follower(self.term(), raft::INVALID_ID);
+            self.await_leader(lane);
+        }
+    }
+
     /// It follows what it knows to be committed, so that the membership in its report is right.
     pub fn advance_withdrawn(&mut self, lane: &mut Lane) {
         if self.has_ready() {

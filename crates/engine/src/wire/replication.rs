@@ -112,6 +112,8 @@ pub struct Digests {
     pub from: ReplicaId,
     pub term: u64,
     pub list: Vec<Digest>,
+    /// The nodes whose books its own was copied from, until other replicas have confirmed it.
+    pub copied_from: Vec<NodeId>,
     pub breach: Option<Breach>,
 }
 
