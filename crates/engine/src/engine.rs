@@ -397,7 +397,7 @@ impl<D: Disk> Engine<D> {
             }
             Message::Digests { group, ref digests } => {
                 if let Some(group) = self.groups.get_mut(group) {
-                    group.hear_digests(digests);
+                    group.hear_digests(lane, digests);
                 }
             }
             Message::Leading { group, term } => lane.hear_announcement(group, from, term),

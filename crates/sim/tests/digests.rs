@@ -276,6 +276,21 @@ fn a_leader_that_missed_a_breach_hears_of_it_before_the_next_digests_are_due() {
 }
 
 #[test]
+fn one_follower_with_the_leaders_digest_stops_it_beside_a_dead_one() -> Result<(), Violation> {
+    let mut scene = Scene::new(1, Limits::default())?;
+    let [leader, _, dead] = scene.nodes;
+    scene.world.inject(Fault::Crash { node: dead, loss: Loss::Unsynced, length: Span::MAX });
+    scene.wait(1)?;
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: 1_000 });
+    assert_eq!(scene.pay(8, 500, "")?, Some(Verdict::Confirmed));
+    scene.corrupt(leader, Corruption::Balance { wallet: 1, by: -1_000 });
+    scene.wait(7)?;
+    assert_eq!(scene.pay(9, -500, "")?, None);
+    assert_eq!(scene.status(leader).breach.map(|breach| breach.wallet), Some(1));
+    Ok(())
+}
+
+#[test]
 fn a_breach_in_one_replicas_log_stops_no_other() -> Result<(), Violation> {
     let mut scene = Scene::new(1, Limits::default())?;
     let [leader, _, wrong] = scene.nodes;
@@ -375,6 +390,8 @@ fn a_copy_of_a_wrong_leader_does_not_outvote_the_right_replica() -> Result<(), V
         scene.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
     }
     scene.restart(right, Loss::Unsynced);
+    // No timestamp can be had from one machine alone.
+    scene.world.inject(Fault::Start { node: copy, loss: Loss::Everything });
     for _ in 0..5 {
         scene.wait(6)?;
         play_the_operator(&mut scene.world, &|node, _| node != right);

@@ -115,7 +115,8 @@ impl<B: Book> Group<B> {
         if self.ledger.flaw.is_some() {
             return;
         }
-        let (base, sources) = (self.replica.base(), self.comparison.sources(self.replica.id.node()));
+        let (base, sources) =
+            (self.replica.base(), self.comparison.sources(self.replica.id.node()));
         let state: Arc<[u8]> =
             borsh::to_vec(&(&base, &self.ledger.state, sources)).expect("it encodes").into();
         self.ledger.book.checkpoint(state.clone());

@@ -135,11 +135,13 @@ impl Comparison {
         })
     }
 
-    /// It takes a majority, since one replica may have found it in a log that is not the group's.
-    fn breach_of_most(&self, voters: &[ReplicaId]) -> Option<Breach> {
-        let found = self.peers.iter().filter(|it| voters.contains(&it.from));
-        let mut found = found.filter_map(|it| it.breach.filter(|_| it.breach != self.resumed_from));
-        found.nth(voters.len() / 2)
+    /// A replica may have found one in a log that is not the group's. So it takes a majority, or a voter that has
+    /// a digest in common with us. All the digests that come with a breach were taken after it.
+    fn proved_breach(&self, voters: &[ReplicaId]) -> Option<Breach> {
+        let has_found = |it: &&Digests| it.breach.is_some() && it.breach != self.resumed_from;
+        let found = || self.peers.iter().filter(|it| voters.contains(&it.from)).filter(has_found);
+        let has_our_log = |peer: &&Digests| peer.list.iter().any(|it| self.own.contains(it));
+        found().find(has_our_log).or_else(|| found().nth(voters.len() / 2))?.breach
     }
 }
 
@@ -158,12 +160,13 @@ impl<B: Book> Group<B> {
             .add(Digest { index: self.replica.applied.index, value: self.ledger.digest() });
     }
 
-    pub fn hear_digests(&mut self, digests: &Digests) {
+    pub fn hear_digests(&mut self, lane: &mut Lane, digests: &Digests) {
         let (peers, members) = (&mut self.comparison.peers, &self.replica.members);
         peers.retain(|peer| peer.from != digests.from);
         let list = digests.list.iter().take(DIGESTS_KEPT).copied().collect();
         peers.push(Digests { list, copied_from: digests.copied_from.clone(), ..*digests });
         peers.retain(|peer| members.all().any(|member| member == peer.from));
+        self.take_breach_from_peers(lane);
     }
 
     /// Returns whether it did anything.
@@ -172,12 +175,8 @@ impl<B: Book> Group<B> {
         if is_due {
             self.rest(lane.now);
         }
-        // A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
-        if self.tenure.is_some() && self.ledger.state.breach.is_none() {
-            self.ledger.state.breach = self.comparison.breach_of_most(&self.replica.members.voters);
-            self.report_breach(lane);
-        }
-        if is_due || self.comparison.told_breach != self.ledger.state.breach {
+        self.take_breach_from_peers(lane);
+        if is_due {
             self.send_digests(lane);
         }
         if is_due && self.comparison.outvoted_at.is_none() {
@@ -185,6 +184,22 @@ impl<B: Book> Group<B> {
         }
         self.replica.log_mut().withholds_checkpoint = self.comparison.is_disputed;
         self.give_up_if_outvoted(lane) || is_due
+    }
+
+    /// A leader whose memory was wrong only while it admitted a transfer finds nothing itself.
+    fn take_breach_from_peers(&mut self, lane: &mut Lane) {
+        if self.tenure.is_some() && self.ledger.state.breach.is_none() {
+            self.ledger.state.breach = self.comparison.proved_breach(&self.replica.members.voters);
+            self.report_breach(lane);
+        }
+    }
+
+    /// After entries have been applied, so that the leader need not wait for the next digests.
+    #[inline]
+    pub(super) fn tell_of_breach(&mut self, lane: &mut Lane) {
+        if self.ledger.state.breach.is_some_and(|it| Some(it) != self.comparison.told_breach) {
+            self.send_digests(lane);
+        }
     }
 
     /// Takes a digest if nothing was applied in the period that ends now.
@@ -199,7 +214,12 @@ impl<B: Book> Group<B> {
     fn send_digests(&mut self, lane: &mut Lane) {
         let (group, from, term) = (self.id(), self.replica.id, self.replica.term());
         let breach = self.ledger.state.breach;
-        self.comparison.told_breach = breach;
+        if std::mem::replace(&mut self.comparison.told_breach, breach) != breach && breach.is_some()
+        {
+            // See `proved_breach`.
+            self.comparison.own.clear();
+            self.take_digest();
+        }
         for member in self.replica.members.all().filter(|member| member.node() != from.node()) {
             if let Some(to) = lane.endpoint(member.node(), group) {
                 let list = self.comparison.own.iter().copied().collect();

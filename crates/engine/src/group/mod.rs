@@ -317,7 +317,9 @@ impl<B: Book> Group<B> {
             }
             self.replica.evict();
             lane.past.raise(self.ledger.state.closed - timing::LOGGED_AHEAD_MAX);
-            self.check_for_damage(lane);
+            if self.check_for_damage(lane) {
+                self.tell_of_breach(lane);
+            }
         }
         self.begin_tenure_if_due(lane);
         if !self.kept.is_empty() && (self.tenure.is_some() || !self.replica.is_taking_over(lane)) {

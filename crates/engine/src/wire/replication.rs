@@ -100,7 +100,7 @@ pub struct LogEnd {
 }
 
 /// Of a replica's ledger, once it has applied the log up to `index`.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Digest {
     pub index: u64,
     pub value: u64,

@@ -1,0 +1,25 @@
+# A copy is no second vote
+
+**The problem.** Replicas compare digests, and a majority decides who is wrong. A leader with another history could fill an emptied replica, and the two then outvoted the right one, whose book was replaced and deleted.
+[Two earlier mends](copy-from-a-wrong-follower.md) tried to keep a wrong book from being copied. Both made refills wait, and neither was complete.
+
+**The choice.** Let the copy be made, and change what it counts for. Each checkpoint names the nodes that its book has been on since it was last confirmed. Votes count separately only if those sets share no node.
+No refill waits for anything. The story now ends in a dispute, with all three books in place.
+
+| option | why not |
+|---|---|
+| The copy remembers its source in memory. | A restart makes it a vote again (`SOURCES_UNSAVED` in `models/copies.pml`). |
+| A copy stays a copy for ever. | After a few moves all books have one source, and no fault could be mended unaided. |
+| It is confirmed only by a majority of separate votes. | The same, once all originals are gone (`NEEDS_AN_ORIGINAL`). So agreement of all voters confirms too: no other history is left to protect. |
+| One id of the first source, and not a set. | By argument: a source that is confirmed just after it was copied takes a new id, and the two part. |
+| A field in the log's state record. | It would not pass to the next copy, and needs a new kind of record. |
+
+**The loser is kept.** A quarantine keeps only the last checkpoint, and the log is cleared. So a replica that is outvoted stops serving, saves a checkpoint, and only then goes into quarantine. That folder is never deleted.
+
+**The cost.** A replica that goes wrong while the third is an unconfirmed copy of the second now stops its group, even if the second is right. The nodes cannot tell that run from the bad one.
+The window is from the copy until about 4 s after it has caught up. Beside a dead voter it lasts until that voter is back or replaced, and such a copy gives no further copy across a cut link.
+
+**A breach that the leader missed.** Followers now send their digests as soon as they find a breach. One voter is enough if it has a digest in common with the leader, since the log is then the group's.
+A leader still takes transfers until a follower has applied the entry. To close that, every confirmation would have to wait for a follower's check.
+
+**Tests.** In `sim/tests/digests.rs`: `a_copy_of_a_wrong_leader_does_not_outvote_the_right_replica`, `a_confirmed_copy_helps_its_source_to_outvote_a_wrong_replica` and `one_follower_with_the_leaders_digest_stops_it_beside_a_dead_one`.
