@@ -119,6 +119,10 @@ impl<B: Book> Group<B> {
             (self.replica.base(), self.comparison.sources(self.replica.id.node()));
         let state: Arc<[u8]> =
             borsh::to_vec(&(&base, &self.ledger.state, sources)).expect("it encodes").into();
+        // Its end could not be told from that of the last one.
+        if self.ledger.book.saved().is_some_and(|saved| saved == state) {
+            return;
+        }
         self.ledger.book.checkpoint(state.clone());
         let bytes = std::mem::take(&mut self.checkpoints.unsaved_bytes);
         let earlier = self.checkpoints.saving.replace(Saving {
