@@ -27,6 +27,32 @@ groups:
           summary: "The disk of {{ $labels.instance }} has hung for {{ $value | humanizeDuration }}. Its shards are one failure from stopping."
           action: "See 'A disk is slow or hangs' in the runbook."
 
+      - alert: MeridianDisksRefuseTransfers
+        expr: meridian_groups_disk_full > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} groups led by {{ $labels.instance }} refuse new transfers, because their disks are nearly full."
+          action: "Free space or add nodes. See 'A disk is filling' in the runbook."
+
+      - alert: MeridianDiskOutOfRoom
+        expr: meridian_disk_free_bytes <= meridian_disk_reserve_bytes
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is down to its reserve. Its shards are one failure from refusing transfers."
+          action: "Free space or add nodes. See 'A disk is filling' in the runbook."
+
+      - alert: MeridianDiskFilling
+        expr: >
+          meridian_disk_free_bytes - meridian_disk_reserve_bytes < meridian_disk_bytes / 10
+          or predict_linear((meridian_disk_free_bytes - meridian_disk_reserve_bytes)[6h:5m], 4 * 86400) < 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has less than a tenth, or less than four days, left above its reserve."
+          action: "Free space or add nodes. See 'A disk is filling' in the runbook."
+
       - alert: MeridianNodeSick
         # One that relapses is well for a few seconds in each minute.
         expr: max_over_time(meridian_sick_by_seconds[2m]) > 0

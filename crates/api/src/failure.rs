@@ -3,7 +3,7 @@
 //! A status code cannot tell "refused" from "unknown", because transports and proxies produce the
 //! same codes. So only a node's own word, in a trailer, ever counts as "nothing changed".
 
-use meridian_model::limits::{Limit, RETRY_AFTER};
+use meridian_model::limits::{DISK_FULL_RETRY, Limit, RETRY_AFTER};
 use meridian_model::{Failure, Invalid, Overload, Refusal};
 use meridian_time::{ClockRefusal, Span, Timestamp};
 use prost::Message;
@@ -51,9 +51,9 @@ pub fn status_of(failure: impl Into<Failure>) -> Status {
     let failure = failure.into();
     let code = match failure {
         Failure::Invalid(_) => Code::InvalidArgument,
-        Failure::Refused(Refusal::Overloaded { .. } | Refusal::OverLimit(_)) => {
-            Code::ResourceExhausted
-        }
+        Failure::Refused(
+            Refusal::Overloaded { .. } | Refusal::OverLimit(_) | Refusal::DiskFull,
+        ) => Code::ResourceExhausted,
         Failure::Refused(_) => Code::Unavailable,
         Failure::Unknown => Code::Unknown,
     };
@@ -114,6 +114,9 @@ fn encode_refusal(refusal: Refusal) -> pb::Refused {
         },
         Refusal::Expired => plain(Reason::Expired),
         Refusal::Unavailable => plain(Reason::Unavailable),
+        Refusal::DiskFull => {
+            pb::Refused { retry_after_nanos: DISK_FULL_RETRY.as_nanos(), ..plain(Reason::DiskFull) }
+        }
         // A client that knows nothing of limits backs off as it does for overload.
         Refusal::OverLimit(limit) => pb::Refused {
             limit: limit.name().into(),
@@ -143,6 +146,7 @@ fn decode_refusal(wire: &pb::Refused) -> Refusal {
             Refusal::Overloaded { cause: cause.unwrap_or(Overload::Full), retry_after }
         }
         Reason::Expired => Refusal::Expired,
+        Reason::DiskFull => Refusal::DiskFull,
         Reason::Unavailable | Reason::Unspecified => Refusal::Unavailable,
     }
 }
@@ -173,6 +177,7 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
             pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::FutureTimestamp) }
         }
         Invalid::Oversized => plain(Kind::Oversized),
+        Invalid::DiskFull => plain(Kind::Unspecified),
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }

@@ -33,6 +33,7 @@ pub fn backoff(failures: u32, cause: &Cause, rng: &mut impl Rng) -> Span {
     let hint = match *cause {
         Cause::Node(Failure::Refused(Refusal::Overloaded { retry_after, .. })) => retry_after,
         Cause::Node(Failure::Refused(Refusal::OverLimit(_))) => limits::RETRY_AFTER,
+        Cause::Node(Failure::Refused(Refusal::DiskFull)) => limits::DISK_FULL_RETRY,
         _ => Span::ZERO,
     };
     let doubled = BACKOFF_FIRST * (1 << failures.saturating_sub(1).min(16));

@@ -18,6 +18,8 @@ pub enum DiskFault {
     Slow(Duration),
     /// Nothing returns, except reads from the page cache.
     Hang,
+    /// It tells of only so many free bytes.
+    Fill(u64),
     Heal,
 }
 
@@ -25,7 +27,8 @@ impl DiskFault {
     /// It replaces the last, and ends with the node's process.
     pub fn inject(self, cluster: &ClusterFile, node: &str) -> anyhow::Result<()> {
         let sync_micros = if let Self::Slow(by) = self { by.as_micros().try_into()? } else { 0 };
-        let request = SickenDiskRequest { sync_micros, hang: self == Self::Hang };
+        let free_bytes = if let Self::Fill(free) = self { Some(free) } else { None };
+        let request = SickenDiskRequest { sync_micros, hang: self == Self::Hang, free_bytes };
         let node = cluster.node(node)?.0;
         Ok(block_on(Surveyor::new(cluster)?.client().sicken_disk(node, request))?)
     }

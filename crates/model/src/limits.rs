@@ -86,6 +86,8 @@ impl fmt::Display for Limit {
 
 /// The hint in a refusal. No limit frees up much sooner.
 pub const RETRY_AFTER: Span = Span::from_millis(100);
+/// Each try that is refused for a full disk costs a record in the log.
+pub const DISK_FULL_RETRY: Span = Span::from_millis(250);
 /// Each limit writes to the log at most this often, so that no caller can fill the disk.
 pub const LOG_GAP: Duration = Duration::from_secs(5);
 /// The lanes report their state at most this often, however many ask for a status or for metrics.

@@ -197,6 +197,10 @@ pub enum Refusal {
     Expired,
     #[error("a shard did not answer in time")]
     Unavailable,
+    #[error(
+        "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
+    )]
+    DiskFull,
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),
@@ -268,4 +272,7 @@ pub enum Invalid {
          all; check the range, or add memory or nodes"
     )]
     LedgerFull { wallets_max: u64 },
+    /// How a group logs and tells [`Refusal::DiskFull`]. No client sees it in this form.
+    #[error("{}", Refusal::DiskFull)]
+    DiskFull,
 }

@@ -59,9 +59,9 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     let peer_tls = secrets.map(|secrets| secrets.peer_tls(name)).transpose()?;
 
     // The folder before the ports: it has the clearer message for a node that is already running.
-    let limits = limits(entry.lanes);
-    let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
     let folder = cluster.locate(&entry.data_dir);
+    let limits = limits(entry.lanes, meridian_store::log_bytes_within(&folder));
+    let log_bytes = u64::from(entry.lanes) * (limits.retained_bytes + limits.unsaved_bytes);
     let store_options = meridian_store::Options {
         log_bytes,
         filter_bytes: options.filter_bytes,
@@ -127,7 +127,7 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
         last_serving: observe::Latest::new(),
     });
     let past = PastFile::new(&folder, &node.cluster.load().id);
-    start_lanes(&node, &topology, stored, &crew, &mark, mark.past_or(past.read()))?;
+    start_lanes(&node, (&topology, limits), stored, &crew, &mark, mark.past_or(past.read()))?;
     past.keep_saving(node.lanes.clone(), node.disk_watch.clone(), mark.clone())?;
 
     let side = spawn_runtime("http".into(), Default::default)?;
@@ -142,18 +142,19 @@ pub fn run(cluster: ClusterFile, name: &str, options: Options) -> anyhow::Result
     node.follow_cluster_file()
 }
 
-fn limits(lanes: u16) -> Limits {
+/// On a small disk, the two share `log_bytes_max` in the same proportion.
+fn limits(lanes: u16, log_bytes_max: u64) -> Limits {
     let (lanes, most) = (u64::from(lanes), Limits::default());
     Limits {
-        retained_bytes: most.retained_bytes.min(RETAINED_BYTES / lanes),
-        unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES / lanes),
+        retained_bytes: most.retained_bytes.min(RETAINED_BYTES.min(log_bytes_max / 5 * 4) / lanes),
+        unsaved_bytes: most.unsaved_bytes.min(UNSAVED_BYTES.min(log_bytes_max / 5) / lanes),
         ..most
     }
 }
 
 fn start_lanes(
     node: &Node,
-    topology: &Arc<Topology>,
+    (topology, limits): (&Arc<Topology>, Limits),
     mut stored: Vec<Stored<Book>>,
     crew: &Crew,
     mark: &Arc<MarkFile>,
@@ -181,7 +182,7 @@ fn start_lanes(
                 wallets: node.wallets_max,
                 heal_after: (settings.heal_after_s > 0)
                     .then(|| meridian_time::Span::from_secs(settings.heal_after_s.into())),
-                ..limits(lanes)
+                ..limits
             },
             seed: u64::from_le_bytes(seed.expose()),
             era,

@@ -12,6 +12,8 @@ pub enum Sickness {
     Slow(Duration),
     /// Nothing returns, except reads from the page cache.
     Hung,
+    /// It tells of only so many free bytes.
+    Filled(u64),
 }
 
 /// Spares a healthy process the lock.
@@ -43,5 +45,12 @@ pub fn before_sync() {
     let sickness = is_sick().then(|| *SICKNESS.lock()).flatten();
     if let Some(Sickness::Slow(by)) = sickness {
         std::thread::sleep(by);
+    }
+}
+
+pub(crate) fn free_bytes_max() -> u64 {
+    match is_sick().then(|| *SICKNESS.lock()).flatten() {
+        Some(Sickness::Filled(free)) => free,
+        _ => u64::MAX,
     }
 }

@@ -14,6 +14,8 @@ pub struct Stats {
     /// Those that checkpoints have moved into runs.
     pub decisions_saved: u64,
     pub merges: u64,
+    /// Times that a merge found no room on the disk.
+    pub merges_put_off: u64,
     /// Filters that were made for all of a book's runs.
     pub unions: u64,
     /// Lines of filters that new transfers needed from their files.
@@ -55,6 +57,7 @@ pub(crate) struct Counters {
     pub checkpoints: Counter,
     pub decisions_saved: Counter,
     pub merges: Counter,
+    pub merges_put_off: Counter,
     pub unions: Counter,
     pub filter_reads: Counter,
     pub scrubs: Counter,
@@ -74,6 +77,7 @@ impl Counters {
             checkpoints: self.checkpoints.get(),
             decisions_saved: self.decisions_saved.get(),
             merges: self.merges.get(),
+            merges_put_off: self.merges_put_off.get(),
             unions: self.unions.get(),
             filter_reads: self.filter_reads.get(),
             scrubs: self.scrubs.get(),

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use borsh::BorshSerialize;
 use meridian_engine::{
-    COPY_BYTES_PER_SECOND, CopyProgress, Damage, Entry, LogBatch, LogWrite, Stored, Unreadable,
+    COPY_BYTES_PER_SECOND, CopyProgress, Damage, Entry, LogBatch, LogWrite, Room, Stored,
+    Unreadable,
 };
 use meridian_model::{GroupId, NodeId};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use crate::host::Host;
 use crate::log::{LogFiles, LogPosition, LogSize, Persisted, Recovered};
 use crate::quarantine::{self, Quarantine};
 use crate::runs::{Offer, RunArchive, RunFolder, Staging};
+use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 use crate::steps::Chores;
 use crate::{Book, Label, OpenError, RestoreRecord, Stats, system};
@@ -168,10 +170,14 @@ impl Store {
             counters.clone(),
             closing.clone(),
         )?;
+        let reserve = Reserve::new(options.log_bytes, log.file_bytes());
+        runs.keep_free(reserve.floor_bytes);
         let services = Arc::new(Services {
             host: host.clone(),
             folder: folder.path.clone(),
             log: writer,
+            log_files: log.clone(),
+            reserve,
             runs,
             quarantine: Quarantine::open(host, &folder.path)?,
             background: Background::start(&**host)?,
@@ -238,6 +244,10 @@ impl Store {
 
     pub fn restore_record(&self) -> &RestoreRecord {
         &self.0.restored
+    }
+
+    pub fn space(&self) -> Space {
+        self.0.services.space()
     }
 
     pub fn disk(&self) -> Disk {
@@ -457,7 +467,11 @@ impl meridian_engine::Disk for Disk {
     }
 
     fn free_bytes(&self) -> u64 {
-        self.0.services.host.free_bytes(&self.0.services.folder).unwrap_or(0)
+        self.0.services.runs.free_bytes()
+    }
+
+    fn room(&self) -> Room {
+        self.0.services.space().room
     }
 
     fn quarantined(&self, group: GroupId) -> Option<Damage> {

@@ -150,7 +150,7 @@ impl Host for Linux {
 
     fn free_bytes(&self, folder: &Path) -> io::Result<u64> {
         let it = rustix::fs::statvfs(folder)?;
-        Ok(it.f_bavail.saturating_mul(it.f_frsize))
+        Ok(it.f_bavail.saturating_mul(it.f_frsize).min(crate::sickness::free_bytes_max()))
     }
 
     fn piece_bytes(&self) -> usize {

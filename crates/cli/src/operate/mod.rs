@@ -1,5 +1,6 @@
 //! The operator's commands: making a cluster, running it on one host, watching it and changing it.
 
+mod disks;
 pub mod drill;
 pub mod init;
 pub mod local;

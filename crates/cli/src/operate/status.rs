@@ -1,5 +1,6 @@
 //! `meridian status`: every process, and whatever keeps the cluster from being as its file says.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -9,6 +10,7 @@ use meridian_fleet::{Goal, Survey, Surveyor, running};
 use meridian_timekeeper::cluster::ask_references;
 use serde::Serialize;
 
+use super::disks::DiskReport;
 use crate::common::{ClusterArg, Output, table};
 
 /// A group that is only changing its leader has not stopped.
@@ -56,6 +58,8 @@ struct Report {
     /// The shards that take no transfers, for whatever reason, and one of their groups in words.
     shards_stopped: u32,
     stopped_example: Option<String>,
+    /// The shards that refuse new transfers, since too few of their replicas have room on their disks.
+    shards_disk_full: u32,
     /// What has become of the groups of nodes that are gone.
     healing: Option<String>,
     /// Whom the held replicas of leaderless groups wait for, and what ends that.
@@ -79,6 +83,7 @@ struct NodeReport {
     not_serving_because: Option<String>,
     /// If it is slow or hangs.
     disk_trouble: Option<String>,
+    disk: Option<DiskReport>,
     /// Why it gives up its leads, although it serves.
     sick_because: Option<String>,
     retired: bool,
@@ -149,6 +154,8 @@ pub fn run(args: Args) -> Result<()> {
     args.output.print(&report, render)?;
     let stopped = report.shards_stopped;
     ensure!(args.wait.is_some() || stopped == 0, "{stopped} shards cannot commit");
+    let full = report.shards_disk_full;
+    ensure!(args.wait.is_some() || full == 0, "{full} shards lack disk space for new transfers");
     ensure!(
         args.wait.is_some() || report.parted_leaders.is_none(),
         "some transfers cannot commit until the cluster files are mended"
@@ -177,6 +184,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
                 serving: it.serving,
                 not_serving_because: (!it.serving).then(|| it.not_serving_because.clone()),
                 disk_trouble: Some(it.disk_trouble.clone()).filter(|it| !it.is_empty()),
+                disk: it.disk_space.map(DiskReport::from),
                 sick_because: Some(it.sick_because.clone()).filter(|it| !it.is_empty()),
                 error_bound_us: it.error_bound_nanos.map(|it| it.unsigned_abs().div_ceil(1000)),
                 leaders: it.shards_led,
@@ -229,6 +237,8 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
     let timeless = !references.is_empty() && !references.iter().any(|it| it.active);
     let timeless = timeless.then(|| "No reference is active, so every clock is widening.".into());
     let stopped = survey.stopped_groups();
+    let replicas = survey.nodes.iter().flatten().flat_map(|node| &node.groups);
+    let full: BTreeSet<_> = replicas.filter(|it| it.lacks_disk_room).map(|it| it.group).collect();
     Ok(Report {
         epoch: cluster.epoch,
         nodes: nodes.filter(|node| !node.retired || node.pid.is_some()).collect(),
@@ -237,6 +247,7 @@ fn report(survey: &Survey, groups: bool) -> Result<Report> {
         groups_without_leader: survey.groups_short_of(Goal::Led).len(),
         shards_stopped: stopped.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         stopped_example: stopped.first().map(|&group| survey.describe(group)),
+        shards_disk_full: full.iter().map(|&group| cluster.sharding().shards_in(group)).sum(),
         healing: survey.healing(),
         waits: survey.waits(),
         parted_leaders: survey.parted_leaders()?,
@@ -263,6 +274,7 @@ fn render(report: &Report) -> String {
             or_dash(it.pid),
             or_dash(it.error_bound_us.map(|us| format!("±{:.3} ms", us as f64 / 1e3))),
             format!("{}%", it.load_percent),
+            or_dash(it.disk.as_ref().map(|it| format!("{}%", it.used_percent))),
             it.leaders.to_string(),
             it.replicas.to_string(),
             it.held.to_string(),
@@ -273,8 +285,18 @@ fn render(report: &Report) -> String {
         let verdict = or_dash(it.verdict.as_ref());
         [it.name.clone(), it.region.to_string(), or_dash(it.pid), it.address.clone(), verdict]
     });
-    let header =
-        ["NODE", "REGION", "PID", "CLOCK", "LOAD", "SHARDS LED", "REPLICAS", "HELD", "STATE"];
+    let header = [
+        "NODE",
+        "REGION",
+        "PID",
+        "CLOCK",
+        "LOAD",
+        "DISK",
+        "SHARDS LED",
+        "REPLICAS",
+        "HELD",
+        "STATE",
+    ];
     let mut text = table(header, nodes) + "\n";
     text += &(table(["MASTER", "REGION", "PID", "ADDRESS", "VERDICT"], masters) + "\n");
     if !report.references.is_empty() {
@@ -294,6 +316,16 @@ fn render(report: &Report) -> String {
     for node in &report.nodes {
         text.extend(node.sick_because.iter().map(|why| format!("{} is sick: {why}.\n", node.name)));
     }
+    for node in &report.nodes {
+        let warning = node.disk.as_ref().and_then(DiskReport::warning);
+        text.extend(warning.map(|warning| format!("The disk of {} {warning}.\n", node.name)));
+    }
+    if report.shards_disk_full > 0 {
+        text += &format!(
+            "{} shards refuse new transfers until their disks have room. Free some, or add nodes.\n",
+            report.shards_disk_full
+        );
+    }
     let notes = [&report.healing, &report.waits, &report.parted_leaders];
     text.extend(notes.into_iter().flatten().map(|it| format!("{it}\n")));
     if let Some(group) = &report.stopped_example {
@@ -307,7 +339,9 @@ fn render(report: &Report) -> String {
     }
     let settled = match report.nodes.iter().map(|node| node.groups_borrowed).sum() {
         0 => "Every group is whole and led by its preferred node.".to_owned(),
-        lent => format!("Every group is whole. Sick nodes have left {lent} to other leaders."),
+        lent => {
+            format!("Every group is whole. Sick or full nodes have left {lent} to other leaders.")
+        }
     };
     let disks = report.nodes.iter().filter_map(|it| Some((&it.name, it.disk_trouble.as_ref()?)));
     let settled =

@@ -14,6 +14,7 @@ mod edited_file;
 mod exchange;
 mod far_ahead;
 mod faults;
+mod full_disk;
 mod half_applied;
 mod harness;
 mod healing;

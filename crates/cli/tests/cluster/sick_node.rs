@@ -13,7 +13,10 @@ fn a_late_node_is_done_without_until_it_is_restarted() {
     let traffic = cluster.load(5);
     cluster.run("fault node0 delay 120ms").succeeds();
     let status = || String::from_utf8(cluster.run("status").0.stdout).unwrap();
-    once_it_shows(&["node0 is sick: its answers have been", "Sick nodes have left"], status);
+    once_it_shows(
+        &["node0 is sick: its answers have been", "Sick or full nodes have left"],
+        status,
+    );
     let node0 = |cluster: &Cluster| cluster.run("status --json").json()["nodes"][0].clone();
     eventually("it leads nothing", || node0(&cluster)["leaders"] == 0);
     assert_sound(traffic);

@@ -346,6 +346,7 @@ impl Front {
             Answer::Invalid(Invalid::FutureTimestamp { .. }) => {
                 Reply::Failed(Refusal::Unavailable.into())
             }
+            Answer::Invalid(Invalid::DiskFull) => Reply::Failed(Refusal::DiskFull.into()),
             Answer::Invalid(invalid) => Reply::Failed(invalid.into()),
             Answer::Outcome(outcome) => {
                 // One that was decided before it was asked tells nothing of how long commits take.

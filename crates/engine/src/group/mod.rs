@@ -286,7 +286,8 @@ impl<B: Book> Group<B> {
             if lane.clock.is_ok() {
                 lane.announce(self.id(), self.replica.term());
             }
-            self.tenure = Some(Tenure::begin(self.replica.term(), &mut self.ledger, lane));
+            let tenure = Tenure::begin(self.replica.term(), &mut self.ledger, lane);
+            self.tenure.insert(tenure).lacks_disk_room = self.replica.lacks_disk_room(lane);
         }
     }
 
@@ -383,6 +384,9 @@ impl<B: Book> Group<B> {
     /// Returns whether it did anything. `handovers` is how many more the lane allows in this tick.
     pub fn tick(&mut self, lane: &mut Lane, handovers: &mut usize) -> bool {
         self.is_disk_stalled = lane.is_disk_stalled();
+        if let Some(tenure) = &mut self.tenure {
+            tenure.lacks_disk_room = self.replica.lacks_disk_room(lane);
+        }
         let mut has_compared = false;
         if self.check_for_damage(lane) {
             self.follow_checkpoint(lane.now);
@@ -457,6 +461,7 @@ impl<B: Book> Group<B> {
             records: self.ledger.records_applied,
             on_loan: role == Role::Leader && replica.is_on_loan(lane),
             is_disputed: self.comparison.is_disputed,
+            lacks_disk_room: self.tenure.as_ref().is_some_and(|it| it.lacks_disk_room),
             breach: self.ledger.state.breach,
             is_stalled: match &self.tenure {
                 Some(tenure) => tenure.backlog(lane.now) > timing::COMMIT_OVERDUE,

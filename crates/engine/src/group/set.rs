@@ -309,6 +309,7 @@ impl<D: Disk> Groups<D> {
     }
 
     pub fn tick(&mut self, lane: &mut Lane) {
+        lane.health.vitals.room = self.disk().room();
         self.examine(lane);
         // A handover disturbs the group's transfers for a moment, so they are spread out.
         let can_wait = lane.clock.is_ok() && lane.health.sickness.is_none();

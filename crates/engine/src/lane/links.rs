@@ -443,6 +443,12 @@ impl Links {
         Some(&link.trips)
     }
 
+    /// However long ago it said so.
+    #[inline]
+    pub fn room_of(&self, peer: Endpoint) -> crate::ports::Room {
+        self.links.get(&peer).map(|link| link.trips.told.room).unwrap_or_default()
+    }
+
     pub fn all_trips(&self) -> impl Iterator<Item = (Endpoint, &Trips)> {
         self.links.iter().map(|(&peer, link)| (peer, &link.trips))
     }

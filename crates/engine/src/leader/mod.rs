@@ -122,6 +122,8 @@ pub struct Tenure {
     unconfirmed: Unconfirmed,
     /// A follower may know so many of the entries that we have yet to apply to be committed.
     pub announced_ahead: usize,
+    /// New transfers and openings are rejected.
+    pub lacks_disk_room: bool,
     /// Something has happened that a blocked read may have been waiting for.
     reads_stirred: bool,
     /// Records not yet proposed. Unless something waits for one, they ride on the next that is.
@@ -184,6 +186,7 @@ impl Tenure {
             overshoots: Overshoots::default(),
             unconfirmed: Unconfirmed::default(),
             announced_ahead: 0,
+            lacks_disk_room: false,
             reads_stirred: false,
             batch: Draft::default(),
             batch_awaited: false,

@@ -80,6 +80,9 @@ impl<B: Book> Leader<'_, B> {
         if let Some(invalid) = other_terms {
             return self.answer(caller, stamp, Answer::Invalid(invalid));
         }
+        if self.tenure.lacks_disk_room && !wallets.is_empty() {
+            return self.answer(caller, stamp, Answer::Invalid(Invalid::DiskFull));
+        }
         if let Err(full) = self.check_room_for(wallets.len()) {
             return self.answer(caller, stamp, Answer::Invalid(full));
         }

@@ -144,6 +144,9 @@ impl<B: Book> Leader<'_, B> {
         if self.is_full_for_guests() {
             return self.vote(from, attempt, Vote::Busy);
         }
+        if self.tenure.lacks_disk_room {
+            return self.vote_as_of(prepare.stamp, from, attempt, Vote::Invalid(Invalid::DiskFull));
+        }
         match self.look_up(prepare.legs.iter(), prepare.stamp, &mut Some(prepare.currency)) {
             // It may be a copy of one that we claimed and lost in an earlier term, whose credits have
             // been drawn on since. One that names this term was sent after the earlier ones had ended.

@@ -264,6 +264,10 @@ impl<B: Book> Leader<'_, B> {
         }
         let may_hope = std::mem::take(&mut underway.may_hope);
         match self.rule(underway.bid()) {
+            _ if self.tenure.lacks_disk_room && underway.second_clock.is_some() => {
+                return self.reply(underway, stamp, Answer::NeedsWitness);
+            }
+            _ if self.tenure.lacks_disk_room => self.reject(&underway, stamp, Invalid::DiskFull),
             ruling if ruling > Ruling::Ride && underway.second_clock.is_some() => {
                 return self.reply(underway, stamp, Answer::NeedsWitness);
             }
@@ -292,14 +296,19 @@ impl<B: Book> Leader<'_, B> {
             }
             Ruling::Overflow(slot) => {
                 let wallet = self.ledger.book.account(slot).wallet;
-                let why = Invalid::Overflow { wallet };
-                let records = underway.rejections(self.next_serial(), why);
                 // Like a decline it is a read at `stamp`, below which no debit may now make room.
-                self.tenure.log_then(&Record::Close(stamp), Rare::Rejected(identity, why));
-                records.iter().for_each(|record| self.tenure.attach(record));
+                self.reject(&underway, stamp, Invalid::Overflow { wallet });
             }
         }
         self.tenure.transfers.insert(identity, underway);
+    }
+
+    /// The answer waits until the log keeps a late copy of the request from taking effect.
+    fn reject(&mut self, underway: &Underway, stamp: Timestamp, why: Invalid) {
+        let records = underway.rejections(self.next_serial(), why);
+        let then = Rare::Rejected(underway.transfer.identity, why);
+        self.tenure.log_then(&Record::Close(stamp), then);
+        records.iter().for_each(|record| self.tenure.attach(record));
     }
 
     fn decline(&mut self, underway: &Underway, slot: Slot, timestamp: Timestamp) {

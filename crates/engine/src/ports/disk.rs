@@ -349,5 +349,29 @@ pub trait Disk: Send + 'static {
     fn preserve_quarantined(&mut self, group: GroupId);
     /// It outlasts a restart, and a reset too.
     fn copy_progress(&self, group: GroupId) -> Option<CopyProgress>;
+    /// What copies may take.
     fn free_bytes(&self) -> u64;
+    fn room(&self) -> Room;
+}
+
+/// How near a disk is to being full.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+)]
+pub enum Room {
+    #[default]
+    Ample,
+    /// It does not count towards the majority that new transfers need.
+    Low,
+    /// It is not sent them either.
+    Full,
 }

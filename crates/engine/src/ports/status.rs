@@ -142,6 +142,8 @@ pub struct GroupStatus {
     pub on_loan: bool,
     /// It serves nothing, because its digest differs from a voter's and no majority has decided it.
     pub is_disputed: bool,
+    /// It leads, and rejects new transfers because too few voters have room on their disks.
+    pub lacks_disk_room: bool,
     pub breach: Option<Breach>,
     /// As far as this replica can tell, its group has lately been unable to commit.
     pub is_stalled: bool,

@@ -98,6 +98,11 @@ impl Replica {
                 .or_else(|| others.clone().find_map(strained))
                 .or_else(|| others.filter(is_better).find_map(unknown));
         }
+        let has_more_room = |&node: &NodeId| self.compare_room(lane, node).is_gt();
+        if let Some(heir) = well.clone().chain(others).filter(has_more_room).find_map(steady) {
+            return Some(heir);
+        }
+        let well = well.filter(|&node| self.compare_room(lane, node).is_ge());
         // One follower alone should not get them all.
         let favoured = (fraction_of(self.group) * (line.len() as i64 - 1)) >> 16;
         let would_lend = |it: &Trips| lane.health.would_lend(self.group, it.told);
@@ -127,10 +132,11 @@ impl Replica {
     /// may measure the distance otherwise than we do, and would then hand the group back.
     fn may_return_to(&self, lane: &Lane, node: NodeId) -> bool {
         let is_worth_it = |it: &Trips| Some(Span::from(it.told.sick_by) * 2) < it.distance();
-        !lane.is_sick(node) || self.trips(lane, node).is_some_and(is_worth_it)
+        self.compare_room(lane, node).is_ge()
+            && (!lane.is_sick(node) || self.trips(lane, node).is_some_and(is_worth_it))
     }
 
-    /// Whether nothing but its sickness keeps the group from the first in line.
+    /// Whether nothing but its sickness or its full disk keeps the group from the first in line.
     pub fn is_on_loan(&self, lane: &Lane) -> bool {
         let first = self.line(lane)[0];
         first != self.id.node() && !self.may_return_to(lane, first)

@@ -5,6 +5,7 @@
 //! does. Anyone else's wait until all that it has written so far is durable. A commit is a fact whichever
 //! disks it is on, so it is applied without waiting for our own.
 
+mod disk_room;
 mod elections;
 mod eras;
 mod fence;
@@ -499,6 +500,10 @@ impl Replica {
             return;
         }
         for mut message in messages {
+            if self.would_fill_disk(lane, &message) {
+                lane.counters.appends_withheld += 1;
+                continue;
+            }
             if let Some(offer) = message.snapshot.take() {
                 (message.index, message.log_term) =
                     (offer.get_metadata().index, offer.get_metadata().term);

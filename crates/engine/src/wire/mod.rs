@@ -88,6 +88,7 @@ pub struct Vitals {
     pub load: u8,
     /// The latest that it has been since it fell sick. Zero if it is well.
     pub sick_by: Brief,
+    pub room: crate::ports::Room,
 }
 
 /// A span from zero to eight seconds, in eighths of a millisecond.
@@ -129,7 +130,7 @@ pub enum Fitness {
 }
 
 impl Header {
-    pub const BYTES: usize = 65;
+    pub const BYTES: usize = 66;
 
     pub fn split(mut frame: &[u8]) -> Option<(Header, &[u8])> {
         Header::deserialize(&mut frame).ok().map(|header| (header, frame))

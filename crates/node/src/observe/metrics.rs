@@ -59,6 +59,13 @@ pub async fn render(node: &Node) -> String {
     let disk = node.disk_health(&survey);
     let help = "The age of the oldest write that is not yet durable.";
     page.gauge("disk_wait_seconds", help, disk.wait.as_secs_f64());
+    let space = node.disk_space();
+    page.gauge("disk_bytes", "The size of the data folder's file system.", space.total_bytes);
+    page.gauge("disk_free_bytes", "How much of it is free.", space.free_bytes);
+    let help = "The free bytes below which the node has no room for new transfers.";
+    page.gauge("disk_reserve_bytes", help, space.reserve_bytes);
+    let help = "The groups that it leads which refuse new transfers, since their disks lack room.";
+    page.gauge("groups_disk_full", help, survey.led().filter(|it| it.lacks_disk_room).count());
     clock(&mut page, node);
     replicas(&mut page, node, &survey);
     requests(&mut page, &survey);
@@ -164,7 +171,11 @@ fn replicas(page: &mut Page, node: &Node, survey: &Survey) {
     let help = "Those with a voter that is overdue for a stand-in, and has none that votes yet.";
     page.gauge("groups_unhealed", help, led().filter(|it| it.lost_voter.is_some()).count());
     let on_loan = led().filter(|group| group.on_loan).count();
-    page.gauge("groups_borrowed", "The groups that it leads for a sick node.", on_loan);
+    page.gauge(
+        "groups_borrowed",
+        "The groups that it leads for a node that is sick or short of disk.",
+        on_loan,
+    );
     let sick_by = survey.sickness().map_or(0.0, |it| it.by.to_duration().as_secs_f64());
     page.gauge(
         "sick_by_seconds",

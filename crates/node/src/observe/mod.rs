@@ -4,6 +4,7 @@ mod console;
 mod disk;
 pub mod http;
 mod metrics;
+mod space;
 mod status;
 
 pub use disk::DiskWatch;

@@ -239,7 +239,7 @@ impl Node {
     }
 
     /// The daemon's own running totals, beside those of the engines.
-    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 26] {
+    pub(super) fn own_counters(&self, survey: &Survey) -> [(&'static str, u64); 27] {
         let (peers, store) = (&self.transport.counters, self.store.stats());
         [
             ("lane_turns", survey.lanes().map(|lane| lane.turns).sum()),
@@ -264,6 +264,7 @@ impl Node {
             ("copy_received_bytes", store.copy_bytes_received),
             ("copy_runs_refused", store.copy_runs_refused),
             ("book_merges", store.merges),
+            ("book_merges_put_off", store.merges_put_off),
             ("book_unions", store.unions),
             ("book_filter_reads", store.filter_reads),
             ("book_scrubs", store.scrubs),
@@ -307,6 +308,7 @@ impl Node {
             wallets_max: self.wallets_max,
             disk_room_bytes: Some(free_bytes.saturating_sub(Limits::default().unsaved_bytes)),
             disk_hung: disk.is_hung(),
+            disk_space: Some(self.disk_space()),
             groups: survey.groups_and_stalls().filter(|_| with_groups).map(group_status).collect(),
             quarantined: survey.quarantined().map(|(id, it)| (id, it.name().into())).collect(),
             counters: counters.map(|(name, n)| (name.to_owned(), n)).chain(over_limit).collect(),
@@ -416,6 +418,7 @@ fn group_status(
         lost_voter: group.lost_voter.map(Into::into),
         logged_epoch: group.logged_epoch,
         disputed: group.is_disputed,
+        lacks_disk_room: group.lacks_disk_room,
         breach: group.breach.map(|breach| breach.to_string()).unwrap_or_default(),
     }
 }

@@ -246,6 +246,7 @@ impl pb::admin_server::Admin for Admin {
         self.allow_fault(&call)?;
         let sickness = match call.into_inner() {
             pb::SickenDiskRequest { hang: true, .. } => Some(Sickness::Hung),
+            pb::SickenDiskRequest { free_bytes: Some(free), .. } => Some(Sickness::Filled(free)),
             pb::SickenDiskRequest { sync_micros: 0, .. } => None,
             slow => Some(Sickness::Slow(Duration::from_micros(slow.sync_micros.into()))),
         };

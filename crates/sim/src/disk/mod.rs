@@ -301,6 +301,10 @@ impl Disk for MemoryDisk {
         self.0.lock().copies.remove(&group);
     }
 
+    fn room(&self) -> meridian_engine::Room {
+        meridian_engine::Room::Ample
+    }
+
     fn free_bytes(&self) -> u64 {
         u64::MAX
     }

@@ -291,6 +291,10 @@ impl Disk for NodeDisk {
     }
 
     /// The model's, because it is there that a copy takes time.
+    fn room(&self) -> meridian_engine::Room {
+        self.running().map(|(_, it)| it.disk.lock().room()).unwrap_or_default()
+    }
+
     fn free_bytes(&self) -> u64 {
         self.running().map_or(u64::MAX, |(_, it)| it.disk.lock().free_bytes())
     }

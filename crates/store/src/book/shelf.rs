@@ -17,22 +17,26 @@ use super::Searches;
 use crate::background::{Background, Closing};
 use crate::failure::is_damage;
 use crate::host::Host;
-use crate::log::Writer;
+use crate::log::{LogFiles, Writer};
 use crate::memory::Memtable;
 use crate::quarantine::Quarantine;
 use crate::runs::{Finding, RunArchive, RunFolder};
+use crate::space::{Reserve, Space};
 use crate::stats::Counters;
 
 /// A union is made once the debt is this share of the book's decisions, which is when the reads have
 /// cost about as much as making it.
 const UNION_DEBT_DIVISOR: u64 = 8;
 const UNION_DEBT_MIN: u64 = 256;
+const UNION_BYTES_PER_DECISION: u64 = 3;
 
 /// What all the books of a node share.
 pub struct Services {
     pub host: Arc<dyn Host>,
     pub folder: PathBuf,
     pub log: Writer,
+    pub log_files: Arc<LogFiles>,
+    pub reserve: Reserve,
     pub runs: Arc<RunFolder>,
     pub quarantine: Quarantine,
     pub background: Background,
@@ -42,6 +46,17 @@ pub struct Services {
 }
 
 impl Services {
+    /// A disk that does not tell its size is not taken for full.
+    pub fn space(&self) -> Space {
+        let free_bytes = self.host.free_bytes(&self.folder).unwrap_or(u64::MAX);
+        self.reserve.judge(free_bytes, self.log_files.bytes_on_disk())
+    }
+
+    /// See [`Reserve::if_room_for`].
+    fn if_room_for<T>(&self, bytes: u64, job: impl FnOnce() -> T) -> Option<T> {
+        self.reserve.if_room_for(self.space(), bytes, job)
+    }
+
     pub fn stop(&self, error: &io::Error) {
         self.host.stop(&self.folder, error);
     }
@@ -253,8 +268,14 @@ impl Shelf {
         };
         if self.debt.lock().take_if(is_due).is_some() {
             let shelf = self.clone();
-            self.services.background.unions.run(move || shelf.unite());
+            self.services.background.unions.run(move || shelf.unite_if_room());
         }
+    }
+
+    fn unite_if_room(&self) {
+        let bytes = self.edition().archive.decisions() * UNION_BYTES_PER_DECISION;
+        self.services.if_room_for(bytes, || self.unite());
+        *self.debt.lock() = Some(0);
     }
 
     fn unite(&self) {
@@ -266,7 +287,6 @@ impl Shelf {
             self.edition_number.store(edition.number, Ordering::Release);
         }));
         self.services.counters.unions.add(1);
-        *self.debt.lock() = Some(0);
     }
 
     fn start_merges(self: &Arc<Self>) {
@@ -282,7 +302,13 @@ impl Shelf {
                 if merge.is_long() { &background.long_merges } else { &background.short_merges };
             let shelf = self.clone();
             workers.run(move || {
-                shelf.finish(merge.write().and_then(|merged| {
+                let Some(merged) = shelf.services.if_room_for(merge.bytes(), || merge.write())
+                else {
+                    // The next checkpoint tries again.
+                    shelf.services.counters.merges_put_off.add(1);
+                    return shelf.merging.lock().retain(|level| *level != merge.level());
+                };
+                shelf.finish(merged.and_then(|merged| {
                     shelf.amend(|edition| edition.archive.substitute(&merge, merged))?;
                     shelf.services.counters.merges.add(1);
                     shelf.merging.lock().retain(|level| *level != merge.level());

@@ -103,6 +103,23 @@ impl LogFiles {
         *self.synced.lock()
     }
 
+    pub fn file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    /// What its files surely take of the disk. Each start leaves one that may be nearly empty.
+    pub fn bytes_on_disk(&self) -> u64 {
+        let short = self
+            .found
+            .lock()
+            .iter()
+            .map(|it| self.file_bytes.saturating_sub(it.bytes.into()))
+            .sum::<u64>();
+        let index = self.index.lock();
+        let whole = index.files.len().saturating_sub(1) as u64 * self.file_bytes;
+        whole.saturating_sub(short).max(index.live_bytes())
+    }
+
     /// Whether this start found that frame, and so all before it.
     pub fn had_reached(&self, position: LogPosition) -> bool {
         self.found

@@ -43,6 +43,7 @@ pub struct RunFolder {
     pub host: Arc<dyn Host>,
     path: PathBuf,
     next_number: AtomicU64,
+    kept_free: AtomicU64,
     unclaimed: Mutex<BTreeSet<(GroupId, u64)>>,
     unwanted: Unwanted,
     pub sieves: Arc<Sieves>,
@@ -90,6 +91,7 @@ impl RunFolder {
             host: host.clone(),
             path,
             next_number,
+            kept_free: AtomicU64::new(0),
             unclaimed,
             unwanted: Unwanted::default(),
             sieves: Arc::new(Sieves::new(host.clone(), filter_bytes, counters.clone())),
@@ -136,8 +138,14 @@ impl RunFolder {
         Ok(files.map(|(_, number, _)| self.name(group, number, true)).collect())
     }
 
+    pub fn keep_free(&self, bytes: u64) {
+        self.kept_free.store(bytes, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// What a copy may take.
     pub fn free_bytes(&self) -> u64 {
-        self.host.free_bytes(&self.path).unwrap_or(0)
+        let kept = self.kept_free.load(std::sync::atomic::Ordering::Relaxed);
+        self.host.free_bytes(&self.path).unwrap_or(0).saturating_sub(kept)
     }
 
     /// Where the runs that a copy of this group has staged are listed.

@@ -284,8 +284,12 @@ impl Merge {
         self.runs[0].summary.level
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.runs.iter().map(|run| run.summary.bytes).sum()
+    }
+
     pub fn is_long(&self) -> bool {
-        self.runs.iter().map(|run| run.summary.bytes).sum::<u64>() > SHORT_MERGE_BYTES_MAX
+        self.bytes() > SHORT_MERGE_BYTES_MAX
     }
 
     pub fn write(&self) -> io::Result<Run> {

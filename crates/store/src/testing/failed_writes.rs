@@ -72,7 +72,8 @@ fn a_copy_waits_while_the_disk_has_no_room_for_it() {
     save(&source, &mut book, &decisions_of(0));
     let (store, _own) = host.start(ours.path(), Options::default()).unwrap();
     let copy_with = |free_bytes| {
-        host.watch.lock().free_bytes = Some(free_bytes);
+        let floor = store.chores().services.reserve.floor_bytes;
+        host.watch.lock().free_bytes = Some(floor + free_bytes);
         let (near, far) = UnixStream::pair().unwrap();
         thread::scope(|scope| {
             scope.spawn(|| source.send_copy(GROUP, far));

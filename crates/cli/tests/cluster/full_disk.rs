@@ -1,0 +1,91 @@
+//! Disks that fill are announced, stop no read, and stop payments only when no majority has room.
+
+use std::time::Duration;
+
+use meridian_client::{Client, Error, Options};
+use meridian_fleet::{DiskFault, Goal, block_on};
+use meridian_model::Refusal;
+
+use crate::harness::{Cluster, eventually, transfer};
+use crate::observe::once_it_shows;
+
+fn disk(cluster: &Cluster, node: usize) -> serde_json::Value {
+    let status: serde_json::Value =
+        serde_json::from_slice(&cluster.run("status --json").0.stdout).unwrap();
+    status["nodes"][node]["disk"].clone()
+}
+
+/// `low` is just within the reserve, and `full` has nothing free.
+fn make_disk(cluster: &Cluster, node: usize, state: &str) {
+    let fault = match state {
+        "low" => DiskFault::Fill(disk(cluster, node)["reserve_bytes"].as_u64().unwrap() * 3 / 4),
+        "full" => DiskFault::Fill(0),
+        _ => DiskFault::Heal,
+    };
+    fault.inject(cluster.fleet.cluster(), &format!("node{node}")).unwrap();
+    eventually(state, || (disk(cluster, node)["state"] == state) || state == "healed");
+}
+
+fn status(cluster: &Cluster) -> String {
+    String::from_utf8(cluster.run("status").0.stdout).unwrap()
+}
+
+#[test]
+fn with_every_disk_full_new_writes_are_refused_and_all_else_goes_on_until_there_is_room() {
+    let cluster = Cluster::start();
+    cluster.open(40, 100);
+    let paid = cluster.pay(1, &[(1, -5), (2, 5)]);
+    let options = Options { deadline: Duration::from_secs(2), ..Options::default() };
+    let hasty = Client::new(cluster.fleet.cluster(), options).unwrap();
+    for state in ["low", "full"] {
+        (0..3).for_each(|node| make_disk(&cluster, node, state));
+        once_it_shows(&["12 shards refuse new transfers", "disk of node2"], || status(&cluster));
+        cluster.run("status").fails(1, "lack disk space");
+        let refusal = block_on(hasty.transfer(transfer(2, &[(1, -7), (3, 7)]))).unwrap_err();
+        assert!(matches!(refusal, Error::Refused(_)), "{refusal:?}");
+        assert!(refusal.to_string().contains(&Refusal::DiskFull.to_string()), "{refusal}");
+        cluster.run("open 41 --balance 5 --timeout 2s").fails(1, "nearly full");
+        assert_eq!(cluster.pay(1, &[(1, -5), (2, 5)]), paid);
+        assert_eq!(cluster.balances(&[1, 2, 3]), [95, 105, 100]);
+        cluster.run("lookup --owner 1 --id 1").succeeds();
+        cluster.run("audit").succeeds();
+    }
+    (0..2).for_each(|node| make_disk(&cluster, node, "healed"));
+    cluster.pay(2, &[(1, -7), (3, 7)]);
+    assert_eq!(cluster.balances(&[1, 2, 3]), [88, 105, 107]);
+}
+
+#[test]
+fn one_full_disk_misses_no_payment_and_its_node_catches_up_when_it_has_room() {
+    let cluster = Cluster::start();
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    let traffic = cluster.load(8);
+    let node0 = |key: &str| {
+        let status = cluster.run("status --json").json();
+        status["nodes"][0].pointer(key).and_then(|it| it.as_u64()).unwrap()
+    };
+    make_disk(&cluster, 0, "low");
+    eventually("node0 leads nothing", || node0("/leaders") == 0);
+    make_disk(&cluster, 0, "full");
+    once_it_shows(&["disk of node0", "no room even to follow"], || status(&cluster));
+    let before = node0("/counters/log_written_bytes");
+    let findings = traffic.finish().unwrap();
+    findings.verdict().unwrap();
+    assert_eq!(findings.measured.missed, 0);
+    let written = node0("/counters/log_written_bytes") - before;
+    assert!(written < before / 2, "it wrote {written} bytes when full, and {before} until then");
+    make_disk(&cluster, 0, "healed");
+    cluster.fleet.wait_for(Goal::Settled).unwrap();
+    eventually("node0 leads again", || node0("/leaders") > 0);
+}
+
+#[test]
+fn new_nodes_take_over_from_full_ones() {
+    let cluster = Cluster::start();
+    cluster.open(2, 100);
+    (0..3).for_each(|node| make_disk(&cluster, node, "low"));
+    once_it_shows(&["12 shards refuse new transfers"], || status(&cluster));
+    cluster.run("replace node0").succeeds();
+    cluster.run("replace node1").succeeds();
+    cluster.run("transfer --id 1 1:-5 2:5").succeeds();
+}

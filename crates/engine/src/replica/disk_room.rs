@@ -1,0 +1,51 @@
+//! What a leader does about disks that are nearly full. Each frame tells its sender's [`Room`].
+//!
+//! A group takes transfers while a majority of its voters have room. Otherwise it rejects new ones, and then
+//! writes so little that every replica can go on following, and serving reads. A stale or wrong figure
+//! costs only a refusal or a lost append, so no promise rests on any of this.
+
+use meridian_model::NodeId;
+use raft::eraftpb::Message;
+
+use super::Replica;
+use super::log::LAG_MAX;
+use crate::lane::Lane;
+use crate::ports::Room;
+use crate::wire::ReplicaId;
+
+impl Replica {
+    /// As that node last told it.
+    pub(super) fn room_of(&self, lane: &Lane, node: NodeId) -> Room {
+        if node == self.id.node() {
+            return lane.health.vitals.room;
+        }
+        let peer = lane.endpoint(node, self.group);
+        peer.map_or(Room::Ample, |peer| lane.links.room_of(peer))
+    }
+
+    /// Whether the lead had better be with `node` than here, or the other way round.
+    pub(super) fn compare_room(&self, lane: &Lane, node: NodeId) -> std::cmp::Ordering {
+        let is_ample = |node| self.room_of(lane, node) == Room::Ample;
+        is_ample(node).cmp(&is_ample(self.id.node()))
+    }
+
+    /// Whether new transfers would have to be saved on a disk that is short of room.
+    pub fn lacks_disk_room(&self, lane: &Lane) -> bool {
+        let voters = &self.members.voters;
+        let is_ample = |it: &&ReplicaId| self.room_of(lane, it.node()) == Room::Ample;
+        let keeps_up = |it: &&ReplicaId| **it == self.id || self.is_caught_up(lane, **it);
+        let ample = || voters.iter().filter(is_ample);
+        lane.health.vitals.room == Room::Full
+            || ample().count() < voters.len()
+                && 2 * ample().filter(keeps_up).count() <= voters.len()
+    }
+
+    /// Whether the message has entries that could fill its receiver's disk: new transfers, or the many
+    /// that it has missed. To Raft it is then a lost append, which is sent again later.
+    #[inline]
+    pub(super) fn would_fill_disk(&self, lane: &Lane, message: &Message) -> bool {
+        !message.entries.is_empty()
+            && self.room_of(lane, ReplicaId(message.to).node()) == Room::Full
+            && (message.index + LAG_MAX < message.commit || !self.lacks_disk_room(lane))
+    }
+}
