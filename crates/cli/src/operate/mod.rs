@@ -4,6 +4,7 @@ mod disks;
 pub mod drill;
 pub mod init;
 pub mod local;
+pub mod migrate;
 pub mod placement;
 pub mod rebalance;
 pub mod release;
