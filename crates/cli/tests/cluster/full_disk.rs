@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use meridian_client::{Client, Error, Options};
-use meridian_fleet::{DiskFault, Goal, block_on};
+use meridian_fleet::disk::DiskFault;
+use meridian_fleet::{Goal, block_on};
 use meridian_model::Refusal;
 
 use crate::harness::{Cluster, eventually, transfer};
@@ -44,7 +45,7 @@ fn with_every_disk_full_new_writes_are_refused_and_all_else_goes_on_until_there_
         let refusal = block_on(hasty.transfer(transfer(2, &[(1, -7), (3, 7)]))).unwrap_err();
         assert!(matches!(refusal, Error::Refused(_)), "{refusal:?}");
         assert!(refusal.to_string().contains(&Refusal::DiskFull.to_string()), "{refusal}");
-        cluster.run("open 41 --balance 5 --timeout 2s").fails(1, "nearly full");
+        cluster.run("open 41-80 --balance 5 --timeout 2s").fails(1, "nearly full");
         assert_eq!(cluster.pay(1, &[(1, -5), (2, 5)]), paid);
         assert_eq!(cluster.balances(&[1, 2, 3]), [95, 105, 100]);
         cluster.run("lookup --owner 1 --id 1").succeeds();

@@ -123,7 +123,9 @@ pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Requ
         match &reply {
             Reply::Failed(Failure::Unknown) => unknown = true,
             // Another node's clock may be better, and the client knows how to try one.
-            Reply::Failed(Failure::Refused(Refusal::Clock(_))) if !unknown => return reply,
+            Reply::Failed(Failure::Refused(Refusal::Clock(_) | Refusal::DiskFull)) if !unknown => {
+                return reply;
+            }
             Reply::Failed(Failure::Refused(_)) => {}
             _ => return reply,
         }

@@ -55,13 +55,14 @@ pub async fn open_wallets(
     let at_once = (WALLETS_UNDER_WAY * count / wallets).min(REQUESTS_UNDER_WAY_MAX);
     let replies = stream::iter(requests).map(|request| ask_patiently(lanes, None, request));
     let mut replies = replies.buffer_unordered(at_once);
-    let mut opened = pb::OpenWalletsReply::default();
+    let (mut opened, mut is_disk_full) = (pb::OpenWalletsReply::default(), false);
     while let Some(reply) = replies.next().await {
         match reply {
             Reply::Opened { timestamp, created } => {
                 opened.timestamp = opened.timestamp.max(timestamp.as_nanos());
                 opened.created += u64::from(created);
             }
+            Reply::Failed(Failure::Refused(Refusal::DiskFull)) => is_disk_full = true,
             // "Refused" promises that nothing changed, which the other requests may belie.
             Reply::Failed(Failure::Refused(_)) if count > 1 => {
                 return Err(status_of(Failure::Unknown));
@@ -69,7 +70,11 @@ pub async fn open_wallets(
             other => return Err(failure(other)),
         }
     }
-    Ok(opened)
+    match (is_disk_full, opened.created) {
+        (false, _) => Ok(opened),
+        (true, 0) => Err(status_of(Refusal::DiskFull)),
+        (true, _) => Err(status_of(Failure::Unknown)),
+    }
 }
 
 /// The number of wallets, and their requests, ordered so that neighbours go to different groups.
