@@ -6,6 +6,7 @@ pub mod init;
 pub mod local;
 pub mod migrate;
 pub mod placement;
+mod protection;
 pub mod rebalance;
 pub mod release;
 pub mod resize;

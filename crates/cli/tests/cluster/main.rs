@@ -35,6 +35,7 @@ mod rebuilding;
 mod references;
 mod released;
 mod resizing;
+mod restores;
 mod searching;
 mod sick_disk;
 mod sick_node;
