@@ -139,6 +139,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
+- [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
 
@@ -158,7 +159,8 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
-- [cloned-reference](cloned-reference.md) †: a clone of a running reference makes a second line.
+- [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+- [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 
 ### Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../docs/design.md#joining).
@@ -405,6 +407,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+- [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.
