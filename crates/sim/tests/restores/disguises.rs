@@ -128,6 +128,24 @@ fn without_the_check_of_the_generation_a_restore_loses_a_transfer() {
     assert_eq!(disguise.tell(1, false, options).map_err(|it| it.check), Err(Check::OneLog));
 }
 
+/// The old process may be killed before it has had a turn, and so before it has recorded anything.
+#[test]
+fn a_restart_of_the_process_does_not_hide_a_restore() -> Ending {
+    for (shape, after) in [(cluster(3), 0), (cluster(3), 3), (stock(3), 0), (stock(6), 3)] {
+        let restore: Act = &|story, it| {
+            story.deafen(it.restored, secs(5));
+            set_forward(story, it)?;
+            if after > 0 {
+                story.wait(secs(after))?;
+            }
+            story.restart_process(it.restored);
+            Ok(())
+        };
+        Disguise { shape, restore, ..undisguised() }.hides_nothing()?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_reboot_in_the_undone_time_does_not_hide_a_restore() -> Ending {
     let after_the_transfer: Act = &|story, it| {

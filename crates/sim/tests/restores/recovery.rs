@@ -31,6 +31,37 @@ fn a_restored_machine_rejoins_however_much_it_had_sent() -> Ending {
     Ok(())
 }
 
+/// The machine's partner in a transfer is down. However often it then restarts or reboots, its disk is known to be old.
+#[test]
+fn a_restored_machine_is_not_released_before_it_has_caught_up() -> Ending {
+    let cases =
+        [cluster(3), stock(3)].into_iter().flat_map(|it| (0..3).map(move |reboots| (it, reboots)));
+    for (place, (shape, reboots)) in cases.flat_map(|it| [(0, it), (1, it)]) {
+        let mut story = with_a_snapshot_of(place, shape)?;
+        let nodes @ [leader, _, laggard] = story.nodes();
+        let (restored, partner) = (nodes[place], nodes[1 - place]);
+        story.part(&[laggard], &[restored, partner]);
+        assert!(story.pay(leader, 2, secs(1))?);
+        story.stop(partner);
+        story.wait(UNDONE)?;
+        story.revert_and_set_forward(restored);
+        story.await_restart(restored)?;
+        story.then(Fault::Mend);
+        story.wait(secs(10))?;
+        for _ in 0..reboots {
+            story.restart(restored, Loss::Unsynced);
+            story.wait(secs(10))?;
+        }
+        assert_eq!(story.replica(restored).unwrap().waiting_for, [partner]);
+        story.then(Fault::Release { node: restored, group: 0 });
+        story.wait(secs(5))?;
+        assert!(story.is_recovering(restored), "it was released, after {reboots} reboots");
+        story.start(partner);
+        story.end(&[])?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_restored_machine_that_has_caught_up_is_proved_by_its_mark_and_can_be_released() -> Ending {
     for shape in [cluster(3), stock(3)] {
