@@ -84,3 +84,26 @@ fn a_restored_machine_that_has_caught_up_is_proved_by_its_mark_and_can_be_releas
     }
     Ok(())
 }
+
+/// A start without a mark plays the new machine, and the old one comes back from a snapshot with its mark.
+#[test]
+fn a_machine_that_is_restored_after_its_folder_was_released_elsewhere_loses_no_transfer() -> Ending
+{
+    let mut story = begin(cluster(3))?;
+    let [peer, node, laggard] = story.nodes();
+    story.part(&[laggard], &[peer, node]);
+    story.then(Fault::BackUp { node });
+    story.restart(node, Loss::Unsynced);
+    story.wait(secs(10))?;
+    story.then(Fault::Release { node, group: 0 });
+    story.wait(secs(3))?;
+    assert!(story.pay(peer, 2, secs(2))?);
+    [peer, node].into_iter().for_each(|node| story.stop(node));
+    story.then(Fault::RestoreMemory { node });
+    story.then(Fault::Start { node, loss: Loss::SinceBackup });
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    assert!(story.is_recovering(node) && story.world.is_restore_recorded(node));
+    story.start(peer);
+    story.end(&[])
+}
