@@ -14,8 +14,10 @@ mod fault;
 mod master;
 pub mod ntp;
 mod oscillator;
+pub mod protection;
 pub mod reference;
 pub mod reminders;
+mod signed;
 
 pub use client::{
     Client, ClientOptions, Diagnostics, Doubt, Role, SourceDiagnostics, SourceOptions,

@@ -79,7 +79,11 @@ impl Master {
             Fault::Queue(delay) => self.faults.queue = delay,
             Fault::Slow(delay) => self.faults.slow = delay,
             Fault::Heal => self.faults = Faults::default(),
-            Fault::Drift { .. } | Fault::Jump(_) | Fault::Stall(_) | Fault::Freeze(_) => {}
+            Fault::Drift { .. }
+            | Fault::Jump(_)
+            | Fault::Stall(_)
+            | Fault::Freeze(_)
+            | Fault::NewGeneration => {}
         }
     }
 
@@ -116,6 +120,10 @@ impl Master {
         let count = self.counts.raise(question.id, question.count);
         self.unsaved = Some(reminders::record(question.id, count));
         reminders::encode_answer(Reminder { count, ..question }, self.key.as_ref())
+    }
+
+    pub fn key(&self) -> Option<&Key> {
+        self.key.as_ref()
     }
 
     pub fn answered(&self) -> u64 {

@@ -197,6 +197,10 @@ pub enum Refusal {
     Expired,
     #[error("a shard did not answer in time")]
     Unavailable,
+    #[error(
+        "the disks of a shard are nearly full, so it takes no new transfers or wallets; see `meridian status`"
+    )]
+    DiskFull,
     /// This caller has taken its share of the node, which may well have room for others.
     #[error("{0}")]
     OverLimit(Limit),
@@ -247,7 +251,7 @@ pub enum Invalid {
     OwnerNotALeg { owner: WalletId },
     #[error("the reference is longer than {REFERENCE_BYTES_MAX} bytes")]
     ReferenceTooLong,
-    #[error("a currency is three capital letters, such as EUR")]
+    #[error("a currency is three to five capital letters, such as EUR or USDC")]
     CurrencyCode,
     #[error("the overdraft limit is negative, or the opening balance is beyond it")]
     Terms,
@@ -268,4 +272,7 @@ pub enum Invalid {
          all; check the range, or add memory or nodes"
     )]
     LedgerFull { wallets_max: u64 },
+    /// How a group logs and tells [`Refusal::DiskFull`]. No client sees it in this form.
+    #[error("{}", Refusal::DiskFull)]
+    DiskFull,
 }

@@ -19,6 +19,8 @@ pub enum Safeguard {
     Store(StoreSafeguard),
     /// A mark proves nothing of a log that ends before it.
     MarkLog,
+    /// A running node checks its host's generation before each turn puts anything out.
+    RestoreCheck,
     LiarFilter,
     /// A clock refuses for a while after its sources step, and begins a new run.
     StepPause,
@@ -30,7 +32,7 @@ pub enum Safeguard {
 }
 
 impl Safeguard {
-    pub const ALL: [(&str, Self); 22] = [
+    pub const ALL: [(&str, Self); 23] = [
         ("commit-wait", Self::Engine(meridian_engine::Safeguard::CommitWait)),
         ("second-clock", Self::Engine(meridian_engine::Safeguard::SecondClock)),
         ("third-clock", Self::Engine(meridian_engine::Safeguard::ThirdClock)),
@@ -42,6 +44,7 @@ impl Safeguard {
         ("floor", Self::Engine(meridian_engine::Safeguard::Floor)),
         ("joining", Self::Engine(meridian_engine::Safeguard::Joining)),
         ("rejoin", Self::Engine(meridian_engine::Safeguard::Rejoin)),
+        ("restore-check", Self::RestoreCheck),
         ("mark-log", Self::MarkLog),
         ("crash-vectors", Self::Engine(meridian_engine::Safeguard::CrashVectors)),
         ("voter-floor", Self::Engine(meridian_engine::Safeguard::VoterFloor)),
@@ -123,6 +126,8 @@ pub struct Shape {
     pub real_store: bool,
     /// Whether most crashes end only the process, and half of the old disks come with old memory.
     pub keeps_marks: bool,
+    /// Whether a host changes its generation when it restores or clones a machine.
+    pub signals_restores: bool,
     pub sync_delay: Span,
     pub checkpoint_delay: Span,
     /// For each wallet and decision that a copy brings. They stand for its bytes.
@@ -153,6 +158,7 @@ impl Default for Shape {
             wan_delay: millis(30),
             real_store: true,
             keeps_marks: false,
+            signals_restores: true,
             sync_delay: micros(500),
             checkpoint_delay: millis(20),
             copy_delay: Span::ZERO,
@@ -201,6 +207,7 @@ impl Shape {
             wan_delay: dice.pick(&[millis(2), millis(10), millis(30)]),
             real_store: true,
             keeps_marks: false,
+            signals_restores: true,
             sync_delay: dice.scaled(micros(50), millis(10)),
             checkpoint_delay: dice.scaled(millis(1), millis(500)),
             wake_delay: dice.scaled(micros(5), micros(500)),

@@ -77,6 +77,8 @@ impl Work for Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let inputs = self.mail.inputs.drain(..).chain(self.mail.frames.drain()).chain(requests);
         self.engine.note_saved_past(lanes.saved_past.time());
+        // After the turn's last input, and before anything that it sends or writes.
+        meridian_timekeeper::generation::check();
         let wait = self.engine.turn(reading, inputs, &mut effects);
         lane.room_in_batch.store(self.engine.room_in_batch() as isize, SeqCst);
         lane.is_sick.store(self.engine.is_sick(), Relaxed);

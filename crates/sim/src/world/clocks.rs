@@ -337,6 +337,7 @@ impl World {
             let (saved, mark) = (node.saved_past.0, &mut self.process(id).mark);
             mark.past = mark.past.followed_by(saved);
             self.process(id).remembered.note_saved(saved);
+            self.clear_record_once_caught_up(id);
         }
     }
 

@@ -1,21 +1,18 @@
 //! The mark in a machine's memory, by which a node proves after a restart that its disk is not old.
 
 use meridian_model::{Endpoint, NodeId};
-use meridian_store::{Mark, Rememberers};
-use meridian_time::{Generation, Span};
+use meridian_store::{Mark, Rememberers, RestoreRecord, Unproved};
+use meridian_time::Generation;
 
+use super::World;
 use super::node::Process;
-use super::{Loss, Rehearsal, World};
-use crate::dice::millis;
-use crate::{Check, Safeguard};
-
-/// The least time for which a machine stands still while it is restored from a snapshot.
-const RESTORING: Span = millis(150);
+use crate::Safeguard;
 
 /// What a snapshot of the whole machine has besides the disk.
 #[derive(Clone)]
 pub struct Memory {
     mark: Option<Mark>,
+    generation: Generation,
 }
 
 impl World {
@@ -30,7 +27,7 @@ impl World {
         let node = &mut self.nodes[usize::from(id)];
         // Never the same twice, as the kernel's randomness would be.
         node.draws += 1;
-        let (found, random, generation) = (node.mark.take(), node.draws, Generation::default());
+        let (found, random, generation) = (node.mark.take(), node.draws, node.generation);
         let store = self.real_store(id).and_then(|it| it.running()).map(|it| &it.store);
         let has_the_log = |position| {
             store.is_none_or(|it| it.log_had_reached(position))
@@ -38,8 +35,13 @@ impl World {
         };
         let log = store.map(|it| it.log_position()).unwrap_or_default();
         store.inspect(|it| it.keep_log_from(log));
-        match Mark::judge(found, generation, false, has_the_log) {
+        let before = found.as_ref().map_or(generation, |it| it.generation);
+        match Mark::judge(found, generation, self.is_restore_recorded(id), has_the_log) {
             Ok(mark) => Mark { log, ..mark },
+            // The daemon does not start then, and so leaves the old generation for its next start to find.
+            Err(Unproved::Restored) if !self.change_record(id, RestoreRecord::write) => {
+                Mark::new(random, before, log)
+            }
             Err(_) => Mark::new(random, generation, log),
         }
     }
@@ -48,38 +50,9 @@ impl World {
     pub(super) fn serve_mark(&mut self, me: Endpoint) {
         self.advance_mark(me.node);
         self.remind_masters(me.node);
+        let is_restored = self.is_restore_recorded(me.node);
         let Process { remembered, lanes, .. } = self.process(me.node);
-        lanes[usize::from(me.lane)].engine.stand(remembered.standing(false));
-    }
-
-    /// Without a rehearsal the process stays in the snapshot, as a frozen twin. What the machine goes on to do
-    /// is then played by another, which proves the same disk and so keeps the incarnation.
-    pub(super) fn take_snapshot(&mut self, node: NodeId) {
-        match std::mem::take(&mut self.rehearsal) {
-            Rehearsal::UnderWay => {
-                self.set_aside(node);
-                self.rehearsal = Rehearsal::EndedAt(node);
-                self.object(Check::Progress, "the rehearsal is over".into());
-            }
-            Rehearsal::Gave(twin) => {
-                self.count("snapshots of a process that runs on");
-                self.keep_as_snapshot(node, *twin);
-            }
-            unchanged => {
-                self.rehearsal = unchanged;
-                self.leave_mark(node);
-                self.start_twin(node, Loss::Unsynced);
-            }
-        }
-    }
-
-    pub(super) fn revert(&mut self, node: NodeId) {
-        let Some(taken_at) = self.frozen_since(node).filter(|_| self.is_up(node)) else { return };
-        self.count("running machines put back");
-        self.swap_twins(node);
-        self.kill_twin(node);
-        let lost = (self.now - taken_at).max(RESTORING);
-        self.break_oscillator(node, Span::ZERO).jump(lost * -1);
+        lanes[usize::from(me.lane)].engine.stand(remembered.standing(is_restored));
     }
 
     pub(super) fn advance_mark(&mut self, node: NodeId) {
@@ -93,7 +66,7 @@ impl World {
     pub(super) fn memory(&self, id: NodeId) -> Memory {
         let node = &self.nodes[usize::from(id)];
         let mark = node.process.as_ref().map(|it| &it.mark).or(node.mark.as_ref()).cloned();
-        Memory { mark }
+        Memory { mark, generation: self.generation(id) }
     }
 
     /// Its process is about to end, and its machine stays up.
@@ -102,6 +75,7 @@ impl World {
     }
 
     pub(super) fn restore_memory(&mut self, node: NodeId, memory: Memory) {
+        self.signal_restore(node, memory.generation);
         self.count("machines restored from a snapshot");
         self.nodes[usize::from(node)].mark = memory.mark;
     }
