@@ -1,0 +1,46 @@
+/*
+ * A design that nodes do not run yet: a census that need not hear every node.
+ *
+ * Hosts that are restored with an old cluster file can form a group that has since moved away. So replicas that
+ * recover together first ask the nodes of their file whether any has a newer one. They do without MISSED of them,
+ * and no group moves by a file until all but UNTOLD of the nodes have saved it.
+ * What must hold: the census is fooled only if at least half of the machines were restored.
+ *
+ * The old voters that answer count too. Either all three do, or the third was dropped, and in both cases two
+ * of them logged the move (dropping.pml). Left out: the masters, which can only add to those that know.
+ */
+
+#ifndef NODES
+#define NODES 6
+#endif
+#define max(a, b) ((a) > (b) -> (a) : (b))
+#ifndef UNTOLD
+#define UNTOLD max(1, NODES / 6)
+#endif
+#ifndef MISSED
+#define MISSED max(1, NODES / 2 - UNTOLD)
+#endif
+
+byte untold, missed, restored;
+
+init {
+    byte n;
+    bool is_told, is_restored, answers;
+    for (n : 0 .. NODES - 1) {
+        atomic {
+            if :: is_told = true :: is_told = false fi;
+            if :: is_restored = true :: is_restored = false fi;
+            if :: answers = true :: answers = false fi;
+#ifndef VOTERS_NEED_NOT_KNOW
+            (n >= 2 || is_told && answers);
+#endif
+            /* The census goes on only if this node does not speak of the newer file. */
+            !(is_told && answers) || is_restored;
+            untold = untold + !is_told; missed = missed + !answers; restored = restored + is_restored
+        }
+    }
+#ifdef REACH
+    assert(untold > UNTOLD || missed > MISSED);
+#endif
+    assert(untold > UNTOLD || missed > MISSED || 2 * restored >= NODES)
+}
