@@ -315,7 +315,7 @@ impl Replica {
 
     /// How long the quickest majority waits for its disks, as votes and answers to heartbeats do too.
     /// One disk that hangs counts only if the group cannot do without it. A voter that speaks and
-    /// hears nothing is no part of a majority, however quick its disk.
+    /// hears nothing is no part of a majority, however quick its disk. Nor is one that has refused us its vote.
     fn disk_lag(&self, lane: &Lane) -> Span {
         let vitals_of = |voter: ReplicaId| match voter == self.id {
             true => Some(lane.health.vitals),
@@ -326,8 +326,12 @@ impl Replica {
                 Some(lane.links.trips(peer, lane.now).filter(|_| hears_us)?.told)
             }
         };
+        let raft = &self.raft.raft;
+        let may_help = |voter: &ReplicaId| {
+            raft.state != StateRole::Candidate || raft.prs().votes().get(&voter.0) != Some(&false)
+        };
         let mut waits: Few<_> =
-            self.electorate().filter_map(vitals_of).map(|it| it.writes).collect();
+            self.electorate().filter(may_help).filter_map(vitals_of).map(|it| it.writes).collect();
         waits.sort_unstable();
         let wait = waits.get(self.electorate().count() / 2).map_or(Span::ZERO, |&it| it.into());
         (wait - timing::DISK_SLOW).max(Span::ZERO)

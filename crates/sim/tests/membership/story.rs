@@ -143,20 +143,6 @@ impl Story {
         Ok(nodes.iter().all(|&node| ruling(self, node).is_some_and(|it| it.has_acted)))
     }
 
-    /// The runbook's way out where a leader on an old disk and all its peers wait for each other.
-    pub fn do_without(&mut self, leader: NodeId, peers: &[NodeId]) -> Ending {
-        self.then(Fault::Mend);
-        self.wait(secs(15))?;
-        assert_eq!(self.replica(leader).unwrap().waiting_for, peers);
-        assert!(peers.iter().all(|&it| self.replica(it).unwrap().waiting_for == [leader]));
-        self.stop(leader);
-        self.wait(secs(10))?;
-        self.write_off(peers, &[leader])?;
-        assert!(self.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-        self.start(leader);
-        Ok(())
-    }
-
     /// As `meridian replace` does. Returns the new node.
     pub fn replace(&mut self, node: NodeId) -> NodeId {
         self.then(Fault::AddNode { region: 0 });

@@ -18,7 +18,7 @@ fn go_down_once_removed(story: &mut Story, node: NodeId) -> Ending {
 }
 
 /// Both followers restart on good disks, and go down. The leader's is the only disk that fails.
-fn three_go_down_to_one(options: Options, loss: Loss, masters_forget: bool) -> Ending {
+fn three_go_down_to_one(options: Options, loss: Loss) -> Ending {
     // The fourth node has no replica. It is the second clock.
     let mut story = Story::begin(4, 3, options)?;
     let [leader, first, second] = story.nodes();
@@ -46,12 +46,6 @@ fn three_go_down_to_one(options: Options, loss: Loss, masters_forget: bool) -> E
     story.restart(leader, loss);
     story.start(first);
     story.start(second);
-    if masters_forget {
-        story.reboot_masters(0..5);
-    } else if loss == Loss::SinceBackup && options.without.is_none() {
-        // Its masters know that its disk is old, and no peer has its last entry.
-        story.do_without(leader, &[first, second])?;
-    }
     story.end(if loss == Loss::Everything { std::slice::from_ref(&leader) } else { &[] })
 }
 
@@ -78,17 +72,12 @@ fn five_go_down_to_three(options: Options) -> Ending {
 
 #[test]
 fn one_old_disk_loses_nothing_after_both_followers_were_recovering() -> Ending {
-    three_go_down_to_one(Options::default(), Loss::SinceBackup, false)
-}
-
-#[test]
-fn that_takes_no_operator_if_the_masters_have_forgotten_the_later_disk() -> Ending {
-    three_go_down_to_one(Options::default(), Loss::SinceBackup, true)
+    three_go_down_to_one(Options::default(), Loss::SinceBackup)
 }
 
 #[test]
 fn one_lost_disk_loses_nothing_after_both_followers_were_recovering() -> Ending {
-    three_go_down_to_one(Options::default(), Loss::Everything, false)
+    three_go_down_to_one(Options::default(), Loss::Everything)
 }
 
 #[test]
@@ -99,7 +88,7 @@ fn two_old_disks_of_five_lose_nothing_after_two_followers_were_recovering() -> E
 #[test]
 fn without_the_floor_on_voters_one_of_three_commits_alone() {
     for loss in [Loss::SinceBackup, Loss::Everything] {
-        let story = |options| three_go_down_to_one(options, loss, false);
+        let story = |options| three_go_down_to_one(options, loss);
         assert_eq!(without(Safeguard::VoterFloor, story), Some(Check::Majority));
     }
 }

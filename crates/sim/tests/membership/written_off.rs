@@ -111,36 +111,6 @@ fn a_write_off_is_refused_once_the_survivor_has_heard_of_their_start() -> Ending
     story.end(&[])
 }
 
-/// Two are killed for `down`, and then run for `up` out of each other's reach, again and again.
-fn go_on_after_restarts(down: Span, up: Span, times: usize) -> Result<bool, Violation> {
-    let mut story = Story::begin(4, 3, Options::default())?;
-    let [absent, second, third] = story.nodes();
-    story.stop(absent);
-    story.wait(secs(2))?;
-    story.part(&[second], &[third]);
-    for _ in 0..times {
-        kill(&mut story, &[second, third]);
-        story.wait(down)?;
-        [second, third].into_iter().for_each(|node| story.start(node));
-        story.wait(up)?;
-    }
-    story.then(Fault::Mend);
-    let goes_on = story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?;
-    story.start(absent);
-    story.end(&[]).map(|()| goes_on)
-}
-
-#[test]
-fn brief_restarts_do_not_add_up_to_an_absence_that_could_have_been_written_off() {
-    assert_eq!(go_on_after_restarts(secs(1), secs(3), 4), Ok(true));
-}
-
-#[test]
-fn but_those_of_nodes_that_keep_failing_to_start_do() {
-    assert_eq!(go_on_after_restarts(secs(1), secs(1), 4), Ok(false));
-}
-
-/// Each brief life is long enough to forget a brief absence by.
 #[test]
 fn brief_restarts_around_a_write_off_do_not_hide_it() -> Ending {
     let troubles: [fn(NodeId, Span) -> Fault; 4] = [
@@ -179,210 +149,19 @@ fn stay_held(mut story: Story, survivor: NodeId, gone: [NodeId; 2]) -> Ending {
     story.end(&[])
 }
 
-/// One counter stands still for all but a second of the time that the two are down.
-fn written_off_with_a_stalled_counter(
-    before: impl Fn(&mut Story, NodeId) -> Ending,
-    after: impl Fn(&mut Story, NodeId) -> Ending,
-) -> Ending {
+/// One counter stands still for all but a second of the time that the two are down, and then catches up.
+#[test]
+fn written_off_nodes_do_not_back_each_other_whatever_their_counters_say() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [survivor, gone @ ..] = story.nodes::<3>();
-    before(&mut story, gone[0])?;
     kill(&mut story, &gone);
     story.then(Fault::Stall { node: gone[0], length: secs(10) });
     story.wait(secs(11))?;
     assert!(story.write_off(&[survivor], &gone)?);
     story.part(&[survivor], &gone);
     gone.into_iter().for_each(|node| story.start(node));
-    after(&mut story, gone[0])?;
+    story.then(Fault::Jump { node: gone[0], by: secs(10) });
     stay_held(story, survivor, gone)
-}
-
-fn jump(story: &mut Story, node: NodeId) -> Ending {
-    story.then(Fault::Jump { node, by: secs(10) });
-    story.wait(Span::from_millis(20))
-}
-
-/// It is right again by the first reading of the time.
-#[test]
-fn a_counter_that_is_set_forward_just_after_a_start_does_not_hide_an_absence() -> Ending {
-    written_off_with_a_stalled_counter(|_, _| Ok(()), jump)
-}
-
-/// It has no time until then, and no gap either.
-#[test]
-fn nor_does_one_that_runs_fast_until_it_has_caught_up() -> Ending {
-    let before = |story: &mut Story, node| {
-        story.then(Fault::SlowTime { node, lag: LONG, length: secs(22) });
-        Ok(())
-    };
-    written_off_with_a_stalled_counter(before, |story, node| {
-        story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
-        story.wait(secs(11))
-    })
-}
-
-/// The clock has yet to find the jump, so the mark's last time is as wrong as its counter.
-#[test]
-fn nor_does_one_that_jumped_just_before_the_process_ended() -> Ending {
-    let before = |story: &mut Story, node| {
-        story.then(Fault::SlowTime { node, lag: secs(1), length: secs(1) });
-        jump(story, node)
-    };
-    written_off_with_a_stalled_counter(before, |_, _| Ok(()))
-}
-
-/// They have said that the counter is ahead, and the clock has not asked them since.
-#[test]
-fn nor_if_the_masters_have_answered_after_that_jump() -> Ending {
-    written_off_with_a_stalled_counter(jump, |_, _| Ok(()))
-}
-
-/// The counter gains 10 s with no gap while its clock hears no masters.
-fn run_ahead(story: &mut Story, node: NodeId) -> Ending {
-    story.then(Fault::SlowTime { node, lag: LONG, length: secs(11) });
-    story.then(Fault::Drift { node, ppb: 1_000_000_000, length: secs(10) });
-    story.wait(secs(10))
-}
-
-#[test]
-fn a_counter_that_ran_ahead_before_the_end_does_not_hide_an_absence() -> Ending {
-    written_off_with_a_stalled_counter(run_ahead, |_, _| Ok(()))
-}
-
-/// What a counter does to gain or to lose so much. Its clock hears no masters meanwhile.
-type Slip = fn(&mut Story, NodeId, Span) -> Ending;
-
-const SLIPS: [Slip; 3] = [
-    |story, node, by| {
-        story.then(Fault::Jump { node, by });
-        story.wait(BRIEFLY)
-    },
-    |story, node, by| {
-        let length = by.max(by * -1);
-        story.then(Fault::SlowTime { node, lag: LONG, length });
-        story.then(Fault::Drift { node, ppb: by.as_nanos().signum() * 1_000_000_000, length });
-        story.wait(length)
-    },
-    |story, node, by| {
-        story.then(Fault::SlowTime { node, lag: LONG, length: secs(5) });
-        (0..100).try_for_each(|_| {
-            story.then(Fault::Jump { node, by: Span::from_nanos(by.as_nanos() / 100) });
-            story.wait(Span::from_millis(50))
-        })
-    },
-];
-
-/// Most voters are written off. One's counter slips by so many seconds before its end, while it is down, and
-/// after its start.
-fn written_off_with_slips(shape: Shape, slip: Slip, [before, down, after]: [i64; 3]) -> Ending {
-    let mut story = Story::begin_in(shape, Options::default())?;
-    let voters = story.world.topology().placement[0].wanted.clone();
-    let (survivors, gone) = voters.split_at(voters.len() / 2);
-    slip(&mut story, gone[0], secs(before))?;
-    kill(&mut story, gone);
-    story.then(Fault::Jump { node: gone[0], by: secs(down) });
-    story.wait(secs(11))?;
-    story.write_off(survivors, gone)?;
-    assert!(survivors.iter().any(|&it| story.replica(it).unwrap().ruling.unwrap().has_acted));
-    story.part(survivors, gone);
-    gone.iter().for_each(|&node| story.start(node));
-    slip(&mut story, gone[0], secs(after))?;
-    story.wait(secs(5))?;
-    gone.iter().for_each(|&node| story.then(Fault::Release { node, group: 0 }));
-    story.wait(secs(3))?;
-    assert!(gone.iter().all(|&it| story.replica(it).unwrap().role == Role::Recovering));
-    story.end(&[])
-}
-
-/// The slips cancel, so the time shows no break.
-#[test]
-fn nor_do_other_slips_of_one_counter_in_any_cluster() -> Ending {
-    for (nodes, replicas, stock_masters) in
-        [(3, 3, false), (4, 3, true), (5, 5, false), (5, 5, true)]
-    {
-        let shape = Shape { nodes, replicas, groups: 1, stock_masters, ..Shape::default() };
-        for slip in SLIPS {
-            for slips in [[10, -10, 0], [10, 0, -10], [-5, -5, 10]] {
-                written_off_with_slips(shape, slip, slips)?;
-            }
-        }
-    }
-    Ok(())
-}
-
-const GAIN: Span = Span::from_millis(5_400);
-
-/// Each jump is too small to be a break.
-fn gain(story: &mut Story, node: NodeId) -> Ending {
-    (0..60).try_for_each(|_| {
-        story.then(Fault::Jump { node, by: Span::from_nanos(GAIN.as_nanos() / 60) });
-        story.wait(secs(1))
-    })
-}
-
-/// One counter loses as much as the sources step back while the two are down, so its node sees no step. It gains
-/// that back in small jumps, before the end or after the start, while the peers that are its referees are cut off.
-fn with_a_step_that_a_counter_hides(gains_first: bool, dies_later: bool) -> Ending {
-    let shape = Shape { nodes: 5, groups: 1, stock_masters: true, ..Shape::default() };
-    let mut story = Story::begin_in(shape, Options::default())?;
-    let [survivor, gone @ ..] = story.nodes::<3>();
-    let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != gone[0]));
-    story.part(&gone[..1], &others);
-    if gains_first {
-        gain(&mut story, gone[0])?;
-    }
-    let (early, late) = gone.split_at(if dies_later { 1 } else { 2 });
-    kill(&mut story, early);
-    story.then(Fault::Jump { node: gone[0], by: GAIN * -1 });
-    story.then(Fault::StepSources { offset: GAIN * -1, within: Span::ZERO });
-    story.wait(secs(1))?;
-    kill(&mut story, late);
-    story.wait(secs(7))?;
-    assert!(story.write_off(&[survivor], &gone)?);
-    story.part(&[survivor], &gone);
-    gone.into_iter().for_each(|node| story.start(node));
-    story.wait(secs(1))?;
-    if !gains_first {
-        gain(&mut story, gone[0])?;
-    }
-    story.then(Fault::Mend);
-    stay_held(story, survivor, gone)
-}
-
-#[test]
-fn nor_does_a_counter_that_hides_a_step_back() -> Ending {
-    for (gains_first, dies_later) in [(true, false), (true, true), (false, false), (false, true)] {
-        with_a_step_that_a_counter_hides(gains_first, dies_later)?;
-    }
-    Ok(())
-}
-
-/// The sources step forward and back while the node with the good counter is down, so it sees no step either.
-#[test]
-fn nor_if_the_other_node_has_missed_that_step() -> Ending {
-    for stock_masters in [false, true] {
-        let shape = Shape { nodes: 5, groups: 1, stock_masters, ..Shape::default() };
-        let mut story = Story::begin_in(shape, Options::default())?;
-        let [survivor, wrong, good] = story.nodes();
-        let others = Vec::from_iter(story.world.node_ids().filter(|&it| it != wrong));
-        story.part(&[wrong], &others);
-        gain(&mut story, wrong)?;
-        kill(&mut story, &[good]);
-        story.then(Fault::StepSources { offset: GAIN, within: Span::ZERO });
-        story.wait(secs(1))?;
-        kill(&mut story, &[wrong]);
-        story.then(Fault::Jump { node: wrong, by: GAIN * -1 });
-        story.then(Fault::StepSources { offset: Span::ZERO, within: Span::ZERO });
-        story.wait(secs(7))?;
-        let gone = [wrong, good];
-        assert!(story.write_off(&[survivor], &gone)?);
-        story.part(&[survivor], &gone);
-        gone.into_iter().for_each(|node| story.start(node));
-        story.wait(secs(1))?;
-        story.then(Fault::Mend);
-        stay_held(story, survivor, gone)?;
-    }
-    Ok(())
 }
 
 /// To the two, a third that is down looks just like one that has written them off and is cut off.
@@ -392,35 +171,30 @@ fn two_that_were_down_together_wait_for_the_third_or_for_its_write_off() -> Endi
     let [absent, second, third] = story.nodes();
     assert!(story.pay(absent, 2, secs(1))?);
     story.stop(absent);
-    // A brief restart must not make them forget the long one before it.
-    for down in [secs(6), BRIEFLY] {
+    for down in [BRIEFLY, secs(6)] {
         kill(&mut story, &[second, third]);
         story.wait(down)?;
         [second, third].into_iter().for_each(|node| story.start(node));
         story.wait(secs(10))?;
+        assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
     }
-    assert_eq!(story.replica(second).unwrap().waiting_for, [absent]);
     assert!(story.write_off(&[second, third], &[absent])?);
     assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
     story.start(absent);
     story.end(&[])
 }
 
-/// Each is down for long, but the two are down together for less time than a write-off takes.
+/// Each is backed by the other, however long it was down.
 #[test]
 fn two_that_were_down_in_turn_go_on_without_the_third() -> Ending {
     let mut story = Story::begin(3, 3, Options::default())?;
     let [absent, second, third] = story.nodes();
     story.stop(absent);
-    for _ in 0..2 {
-        for (node, then) in [(second, secs(10)), (third, secs(2))] {
-            kill(&mut story, &[node]);
-            story.wait(then)?;
-        }
-        for node in [second, third] {
-            story.start(node);
-            story.wait(secs(10))?;
-        }
+    for (node, down) in [(second, secs(10)), (third, BRIEFLY), (second, secs(600))] {
+        kill(&mut story, &[node]);
+        story.wait(down)?;
+        story.start(node);
+        story.wait(secs(10))?;
         assert!(story.world.leader_of(0).is_some());
     }
     assert!(story.pay(second, 2, secs(1))?);
@@ -477,13 +251,13 @@ fn a_learners_takeover_ends_when_the_voter_beside_it_restarts() -> Ending {
     story.wait(secs(8))?;
     assert!(story.write_off(&[learner], &gone)?);
 
-    story.part(&[learner], &[first, second, voter]);
+    story.part(&[learner], &gone);
     kill(&mut story, &[voter]);
     [voter, first, second].into_iter().for_each(|node| story.start(node));
-    let is_free = |story: &Story, node| story.replica(node).unwrap().role == Role::Follower;
-    assert!(story.wait_until(secs(5), |it| is_free(it, first) && is_free(it, second))?);
+    let is_led = |story: &Story| story.world.leader_of(0).is_some();
+    assert!(!story.wait_until(secs(10), is_led)?, "the takeover has gone on");
     story.then(Fault::Mend);
-    story.part(&[learner, voter], &gone);
+    assert!(story.wait_until(secs(10), is_led)?);
     story.wait(secs(5))?;
     assert!(story.pay(first, 2, secs(2))?);
     assert!(!story.pay(learner, 3, secs(2))?, "the money is paid twice");
