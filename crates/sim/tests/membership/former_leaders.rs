@@ -1,11 +1,11 @@
 //! A leader reboots, perhaps on an old disk, with last entries that few others have. None that was confirmed may be lost.
 
 use meridian_engine::{GroupStatus, Limits, Role};
-use meridian_model::{Currency, Endpoint, NodeId, Request, Terms};
-use meridian_sim::{Fault, Loss, Options, Shape, Sickness, Violation};
+use meridian_model::NodeId;
+use meridian_sim::{Fault, Loss, Options, Shape, Violation};
 use meridian_time::Span;
 
-use crate::story::{BRIEFLY, Ending, Story, secs};
+use crate::story::{Ending, Story, secs};
 
 const fn ms(count: i64) -> Span {
     Span::from_millis(count)
@@ -47,7 +47,7 @@ fn a_former_leader_keeps_its_tail_while_only_one_peer_has_it() -> Ending {
 }
 
 #[test]
-fn so_it_does_when_an_operator_releases_it() -> Ending {
+fn a_former_leader_that_is_released_keeps_its_last_entries() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint()?;
     let [leader, second, third] = story.nodes();
     story.mute(&[second], &[leader]);
@@ -200,7 +200,7 @@ fn of_five_a_former_leader_keeps_its_tail_while_two_peers_lack_it() -> Ending {
 
 /// One more disk may go bad, and the other three do not need the leader.
 #[test]
-fn so_it_does_when_one_of_five_is_written_off() -> Ending {
+fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_written_off() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(false)?;
     let [leader, second, third, _, _] = story.nodes();
     story.then(Fault::Start { node: third, loss: Loss::Everything });
@@ -212,7 +212,7 @@ fn so_it_does_when_one_of_five_is_written_off() -> Ending {
 
 /// The leader has had that node's report, so it may have no need of the write-off.
 #[test]
-fn and_when_that_one_is_emptied_after_it_has_reported() -> Ending {
+fn of_five_a_former_leader_keeps_its_tail_when_a_peer_is_emptied_after_its_report() -> Ending {
     let mut story = with_a_tail_in_a_checkpoint_of_five(true)?;
     let [leader, second, third, _, _] = story.nodes();
     story.restart(third, Loss::Everything);
@@ -273,14 +273,13 @@ fn a_tail_outlasts_two_write_offs() -> Ending {
 }
 
 #[test]
-fn so_it_does_with_a_restart_between_them() -> Ending {
+fn a_tail_outlasts_two_write_offs_with_a_reboot_between_them() -> Ending {
     with_two_write_offs(true)
 }
 
-/// The others went on without the leader, and keep its last transfer only in their checkpoints. It drops that on
-/// the word of the second, which has no majority with which to send it again. Then both lose their disks.
+/// The others went on without the leader. It meets only the second, which has no majority. Then both lose their disks.
 #[test]
-fn a_write_off_brings_back_a_tail_that_was_set_aside() -> Ending {
+fn a_former_leader_has_the_last_copy_of_what_its_peers_had_only_in_checkpoints() -> Ending {
     let limits = Limits { unsaved_bytes: 1, retained_bytes: 0, ..Limits::default() };
     let shape = Shape { limits, checkpoint_delay: ms(1), ..one_group() };
     let mut story = Story::begin_in(shape, Options::default())?;
@@ -297,7 +296,7 @@ fn a_write_off_brings_back_a_tail_that_was_set_aside() -> Ending {
     story.wait(secs(3))?;
     story.start(leader);
     story.wait(secs(3))?;
-    assert!(story.replica(leader).unwrap().last_index < end);
+    assert!(story.replica(leader).unwrap().last_index >= end);
     story.restart(second, Loss::Everything);
     story.then(Fault::Start { node: third, loss: Loss::Everything });
     story.end(&[second, third])
@@ -347,70 +346,13 @@ fn a_former_leader_keeps_a_confirmed_tail_however_a_minority_comes_back() -> End
     Ok(())
 }
 
-/// Both that had the transfer are put back, and only the leader's backup has it. That is the copy to go on with.
-#[test]
-fn a_write_off_of_the_peer_lets_a_leader_from_a_backup_keep_its_tail() -> Ending {
-    let mut story = Story::begin_in(one_group(), Options::default())?;
-    let [leader, second, third] = story.nodes();
-    story.read(leader);
-    story.wait(ms(20))?;
-    story.then(Fault::BackUp { node: second });
-    story.part(&[third], &[leader, second]);
-    assert!(story.pay(leader, 2, secs(1))?);
-    story.stop(second);
-    story.then(Fault::BackUp { node: leader });
-    story.wait(secs(3))?;
-    [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
-    story.then(Fault::Mend);
-    story.wait(secs(10))?;
-    [leader, second].into_iter().for_each(|node| story.then(Fault::Release { node, group: 0 }));
-    story.stop(second);
-    story.wait(secs(10))?;
-    assert_eq!(story.replica(leader).unwrap().waiting_for, [second]);
-    assert!(story.write_off(&[leader], &[second])?);
-    story.start(second);
-    story.end(&[])
-}
-
-/// All three reboot, and only the leader's backup has the transfer. The third node's disk is old too, or it missed that.
-#[test]
-fn so_does_a_write_off_of_the_old_disks_when_all_have_rebooted() -> Ending {
-    // The command names every voter that is waited for, although a replica needs only the old disks named.
-    for (count, named) in [(1, 1), (1, 2), (2, 2)] {
-        let mut story = Story::begin_in(one_group(), Options::default())?;
-        let [leader, peers @ ..] = story.nodes::<3>();
-        let (old, good) = peers.split_at(count);
-        story.read(leader);
-        story.wait(ms(20))?;
-        old.iter().for_each(|&node| story.then(Fault::BackUp { node }));
-        story.part(good, &[leader, peers[0]]);
-        assert!(story.pay(leader, 2, secs(1))?);
-        old.iter().for_each(|&node| story.stop(node));
-        story.then(Fault::BackUp { node: leader });
-        story.wait(secs(3))?;
-        [&[leader], old].concat().into_iter().for_each(|it| story.restart(it, Loss::SinceBackup));
-        good.iter().for_each(|&node| story.restart(node, Loss::Unsynced));
-        story.then(Fault::Mend);
-        story.wait(secs(10))?;
-        let lost = &peers[..named];
-        lost.iter().for_each(|&node| story.stop(node));
-        story.wait(secs(10))?;
-        assert_eq!(story.replica(leader).unwrap().waiting_for, peers);
-        assert!(story.write_off(&[leader], lost)?);
-        lost.iter().for_each(|&node| story.start(node));
-        story.end(&[])?;
-    }
-    Ok(())
-}
-
-/// Its masters know nothing against its disk, so no operator is needed.
 #[test]
 fn a_leader_that_loses_power_with_a_peer_goes_on_with_what_only_it_has() -> Ending {
     lose_power_with_a_peer(Span::ZERO)
 }
 
 #[test]
-fn so_it_does_when_all_lose_power() -> Ending {
+fn a_leader_goes_on_with_what_only_it_has_when_all_lose_power() -> Ending {
     let mut story = Story::begin_in(one_group(), Options::default())?;
     let nodes @ [leader, second, third] = story.nodes();
     story.read(leader);
@@ -431,9 +373,9 @@ fn so_it_does_when_all_lose_power() -> Ending {
     story.end(&[])
 }
 
-/// Only its masters are silent, so it shows the same wait as a leader on an old disk. But it has the last copy of a transfer.
+/// Its masters are silent, and it has the last copy of a transfer.
 #[test]
-fn so_it_does_beside_a_peer_on_an_old_disk_if_nobody_writes_it_off() -> Ending {
+fn a_leader_goes_on_with_what_only_it_has_beside_a_peer_on_an_old_disk() -> Ending {
     let mut story = Story::begin_in(one_group(), Options::default())?;
     let [leader, second, third] = story.nodes();
     story.read(leader);
@@ -445,17 +387,12 @@ fn so_it_does_beside_a_peer_on_an_old_disk_if_nobody_writes_it_off() -> Ending {
     story.restart(second, Loss::SinceBackup);
     [leader, third].into_iter().for_each(|node| story.restart(node, Loss::Unsynced));
     story.then(Fault::Mend);
-    story.wait(secs(15))?;
-    assert_eq!(story.replica(leader).unwrap().waiting_for, [second, third]);
-    for peer in [second, third].map(|it| story.replica(it).unwrap()) {
-        assert_eq!((peer.role, peer.waiting_for), (Role::CatchingUp, vec![leader]));
-    }
+    assert!(story.wait_until(secs(25), |it| leads(it, leader))?);
     story.end(&[])
 }
 
-/// While they are silent it cannot rule out that its disk is old.
 #[test]
-fn so_it_does_once_its_silent_masters_are_back() -> Ending {
+fn a_leader_goes_on_with_what_only_it_has_once_its_silent_masters_are_back() -> Ending {
     [secs(1), secs(8), secs(30)].into_iter().try_for_each(lose_power_with_a_peer)
 }
 
@@ -490,7 +427,7 @@ fn lose_power_with_a_peer(masters_silent_for: Span) -> Ending {
 
 /// The leader hears no answer to its last entry, and its counter freezes. The others commit that entry, and are lost.
 #[test]
-fn a_write_off_brings_back_entries_that_nobody_had_counted() -> Ending {
+fn a_frozen_leader_has_the_last_copy_of_an_entry_that_its_peers_committed_without_it() -> Ending {
     let mut story = Story::begin_in(one_group(), Options::default())?;
     let [leader, second, third] = story.nodes();
     story.read(leader);
@@ -506,190 +443,74 @@ fn a_write_off_brings_back_entries_that_nobody_had_counted() -> Ending {
     story.then(Fault::Freeze { node: leader, length: secs(2) });
     story.wait(secs(10))?;
     assert!(story.pay(second, 2, secs(3))?);
-    assert!(story.replica(leader).unwrap().last_index < end);
+    assert!(story.replica(leader).unwrap().last_index >= end);
     [second, third].into_iter().for_each(|node| story.restart(node, Loss::Everything));
     story.end(&[second, third])
 }
 
-/// Only the leader's backup has the transfer, and its peer's is older. A node that has no replica is gone and replaced,
-/// and the leader names that too. So the write-off does.
-#[test]
-fn a_write_off_of_the_peer_and_of_a_dead_node_ends_the_wait_of_a_restored_leader() -> Ending {
-    for is_peer_retired in [false, true] {
-        let mut story = Story::begin_in(Shape { nodes: 4, ..one_group() }, Options::default())?;
-        let [leader, second, third] = story.nodes();
-        let dead = (0..4).find(|it| ![leader, second, third].contains(it)).unwrap();
-        story.read(leader);
-        story.wait(ms(20))?;
-        story.then(Fault::BackUp { node: second });
-        story.part(&[third], &[leader, second]);
-        assert!(story.pay(leader, 2, secs(1))?);
-        [second, dead].into_iter().for_each(|node| story.stop(node));
-        story.then(Fault::BackUp { node: leader });
-        story.wait(secs(3))?;
-        if is_peer_retired {
-            story.replace(second);
-        }
-        story.replace(dead);
-        [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
-        story.then(Fault::Mend);
-        story.wait(secs(15))?;
-        assert_eq!(story.replica(leader).unwrap().waiting_for, [second, dead]);
+/// A bare majority confirms a transfer. All of those are then put back to backups, and only the leader's has it.
+/// Any node without a replica is dead, and has been replaced.
+fn with_the_only_copy_in_the_leaders_backup(
+    shape: Shape,
+    meanwhile: impl Fn(&mut Story, &[NodeId]),
+) -> Result<(Story, Vec<NodeId>), Violation> {
+    let mut story = Story::begin_in(shape, Options::default())?;
+    let nodes = story.world.topology().placement[0].wanted.clone();
+    let dead = Vec::from_iter(story.world.node_ids().filter(|it| !nodes.contains(it)));
+    let (old, good) = nodes.split_at(nodes.len() / 2 + 1);
+    story.read(nodes[0]);
+    story.wait(ms(20))?;
+    old[1..].iter().for_each(|&node| story.then(Fault::BackUp { node }));
+    story.part(good, old);
+    assert!(story.pay(nodes[0], 2, secs(1))?);
+    old[1..].iter().chain(&dead).for_each(|&node| story.stop(node));
+    story.then(Fault::BackUp { node: nodes[0] });
+    story.wait(secs(3))?;
+    dead.iter().for_each(|&node| _ = story.replace(node));
+    old.iter().for_each(|&node| story.restart(node, Loss::SinceBackup));
+    meanwhile(&mut story, &nodes);
+    story.then(Fault::Mend);
+    story.wait(secs(15))?;
+    Ok((story, [old, &dead].concat()))
+}
 
-        story.stop(second);
-        story.wait(secs(10))?;
-        assert!(story.write_off(&[leader], &[second, dead])?);
-        assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-        story.start(second);
+/// The voter that missed the transfer may reboot too, and any of the three may be being drained.
+#[test]
+fn a_leader_from_a_backup_that_has_the_only_copy_needs_no_operator() -> Ending {
+    for (reboots, drained) in
+        [(false, &[][..]), (true, &[]), (true, &[0]), (true, &[0, 2]), (false, &[1])]
+    {
+        let (story, _) = with_the_only_copy_in_the_leaders_backup(one_group(), |story, nodes| {
+            if reboots {
+                story.restart(nodes[2], Loss::Unsynced);
+            }
+            drained.iter().for_each(|&place: &usize| _ = story.replace(nodes[place]));
+        })?;
+        assert!(story.world.leader_of(0).is_some(), "{reboots}, {drained:?}");
         story.end(&[])?;
     }
     Ok(())
 }
 
-/// The peer's disk is good, but the leader confirmed the transfer with a voter that was put back too, and has then died.
-/// To write off the leader would lose it.
+/// The group may have moved to the dead node, so it waits for a write-off of that.
 #[test]
-fn beside_a_dead_voter_a_good_peer_is_written_off_and_not_the_restored_leader() -> Ending {
-    let mut story = Story::begin_in(Shape { nodes: 4, ..one_group() }, Options::default())?;
-    let [leader, dead, peer] = story.nodes();
-    story.read(leader);
-    story.wait(ms(20))?;
-    story.then(Fault::BackUp { node: dead });
-    story.part(&[peer], &[leader, dead]);
-    assert!(story.pay(leader, 2, secs(1))?);
-    story.stop(dead);
-    story.then(Fault::BackUp { node: leader });
-    story.wait(secs(3))?;
-    [leader, dead].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
-    story.restart(peer, Loss::Unsynced);
-    story.then(Fault::Mend);
-    story.wait(secs(15))?;
-    story.stop(dead);
-    story.replace(dead);
-    story.wait(secs(15))?;
-    story.then(Fault::Release { node: peer, group: 0 });
-    story.wait(secs(5))?;
-    story.write_off(&[peer], &[dead])?;
-    assert!(!story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
-    assert_eq!(story.replica(leader).unwrap().waiting_for, [dead, peer]);
-
-    story.stop(peer);
-    story.wait(secs(10))?;
-    assert!(story.write_off(&[leader], &[dead, peer])?);
-    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    story.start(peer);
-    story.end(&[])
+fn a_write_off_of_a_dead_node_keeps_what_only_the_leaders_backup_has() -> Ending {
+    [(4, 3), (6, 5)].into_iter().try_for_each(|(nodes, replicas)| {
+        let shape = Shape { nodes, replicas, ..one_group() };
+        let (story, lost) = with_the_only_copy_in_the_leaders_backup(shape, |_, _| {})?;
+        assert_eq!(story.replica(lost[0]).unwrap().waiting_for, lost[lost.len() - 1..]);
+        story.end(&lost)
+    })
 }
 
-/// The leader is being drained, and only its backup has the transfer. A retired node writes off only nodes that are retired too.
 #[test]
-fn a_retired_leader_from_a_backup_writes_off_its_peers_once_they_are_replaced() -> Ending {
-    for is_third_retired in [false, true] {
-        let mut story = Story::begin_in(Shape { nodes: 5, ..one_group() }, Options::default())?;
-        let [leader, second, third] = story.nodes();
-        story.read(leader);
-        story.wait(ms(20))?;
-        story.then(Fault::BackUp { node: second });
-        story.part(&[third], &[leader, second]);
-        assert!(story.pay(leader, 2, secs(1))?);
-        story.stop(second);
-        story.then(Fault::BackUp { node: leader });
-        story.wait(secs(3))?;
-        [leader, second].into_iter().for_each(|node| story.restart(node, Loss::SinceBackup));
-        story.restart(third, Loss::Unsynced);
-        story.replace(leader);
-        if is_third_retired {
-            story.replace(third);
-        }
-        story.then(Fault::Mend);
-        story.wait(secs(15))?;
-        story.then(Fault::Release { node: third, group: 0 });
-        assert!(!story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-        let peers = [second, third];
-        assert_eq!(story.replica(leader).unwrap().waiting_for, peers);
-
-        peers.into_iter().for_each(|node| story.stop(node));
-        story.wait(secs(10))?;
-        assert!(!story.write_off(&[leader], &peers)?);
-        story.replace(second);
-        if !is_third_retired {
-            story.replace(third);
-        }
-        story.wait(secs(10))?;
-        assert!(story.write_off(&[leader], &peers)?);
-        assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-        peers.into_iter().for_each(|node| story.start(node));
-        story.end(&[])?;
-    }
-    Ok(())
-}
-
-/// Three of five are on backups, and only the leader's has the transfer. A write-off of the dead node alone frees nobody.
-#[test]
-fn of_five_a_write_off_of_two_old_peers_and_a_dead_node_ends_the_wait() -> Ending {
-    let shape = Shape { nodes: 6, replicas: 5, ..one_group() };
-    let mut story = Story::begin_in(shape, Options::default())?;
-    let nodes @ [leader, second, third, _, _] = story.nodes();
-    let (dead, old) = ((0..6).find(|it| !nodes.contains(it)).unwrap(), [second, third]);
-    story.read(leader);
-    story.wait(ms(20))?;
-    old.into_iter().for_each(|node| story.then(Fault::BackUp { node }));
-    story.part(&nodes[3..], &nodes[..3]);
-    assert!(story.pay(leader, 2, secs(1))?);
-    [second, third, dead].into_iter().for_each(|node| story.stop(node));
-    story.then(Fault::BackUp { node: leader });
-    story.wait(secs(3))?;
-    story.replace(dead);
-    nodes[..3].iter().for_each(|&node| story.restart(node, Loss::SinceBackup));
-    story.then(Fault::Mend);
-    story.wait(secs(15))?;
-    story.write_off(&old, &[dead])?;
-    assert!(!story.wait_until(secs(10), |it| it.world.leader_of(0).is_some())?);
-    let awaited = story.replica(leader).unwrap().waiting_for;
-    assert_eq!(awaited, [second, third, dead]);
-
-    old.into_iter().for_each(|node| story.stop(node));
-    story.wait(secs(10))?;
-    assert!(story.write_off(&[leader], &awaited)?);
-    assert!(story.wait_until(secs(5), |it| it.world.leader_of(0).is_some())?);
-    old.into_iter().for_each(|node| story.start(node));
-    story.end(&[])
-}
-
-/// The dropped entries are committed, and stay on its disk until the copy takes their place.
-#[test]
-fn a_leader_that_is_vouched_for_may_install_a_copy_from_within_its_tail() -> Ending {
-    let limits = Limits { unsaved_bytes: 100, retained_bytes: 0, ..Limits::default() };
-    let shape =
-        Shape { nodes: 4, groups: 1, limits, checkpoint_delay: BRIEFLY, ..Shape::default() };
-    let mut story = Story::begin_in(shape, Options::default())?;
-    let [leader, second, third] = story.nodes();
-    let front = Endpoint { node: story.world.topology().placement[0].spares[0], lane: 0 };
-    story.read(front.node);
-    story.wait(ms(20))?;
-    // It logs three entries before the first commits, so its disk knows of no commit. Two commit later.
-    for node in [second, third] {
-        story.then(Fault::Sick { node, sickness: Sickness::Late(ms(80)), length: ms(200) });
-    }
-    story.then(Fault::StuckBooks { node: leader, length: ms(400) });
-    let terms = Terms { currency: Currency(*b"EUR"), opening_balance: 0, overdraft_limit: 0 };
-    for wallet in 4..=6 {
-        if wallet == 6 {
-            story.mute(&[second, third], &[leader]);
-        }
-        story.world.ask(front, Request::Open { terms, wallets: vec![wallet] });
-        story.wait(ms(25))?;
-    }
-    story.wait(ms(250))?;
-    for node in [second, third] {
-        story.then(Fault::StuckBooks { node, length: secs(1) });
-    }
-    story.stop(leader);
-    story.then(Fault::Mend);
-    story.wait(ms(500))?;
-    story.part(&[leader], &[if story.world.leader_of(0) == Some(second) { third } else { second }]);
-    story.start(leader);
-    story.wait(secs(5))?;
-    assert!(story.world.coverage()["vouches"] > 0 && story.world.coverage()["copies fetched"] > 0);
-    story.end(&[])
+fn a_write_off_of_a_voter_that_dies_on_an_old_disk_keeps_what_only_the_leaders_backup_has() -> Ending
+{
+    let (story, lost) = with_the_only_copy_in_the_leaders_backup(one_group(), |story, nodes| {
+        story.stop(nodes[1]);
+        story.replace(nodes[1]);
+        story.restart(nodes[2], Loss::Unsynced);
+    })?;
+    assert_eq!(story.world.leader_of(0), None);
+    story.end(&lost)
 }

@@ -691,8 +691,7 @@ fn a_group_that_followed_a_parted_file_moves_once_the_chosen_file_has_as_high_an
     story.end(&[])
 }
 
-/// The sources step back by just the undone time, so neither machine's mark sees the restore, and they reach
-/// too few referees. Each learns of it from the third founder's old line. Their census is from the first start.
+/// Both are put back at once, and the sources step back by about the undone time. Their census is from the first start.
 #[test]
 fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed() -> Ending {
     let shape = Shape { nodes: 8, groups: 1, stock_masters: true, ..Shape::default() };
@@ -703,11 +702,8 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     let unaware = Vec::from_iter(listed.iter().copied().filter(|it| !reverted.contains(it)));
     let rest = Vec::from_iter((0..8).filter(|it| !listed.contains(it)));
     let heir = rest[0];
+    take_snapshots(&mut story, reverted)?;
     story.part(&unaware, &[replaced, stays, heir]);
-    for node in reverted {
-        story.then(Fault::BackUp { node });
-        story.then(Fault::Snapshot { node });
-    }
     story.wait(secs(10))?;
     unaware.iter().for_each(|&node| story.then(Fault::StaleFile { node, length: secs(60) }));
     story.then(Fault::Pin { group: 0, node: heir });
@@ -721,7 +717,7 @@ fn machines_whose_restore_a_step_has_hidden_wait_for_a_node_that_is_not_listed()
     }
     let offset = story.world.counter(stays) - counter;
     story.then(Fault::StepSources { offset, within: Span::ZERO });
-    // The third's referees bear it out meanwhile. Then it meets the two, and then they meet each other.
+    // They meet the third founder, and then each other.
     for apart in [&listed[..], &reverted, &[]] {
         story.then(Fault::Mend);
         story.part(&reverted, &rest);
@@ -789,7 +785,7 @@ fn a_release_ends_the_wait_for_a_file_that_is_lost() -> Ending {
 /// Every machine that they know of is as it would be after a power cut on the day of the backup.
 #[test]
 #[should_panic(expected = "they have formed a second group")]
-fn known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger() {
+fn limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger() {
     let (mut story, founders) = restored_out_of_reach(5).unwrap();
     let is_held = hold(&mut story, &founders[..1], founders[0]).is_ok();
     assert!(is_held, "they have formed a second group");

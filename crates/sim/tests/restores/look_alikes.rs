@@ -239,16 +239,43 @@ fn a_restart_is_proved_to_a_peer_that_was_long_cut_off() {
     });
 }
 
+/// The second goes down before the first is back, or both do at once.
+fn after_two_restarts_that_overlap(shape: Shape, alone: Span) -> Result<Story, Violation> {
+    let mut story = begin(shape)?;
+    let [first, second, dead] = story.nodes();
+    story.stop(dead);
+    story.kill(first, alone + secs(1));
+    story.wait(alone)?;
+    story.kill(second, secs(1));
+    story.wait(secs(15)).map(|()| story)
+}
+
+/// The two see what they would if the third were only cut off, and had written them off meanwhile.
 #[test]
-fn two_restarts_that_overlap_are_proved() {
-    for (alone, together) in [(Span::ZERO, secs(1)), (secs(2), secs(2))] {
-        assert_a_restart_is_proved(|story, it| {
-            story.kill(it.leader, alone + together);
-            story.wait(alone)?;
-            story.kill(it.follower, together);
-            story.wait(together)
-        });
+#[should_panic(expected = "two restarts have stopped the group")]
+fn known_bug_a_peer_that_returns_during_a_restart_stops_a_group_beside_a_dead_node() {
+    let story = after_two_restarts_that_overlap(stock(4), secs(2)).unwrap();
+    assert!(story.world.leader_of(0).is_some(), "two restarts have stopped the group");
+}
+
+#[test]
+fn the_dead_voter_or_its_write_off_ends_the_wait_of_two_restarts_that_overlap() -> Ending {
+    for (shape, alone) in [(cluster(3), Span::ZERO), (stock(4), secs(2))] {
+        for is_written_off in [false, true] {
+            let mut story = after_two_restarts_that_overlap(shape, alone)?;
+            let [first, second, dead] = story.nodes();
+            assert_eq!(story.replica(second).unwrap().waiting_for, [dead]);
+            match is_written_off {
+                true => assert!(story.write_off(&[first, second], &[dead])?),
+                false => story.start(dead),
+            }
+            story.wait(secs(5))?;
+            assert!(story.pay(first, 2, secs(5))?, "{is_written_off}");
+            story.start(dead);
+            story.end(&[])?;
+        }
     }
+    Ok(())
 }
 
 /// One voter is frozen, or its process restarts during a step back. Another has lost its disk, and is refilled.
