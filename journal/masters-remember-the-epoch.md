@@ -22,4 +22,4 @@ Every machine that the restored hosts know of is then as it would be after a pow
 A file on the masters' disks would outlast their reboot, and would narrow this further. It was not built: a master has no folder, and may be started on any host.
 
 **The tests** are `restored_hosts_that_no_newer_node_reaches_learn_from_their_masters_that_they_must_wait` in `cli/tests/cluster/old_files.rs`, and in `sim/tests/membership/ghosts.rs` those from `restored_hosts_wait_while_one_master_remembers_a_newer_file` on,
-with `known_bug_restored_hosts_that_no_machine_remembers_serve_an_old_ledger`. `models/old_file.pml` fails with `MASTERS_ARE_NOT_ASKED`.
+with `limit_a_former_cluster_restored_with_its_old_file_serves_an_old_ledger`. `models/old_file.pml` fails with `MASTERS_ARE_NOT_ASKED`.

@@ -114,7 +114,7 @@ pub struct Shape {
     pub load: Load,
     /// Each region has twice as many masters and one more.
     pub liars: usize,
-    /// Whether they are stock NTP servers, which do not tell their counters.
+    /// Whether they are stock NTP servers, which remember nothing for the nodes.
     pub stock_masters: bool,
     /// The width of an honest master's interval.
     pub clock_width: Span,

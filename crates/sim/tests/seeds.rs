@@ -41,7 +41,7 @@ const RARE_PATHS: &[&str] = &[
     "snapshots between a check and a send",
     "exits after a restore",
     "fault: restore that a commit depends on",
-    "eras_begun",
+    "records of a restore cleared",
     "proofs_doubted",
     "fault: all sources step with a node down",
     "fault: most voters killed and written off",
@@ -71,14 +71,6 @@ fn seeds_come_to_the_rare_paths_and_keep_every_promise() {
     }
 }
 
-/// No release ends these waits. In the last the peers' disks are old too, and it is they that are written off.
-#[test]
-fn a_write_off_ends_the_waits_of_restored_leaders() {
-    for seed in [15411256, 15414763, 15415363, 15417393, 15417715, 15411537] {
-        assert_eq!(run_seed(seed, Options::default()).violation, None, "seed {seed}");
-    }
-}
-
 #[test]
 fn a_seed_replays_exactly_on_any_thread_and_when_traced() {
     for seed in 0..20 {
@@ -96,11 +88,10 @@ fn each_safeguard_is_missed_within_500_seeds() {
     // These guard against faults too rare for so few seeds. `membership` and `clocks` have their stories.
     let rare =
         ["crash-vectors", "voter-floor", "ask-wanted", "keep-copies", "best-copy", "agreed-moves"];
-    let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers", "future-frames"]].concat();
+    let rare = [&rare[..], &["few-stand-ins", "ask-spares", "backers"]].concat();
     // Only one seed in eight steps the sources, and `timekeeping` runs those.
-    let rare =
-        [&rare[..], &["mark-log", "mark-time", "step-pause", "floor", "fresh-reading"]].concat();
-    let rare = [&rare[..], &["joining", "own-tail", "read-round", "far-skips", "meeting"]].concat();
+    let rare = [&rare[..], &["mark-log", "step-pause", "floor", "fresh-reading"]].concat();
+    let rare = [&rare[..], &["joining", "read-round", "far-skips"]].concat();
     // It guards against two wrong clocks, and the oracle then excuses the order.
     let rare = [&rare[..], &["third-clock"]].concat();
     for (name, safeguard) in Safeguard::ALL.into_iter().filter(|it| !rare.contains(&it.0)) {

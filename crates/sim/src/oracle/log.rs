@@ -83,7 +83,7 @@ impl GroupLog {
     /// An index and a term name one content and one predecessor. So, by induction, two logs that
     /// agree on them agree on everything before.
     ///
-    /// A leader that `is_restored` from a snapshot cannot help writing a second content. That may spread
+    /// A leader that `is_restored` with no signal cannot help writing a second content. That may spread
     /// only if the first never did, and so went with the undone time.
     pub fn write(
         &mut self,
@@ -114,14 +114,6 @@ impl GroupLog {
             entry.term
         );
         Ok(())
-    }
-
-    /// Whether the node logged another entry under the index and term of that commit, after a restore.
-    pub fn is_second_entry_of(&self, node: NodeId, index: u64) -> bool {
-        let term = self.committed[index as usize];
-        let is_second = |it: &Written| it.rival.is_some_and(|rival| rival != it.content);
-        self.leader_of(term) == Some(node)
-            && self.written.get(&(index, term)).is_some_and(is_second)
     }
 
     /// Returns whether that is news. A later life of a node is another leader: it has forgotten

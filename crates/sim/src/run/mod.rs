@@ -20,14 +20,13 @@ mod workload;
 
 use std::collections::BTreeMap;
 
-use meridian_model::{GroupId, NodeId, Request};
+use meridian_model::{NodeId, Request};
 use meridian_time::{Span, Timestamp};
 
 use crate::dice::{Dice, micros, millis, secs};
 use crate::world::Rehearsal;
 use crate::{
-    Check, Fault, Loss, Options, Safeguard, Shape, Sickness, Violation, World, oracle,
-    run_timekeeping,
+    Check, Fault, Options, Safeguard, Shape, Sickness, Violation, World, oracle, run_timekeeping,
 };
 pub use campaign::{Campaign, Failure, Summary};
 use clients::Clients;
@@ -42,8 +41,6 @@ use workload::Workload;
 const CALM_MAX: Span = secs(90);
 /// The operator gives the cluster this long after the last fault to mend itself.
 const OPERATOR_PATIENCE: Span = secs(5);
-/// Only so long after the last fault does the operator stop a node, when releases have had every chance.
-const RELEASES_MAX: Span = secs(30);
 /// The counters of the replicas' checks of themselves, of each other and of messages. No seed's faults may trip one.
 const ALARMS: &[&str] = &[
     "flawed_ledgers",
@@ -302,29 +299,6 @@ impl Run {
         spread
     }
 
-    /// The runbook's way out where a restored leader and its peers wait for each other, and no release helps.
-    fn stop_and_write_off(&mut self, group: GroupId) -> Result<(), Violation> {
-        let is_damaged = |node, group| self.nemesis.damaged.contains(node, group);
-        let nodes = operator::to_stop(&self.world, &is_damaged, group);
-        if nodes.is_empty() {
-            return Ok(());
-        }
-        for &node in &nodes {
-            self.world.inject(Fault::Crash { node, loss: Loss::Unsynced, length: Span::MAX });
-        }
-        for _ in 0..4 {
-            self.run_for(OPERATOR_PATIENCE)?;
-            if self.world.leader_of(group).is_some() {
-                break;
-            }
-            operator::write_off_stopped(&mut self.world, group, &nodes);
-        }
-        for node in nodes {
-            self.world.inject(Fault::Start { node, loss: Loss::Unsynced });
-        }
-        Ok(())
-    }
-
     /// Runs until the clients have finished and, if asked, the cluster is at rest.
     fn calm(&mut self, quiet_from: Timestamp, settle: bool) -> Result<(), Violation> {
         loop {
@@ -334,9 +308,6 @@ impl Run {
             if waited > OPERATOR_PATIENCE {
                 let is_damaged = |node, group| self.nemesis.damaged.contains(node, group);
                 play_the_operator(&mut self.world, &is_damaged);
-            }
-            if waited > RELEASES_MAX {
-                (0..self.world.shape.groups).try_for_each(|it| self.stop_and_write_off(it))?;
             }
             let unsettled = || self.world.unsettled().filter(|_| settle);
             match self.clients.unfinished().or_else(unsettled) {

@@ -83,21 +83,14 @@ pub fn words_for(
         world.is_gone(node) || is_empty && !world.has_twin(node)
     };
     let mut waiting = replicas(world, group);
-    // The masters speak of the whole disk, until its last replica has caught up.
-    let is_known_old = |node| world.lanes_of(node).any(|it| it.standing.bars_release().is_some());
-    let restored = restored_with_the_longest_log(&waiting, is_known_old);
-    let is_due = |node: &NodeId, it: &GroupStatus| {
-        let awaits_us = |other| restored.iter().any(|it| it.0 == other && it.1.contains(node));
-        patience == Patience::None || it.waiting_for.iter().all(|it| is_lost(it) || awaits_us(*it))
-    };
+    let is_due =
+        |it: &GroupStatus| patience == Patience::None || it.waiting_for.iter().all(is_lost);
     // A good disk that the first commit has yet to reach has nothing to give, but it has a vote.
     let is_only_behind = |node: &NodeId, it: &GroupStatus| {
         patience != Patience::None && !it.voters.is_empty() && !is_damaged(*node, group)
     };
     waiting.retain(|(node, it)| {
-        !it.waiting_for.is_empty()
-            && (!is_lost(node) || is_only_behind(node, it))
-            && is_due(node, it)
+        !it.waiting_for.is_empty() && (!is_lost(node) || is_only_behind(node, it)) && is_due(it)
     });
     let is_recovering = |it: &GroupStatus| matches!(it.role, Role::Recovering | Role::CatchingUp);
     let sound = waiting.iter().filter(|(node, it)| is_recovering(it) && !is_damaged(*node, group));
@@ -109,61 +102,6 @@ pub fn words_for(
         words.extend(waiting.iter().map(write_off));
     }
     words
-}
-
-/// Whom to stop and write off where releases have not ended a restored leader's wait: the peers that it waits for, if
-/// their disks are old too. Or else that leader, if half the voters are others with good disks, and so have each commit.
-/// If they are not, the leader may have the last copy, and it is the peers again. `meridian release` takes a write-off only of them all.
-pub fn to_stop(world: &World, is_damaged: IsDamaged, group: GroupId) -> Vec<NodeId> {
-    let replicas = replicas(world, group);
-    let is_known_old = |node| world.lanes_of(node).any(|it| it.standing.bars_release().is_some());
-    let restored = restored_with_the_longest_log(&replicas, is_known_old);
-    let Some((leader, awaited)) = restored.filter(|_| world.leader_of(group).is_none()) else {
-        return vec![];
-    };
-    let status = |node| replicas.iter().find(|it| it.0 == node).map(|it| &it.1);
-    let waits_too = |node| {
-        status(node)
-            .is_some_and(|it| it.role == Role::CatchingUp && it.waiting_for.contains(&leader))
-    };
-    if awaited.iter().all(|&it| waits_too(it) && is_damaged(it, group)) {
-        return awaited;
-    }
-    let is_good = |node| node != leader && status(node).is_some() && !is_damaged(node, group);
-    let has_refused = |node| status(node).and_then(|it| it.ruling).is_some_and(|it| !it.has_acted);
-    let voters = &status(leader).expect("it is one of them").voters;
-    if !awaited.iter().any(|&it| waits_too(it) && is_good(it) && has_refused(it)) {
-        vec![]
-    } else if 2 * voters.iter().filter(|&&it| is_good(it)).count() >= voters.len() {
-        vec![leader]
-    } else if awaited.iter().any(|&it| waits_too(it) && is_damaged(it, group)) {
-        awaited.into_iter().filter(|&it| waits_too(it)).collect()
-    } else {
-        vec![]
-    }
-}
-
-/// `release --write-off` of the nodes that were stopped for it, and of any others that are gone.
-pub fn write_off_stopped(world: &mut World, group: GroupId, stopped: &[NodeId]) {
-    for (node, it) in replicas(world, group) {
-        if it.waiting_for.iter().any(|it| stopped.contains(it)) {
-            let is_lost = |&it: &NodeId| stopped.contains(&it) || world.is_gone(it);
-            let lost = it.waiting_for.iter().copied().filter(is_lost).collect();
-            world.inject(Fault::WriteOff { node, group, lost });
-        }
-    }
-}
-
-/// With the nodes that it waits for. It may be waiting for their release, and then it does not answer them.
-fn restored_with_the_longest_log(
-    replicas: &[(NodeId, GroupStatus)],
-    is_restored: impl Fn(NodeId) -> bool,
-) -> Option<(NodeId, Vec<NodeId>)> {
-    let end = |it: &GroupStatus| (it.last_term, it.last_index);
-    let (node, it) = replicas.iter().max_by_key(|it| end(&it.1))?;
-    let is_longest = replicas.iter().filter(|other| end(&other.1) == end(it)).count() == 1;
-    let may_have_a_tail = is_longest && it.role == Role::Recovering;
-    (may_have_a_tail && is_restored(*node)).then(|| (*node, it.waiting_for.clone()))
 }
 
 fn replicas(world: &World, group: GroupId) -> Vec<(NodeId, GroupStatus)> {

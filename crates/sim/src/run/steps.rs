@@ -66,9 +66,8 @@ impl Run {
         let active =
             nodes.iter().filter(|&&it| !self.world.topology.nodes[usize::from(it)].retired);
         let machines: BTreeSet<_> = active.map(|&it| self.world.machine_of(it)).collect();
-        // Under stock servers it takes two other machines to tell a step from a restore, and half of them.
         let is_whole = nodes.len() == self.world.node_ids().len();
-        if !is_whole || machines.len() < if self.world.shape.stock_masters { 4 } else { 3 } {
+        if !is_whole || machines.len() < 3 {
             return Ok(());
         }
         self.world.count("fault: all sources step with a node down");

@@ -4,8 +4,7 @@
 //! 1. A term has one leader, and that leader has every commit of the terms before.
 //! 2. Two logs that agree on an entry's index and term agree on all before it.
 //! 3. A commit is on a majority of the configured number of replicas, however many vote just then.
-//! 4. Nothing destroys a sound copy until its group is whole without it. A former leader may forget its last
-//!    entries, if a majority of other voters has them.
+//! 4. Nothing destroys a sound copy until its group is whole without it.
 //! 5. A write-off excuses 1 and 3 only as far as the nodes that it names, and passes over no better copy.
 //! 6. Every member is on a node that a write-off would ask, and most voters are where a start would look.
 //!
@@ -163,7 +162,7 @@ impl Watch<'_> {
                 .get_mut(&group)
                 .is_some_and(|it| std::mem::replace(&mut it.last, last) > last)
             {
-                self.forgets(&logs[group as usize], &replica).map_err(in_group(group))?;
+                self.shortens(&logs[group as usize], &replica).map_err(in_group(group))?;
             }
         }
         for (group, before) in node.disk.take_replaced() {
@@ -314,37 +313,18 @@ impl Watch<'_> {
         disks.any(|disk| last_commit_on(disk, group, log) >= index)
     }
 
-    /// A former leader drops its last entries in memory. From then on it votes as if it had never had them, and any
-    /// append takes their place on its disk, so that is when the copy is destroyed.
-    fn forgets(&self, log: &GroupLog, replica: &ReplicaView) -> Judgement {
+    /// A log that has become shorter must still have its commits, unless a write-off has given those up.
+    fn shortens(&self, log: &GroupLog, replica: &ReplicaView) -> Judgement {
         let disk = self.world.disk(self.node);
         let had = last_commit_on(disk, replica.group, log);
-        match had > replica.log_end.index && !disk.is_unsound(replica.group) {
-            true => self.is_spare(log, replica.group, had),
-            false => Ok(()),
-        }
-    }
-
-    /// Whether the group can do without this node's entries up to `had`. A learner's copy elects nobody.
-    fn is_spare(&self, log: &GroupLog, group: GroupId, had: u64) -> Judgement {
-        let voters = log.members.voters.iter().map(|it| it.node()).filter(|&it| it != self.node);
-        let others = Vec::from_iter(voters.filter(|&it| self.ever_had(log, group, it, had)));
         require!(
-            others.len() + usize::from(self.is_put_back(log, group, had))
-                > self.world.shape.replicas as usize / 2
+            had <= replica.log_end.index
+                || disk.is_unsound(replica.group)
                 || !log.written_off.is_empty(),
             Erasure,
-            "a tail up to entry {had} is forgotten, which only voters {others:?} have too"
+            "it forgets the commits up to entry {had}"
         );
         Ok(())
-    }
-
-    /// Whether a fault has undone what this node logged after `had`, or in its place. It then counts as a bad disk,
-    /// and cannot know that its copy was ever counted. So that one copy is excused.
-    fn is_put_back(&self, log: &GroupLog, group: GroupId, had: u64) -> bool {
-        self.is_second_future()
-            || self.ever_had(log, group, self.node, had + 1)
-            || log.is_second_entry_of(self.node, had)
     }
 
     /// The copy on `disk` gives way to a checkpoint at the index `kept`, or with 0 to nothing.
@@ -359,16 +339,7 @@ impl Watch<'_> {
             let others = self.world.node_ids().filter(|&it| it != self.node);
             others.filter(|&it| self.ever_had(log, group, it, index)).collect()
         };
-        // A former leader that recovers forgets the entries of its term that it has not seen committed, and
-        // they stay on its disk until something takes their place. Most of the replicas must still have them.
-        // Until then it does not say that it has rejoined.
-        let is_own_tail = state.rejoined_in == 0
-            && kept >= state.commit.max(1)
-            && disk.last_durable(group, |it| it.term != state.led).is_none_or(|it| it <= kept)
-            && disk.checkpoint_end(group).is_none_or(|it| it.index <= kept);
-        if is_own_tail && !is_damaged {
-            self.is_spare(log, group, had)?;
-        } else if !is_damaged {
+        if !is_damaged {
             let voters: Vec<_> = log.members.voters.iter().map(|it| it.node()).collect();
             let removed_at = log.whole_without(ReplicaId(state.replica));
             let others = removed_at.map_or(Vec::new(), |index| others_with(index.min(had)));
@@ -379,9 +350,8 @@ impl Watch<'_> {
             );
         }
         let others = others_with(had);
-        let excused = usize::from(is_own_tail && self.is_put_back(log, group, had));
         require!(
-            others.len() + excused > configured / 2 || is_damaged && !log.written_off.is_empty(),
+            others.len() > configured / 2 || is_damaged && !log.written_off.is_empty(),
             Erasure,
             "a copy up to entry {had} is destroyed, which only nodes {others:?} have too"
         );
