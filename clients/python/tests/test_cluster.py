@@ -6,9 +6,12 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -58,6 +61,28 @@ def test_a_transfer_is_seen_by_every_kind_of_read(client):
     assert list(client.journal(after=at - 1, until=at)) == [meridian.Commit(at, transfer)]
     assert meridian.WalletBalance(2, "EUR", 1049) in client.every_balance(at)
     assert client.audit().totals["EUR"] == meridian.Total(200, 200_000, 200_000)
+
+
+def test_a_reader_resumes_after_a_cursor_or_a_time(client):
+    start = datetime.fromtimestamp(client.now().earliest / 1e9, timezone(timedelta(hours=1)))
+    for id in range(3):
+        client.transfer(Transfer(id, {40: -1, 41: 1}))
+    for read in (client.journal, partial(client.statement, 40)):
+        first, *rest = read(after=start)
+        assert len(rest) == 2 and list(read(after=first.cursor)) == rest
+        with pytest.raises(meridian.Invalid) as raised:
+            list(read(after=first.cursor[:-1]))
+        assert raised.value.kind == "CURSOR"
+
+
+def test_a_time_that_could_be_misread_is_refused(client):
+    with pytest.raises(meridian.Invalid) as raised:
+        client.audit(at=int(time.time()))
+    assert raised.value.kind == "ANCIENT_TIMESTAMP"
+    with pytest.raises(TypeError, match="nanoseconds"):
+        client.balances([1], at=time.time())
+    with pytest.raises(ValueError, match="time zone"):
+        client.audit(at=datetime.now())
 
 
 def test_each_failure_has_its_own_exception(client, cluster):

@@ -168,11 +168,24 @@ impl TryFrom<pb::ReadAt> for ReadAt {
     }
 }
 
+/// Today's time in seconds, milliseconds or microseconds is below this. In nanoseconds it is in 1973.
+const ANCIENT: Timestamp = Timestamp::from_nanos(100_000_000_000_000_000);
+
+/// A time in the wrong unit would read an empty ledger, and an audit of that would pass.
+pub fn check_unit(at: ReadAt) -> Result<ReadAt, Invalid> {
+    match at {
+        ReadAt::Timestamp(timestamp) if timestamp < ANCIENT => {
+            Err(Invalid::AncientTimestamp { timestamp })
+        }
+        _ => Ok(at),
+    }
+}
+
 pub(crate) fn read_request(wallets: &[WalletId], at: ReadAt) -> Result<Request, Invalid> {
     if wallets.len() > READ_WALLETS_MAX {
         return Err(Invalid::Oversized);
     }
-    Ok(Request::Balances { wallets: wallets.iter().copied().collect(), at })
+    Ok(Request::Balances { wallets: wallets.iter().copied().collect(), at: check_unit(at)? })
 }
 
 impl TryFrom<pb::BalancesRequest> for Request {

@@ -176,6 +176,13 @@ fn encode_invalid(invalid: Invalid) -> pb::Invalid {
         Invalid::LedgerFull { wallets_max } => {
             pb::Invalid { count: wallets_max, ..plain(Kind::LedgerFull) }
         }
+        Invalid::Cursor => plain(Kind::Cursor),
+        Invalid::Period { start } => {
+            pb::Invalid { timestamp: start.as_nanos(), ..plain(Kind::Period) }
+        }
+        Invalid::AncientTimestamp { timestamp } => {
+            pb::Invalid { timestamp: timestamp.as_nanos(), ..plain(Kind::AncientTimestamp) }
+        }
     }
 }
 
@@ -204,5 +211,10 @@ fn decode_invalid(wire: &pb::Invalid) -> Option<Invalid> {
         }
         Kind::Oversized => Invalid::Oversized,
         Kind::LedgerFull => Invalid::LedgerFull { wallets_max: wire.count },
+        Kind::Cursor => Invalid::Cursor,
+        Kind::Period => Invalid::Period { start: Timestamp::from_nanos(wire.timestamp) },
+        Kind::AncientTimestamp => {
+            Invalid::AncientTimestamp { timestamp: Timestamp::from_nanos(wire.timestamp) }
+        }
     })
 }

@@ -7,6 +7,7 @@
 mod batch;
 mod calls;
 mod codec;
+mod cursor;
 mod failure;
 mod health;
 mod long;
@@ -14,8 +15,10 @@ mod token;
 mod transit;
 
 pub use batch::AnswersBuilder;
+pub use calls::check_unit;
+pub use cursor::{Cursor, Cursors};
 pub use failure::{BadRequest, Malformed, failure_of, status_of};
-pub use long::{Period, journal_parts};
+pub use long::{Period, journal_parts, statement_part};
 pub use token::{Bearer, token_of};
 pub use transit::Transit;
 

@@ -1,14 +1,14 @@
 //! Conversions for the long answers: Statement, Journal and Audit.
 
 use meridian_model::{
-    Commit, Currency, Identity, Position, ReadAt, StatementLine, Total, WalletBalance,
+    Commit, Currency, Identity, Invalid, Position, ReadAt, StatementLine, Total, WalletBalance,
 };
 use meridian_time::Timestamp;
 use prost::Message;
 
 use crate::calls::{recorded_transfer, required_id};
 use crate::pb::period::After;
-use crate::{MESSAGE_BYTES_FULL, Malformed, pb};
+use crate::{BadRequest, Cursors, MESSAGE_BYTES_FULL, Malformed, check_unit, pb};
 
 /// The commits above `after`, up to and including the timestamp that `until` picks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,25 +24,34 @@ impl Period {
     }
 }
 
+/// The rows' positions are enough to make their cursors from, so it asks for none.
 impl From<Period> for pb::Period {
     fn from(period: Period) -> Self {
         Self {
             after: Some(After::AfterPosition(period.after.into())),
             until: Some(period.until.into()),
+            without_cursors: true,
         }
     }
 }
 
-/// An absent field means everything: convert `period.unwrap_or_default()`.
-impl TryFrom<pb::Period> for Period {
-    type Error = Malformed;
-    fn try_from(wire: pb::Period) -> Result<Self, Malformed> {
-        let after = match wire.after {
-            None => Self::all().after,
+impl pb::Period {
+    /// An absent field means everything: call this on `period.unwrap_or_default()`.
+    pub fn checked(self, cursors: Cursors) -> Result<Period, BadRequest> {
+        let after = match self.after {
+            None => Period::all().after,
             Some(After::AfterTimestamp(nanos)) => Position::end_of(Timestamp::from_nanos(nanos)),
             Some(After::AfterPosition(position)) => position.try_into()?,
+            Some(After::AfterCursor(text)) => cursors.position(text.parse()?)?,
         };
-        Ok(Self { after, until: wire.until.unwrap_or_default().try_into()? })
+        let start = after.timestamp;
+        if start > Timestamp::ZERO {
+            check_unit(ReadAt::Timestamp(start))?;
+        }
+        match check_unit(self.until.unwrap_or_default().try_into()?)? {
+            ReadAt::Timestamp(end) if end < start => Err(Invalid::Period { start }.into()),
+            until => Ok(Period { after, until }),
+        }
     }
 }
 
@@ -64,10 +73,24 @@ impl TryFrom<pb::Position> for Position {
     }
 }
 
-impl From<StatementLine> for pb::StatementLine {
-    fn from(StatementLine { position, change, balance_after }: StatementLine) -> Self {
-        Self { position: Some(position.into()), change, balance_after }
-    }
+fn cursor_text(cursors: Option<Cursors>, position: Position) -> String {
+    cursors.map(|cursors| cursors.at(position).to_string()).unwrap_or_default()
+}
+
+/// It has no `end`.
+pub fn statement_part(
+    timestamp: Timestamp,
+    lines: &[StatementLine],
+    cursors: Option<Cursors>,
+) -> pb::StatementPart {
+    let line = |&StatementLine { position, change, balance_after }| pb::StatementLine {
+        position: Some(position.into()),
+        change,
+        balance_after,
+        cursor: cursor_text(cursors, position),
+    };
+    let lines = lines.iter().map(line).collect();
+    pb::StatementPart { timestamp: timestamp.as_nanos(), lines, end: None }
 }
 
 impl TryFrom<pb::StatementLine> for StatementLine {
@@ -75,12 +98,6 @@ impl TryFrom<pb::StatementLine> for StatementLine {
     fn try_from(wire: pb::StatementLine) -> Result<Self, Malformed> {
         let position = wire.position.ok_or(Malformed("a line has no position"))?.try_into()?;
         Ok(Self { position, change: wire.change, balance_after: wire.balance_after })
-    }
-}
-
-impl From<&Commit> for pb::Commit {
-    fn from(commit: &Commit) -> Self {
-        Self { timestamp: commit.timestamp.as_nanos(), transfer: Some((&commit.transfer).into()) }
     }
 }
 
@@ -94,10 +111,19 @@ impl TryFrom<pb::Commit> for Commit {
 
 /// Cuts commits into parts by size, since one commit takes anything from 80 bytes to 20 kB.
 /// None of the parts has `end`.
-pub fn journal_parts(timestamp: Timestamp, commits: &[Commit]) -> Vec<pb::JournalPart> {
+pub fn journal_parts(
+    timestamp: Timestamp,
+    commits: &[Commit],
+    cursors: Option<Cursors>,
+) -> Vec<pb::JournalPart> {
     let mut parts: Vec<pb::JournalPart> = Vec::new();
     let mut bytes = MESSAGE_BYTES_FULL;
-    for commit in commits.iter().map(pb::Commit::from) {
+    for commit in commits {
+        let commit = pb::Commit {
+            timestamp: commit.timestamp.as_nanos(),
+            transfer: Some((&commit.transfer).into()),
+            cursor: cursor_text(cursors, commit.position()),
+        };
         if bytes >= MESSAGE_BYTES_FULL {
             parts.push(pb::JournalPart { timestamp: timestamp.as_nanos(), ..Default::default() });
             bytes = 0;

@@ -28,6 +28,9 @@ fn failures() -> Vec<Failure> {
         Invalid::Overflow { wallet },
         Invalid::FutureTimestamp { timestamp },
         Invalid::Oversized,
+        Invalid::Cursor,
+        Invalid::Period { start: timestamp },
+        Invalid::AncientTimestamp { timestamp },
     ];
     let refused = [
         ClockRefusal::Unsynchronised.into(),
@@ -62,7 +65,7 @@ fn batch(rng: &mut SmallRng) -> (pb::Batch, Vec<Request>) {
             ReadAt::Strong,
             ReadAt::Unblocked,
             ReadAt::Stale(Span::MAX),
-            ReadAt::Timestamp(Timestamp::ZERO),
+            ReadAt::Timestamp(Timestamp::MAX),
         ];
         requests.push(if rng.random() {
             let transfer = transfer(rng, size + 2);
@@ -160,7 +163,11 @@ fn the_largest_items_fit_in_a_message() {
         answers.push(0, Reply::Balances { timestamp: Timestamp::MAX, balances });
     }
     let commits = vec![Commit { timestamp: Timestamp::MAX, transfer: largest }; 1_000];
-    let parts = meridian_api::journal_parts(Timestamp::MAX, &commits);
+    let parts = meridian_api::journal_parts(
+        Timestamp::MAX,
+        &commits,
+        Some(meridian_api::Cursors::of_cluster("a")),
+    );
     assert_eq!(parts.iter().map(|part| part.commits.len()).sum::<usize>(), commits.len());
     let sizes = parts
         .iter()
@@ -184,7 +191,7 @@ fn decode_as_anything(bytes: &[u8]) {
     let _ = pb::OpenWalletsRequest::decode(bytes).map(pb::OpenWalletsRequest::into_wallets);
     let _ = pb::BalancesRequest::decode(bytes).map(Request::try_from);
     let _ = pb::LookupReply::decode(bytes).map(Found::try_from);
-    let _ = pb::Period::decode(bytes).map(Period::try_from);
+    let _ = pb::Period::decode(bytes).map(|it| it.checked(meridian_api::Cursors::of_cluster("a")));
     let _ = pb::Commit::decode(bytes).map(Commit::try_from);
     let _ = pb::AuditPart::decode(bytes).map(|part| part.rows());
 }

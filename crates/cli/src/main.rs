@@ -6,6 +6,7 @@ mod heap;
 mod ledger;
 mod measure;
 mod node;
+mod numbers;
 mod operate;
 
 use std::process::ExitCode;

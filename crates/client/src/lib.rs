@@ -33,7 +33,7 @@ use std::time::Duration;
 pub use calls::{Audit, Client, Opened};
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;
-pub use meridian_api::Period;
+pub use meridian_api::{Cursor, Period};
 pub use meridian_cluster::Role;
 pub use pipeline::{Answer, Completion, Feed, Item, Pipeline, Snapshot};
 // For the simulator, which runs the dispatcher over connections of its own.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use meridian_client::{Answer, Client, Error, Item, Options, Period};
 use meridian_model::{ReadAt, Terms};
-use support::{COMMITS, Cut, SIGN_OF_LIFE, StandIn, payment};
+use support::{COMMITS, Cut, SIGN_OF_LIFE, StandIn, TODAY, payment};
 
 fn patient() -> Options {
     Options { deadline: Duration::from_secs(60), ..Options::default() }
@@ -92,8 +92,8 @@ async fn a_journal_that_is_cut_short_goes_on_at_the_same_timestamp() {
     let client = Client::new(&node.serve(), patient()).unwrap();
     let mut commits = Vec::new();
     let until = client.journal(Period::all(), |part| commits.extend(part)).await.unwrap();
-    assert!(commits.iter().map(|commit| commit.timestamp.as_nanos()).eq(1..=COMMITS));
-    assert_eq!(until.as_nanos(), 98);
+    assert!(commits.iter().map(|commit| commit.timestamp.as_nanos() - TODAY).eq(1..=COMMITS));
+    assert_eq!(until.as_nanos(), TODAY + 98);
 }
 
 #[tokio::test]

@@ -52,7 +52,7 @@ pub enum ReadAt {
     Strong,
     /// Served by a nearby replica when it can. A moment in the future is waited for.
     Timestamp(Timestamp),
-    /// At most this old by the asked node's clock, so that a nearby replica can serve it.
+    /// As recent as a nearby replica can serve, and at most this old by the asked node's clock.
     Stale(Span),
     /// The newest timestamp at which no undecided transfer blocks these wallets.
     Unblocked,
@@ -135,6 +135,12 @@ impl Scan {
 pub struct Commit {
     pub timestamp: Timestamp,
     pub transfer: Transfer,
+}
+
+impl Commit {
+    pub fn position(&self) -> Position {
+        Position { timestamp: self.timestamp, identity: self.transfer.identity }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -268,4 +274,10 @@ pub enum Invalid {
          all; check the range, or add memory or nodes"
     )]
     LedgerFull { wallets_max: u64 },
+    #[error("the cursor is incomplete, was altered, or comes from another cluster")]
+    Cursor,
+    #[error("the period ends before its start, which is {start}")]
+    Period { start: Timestamp },
+    #[error("timestamp {timestamp} is before 1973; give nanoseconds since 1970, not a larger unit")]
+    AncientTimestamp { timestamp: Timestamp },
 }

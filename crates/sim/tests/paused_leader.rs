@@ -206,3 +206,29 @@ fn a_deposed_leader_does_not_deny_an_outcome_while_its_lease_lasts() {
     assert_eq!(tell(None), Ok(()));
     assert_eq!(tell(Some(LookupRound)).unwrap_err().check, Check::Durable);
 }
+
+#[test]
+fn a_stale_read_is_recent_unless_its_group_has_lost_its_majority() -> Result<(), Violation> {
+    let mut story = Story::begin(None)?;
+    let (survivor, allowed) = (story.followers[0], Span::from_secs(5));
+    let age_of_a_stale_read = |story: &mut Story| {
+        let wallets = [ALICE].into_iter().collect();
+        let read = story.ask(survivor, Request::Balances { wallets, at: ReadAt::Stale(allowed) });
+        match story.reply(read)? {
+            Reply::Balances { timestamp, .. } => Ok(story.world.now() - timestamp),
+            other => panic!("expected a balance, got {other:?}"),
+        }
+    };
+    story.world.run_for(allowed * 2)?;
+    assert!(age_of_a_stale_read(&mut story)? < Span::from_millis(300));
+
+    story.world.run_for(Span::from_secs(1))?;
+    for node in [story.leader, story.followers[1]] {
+        story.world.inject(Fault::Pause { node, length: PAUSE });
+    }
+    // The first begins while the leader is still believed in, and the second when it is not.
+    for _ in 0..2 {
+        assert!(age_of_a_stale_read(&mut story)? > allowed - Span::from_millis(100));
+    }
+    story.end()
+}

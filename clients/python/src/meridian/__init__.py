@@ -4,6 +4,7 @@ from meridian._client import Client
 from meridian._errors import Conflict, Denied, Invalid, MeridianError, Refused, Unknown
 from meridian._values import (
     UNBLOCKED,
+    After,
     Audit,
     Commit,
     Interval,
@@ -21,6 +22,7 @@ from meridian._values import (
 
 __all__ = [
     "UNBLOCKED",
+    "After",
     "Audit",
     "Client",
     "Commit",

@@ -14,6 +14,7 @@ from meridian._cluster import Cluster
 from meridian._errors import Conflict, Refused, Unknown
 from meridian._retry import SHUN, Budget, Tries, TryFailed
 from meridian._values import (
+    After,
     Audit,
     Commit,
     Interval,
@@ -132,24 +133,26 @@ class Client:
         reply = self._tries(asked[0] if asked else None).call("Balances", request)
         return Snapshot(reply.timestamp, dict(zip(asked, reply.balances, strict=True)))
 
-    def statement(self, wallet: int, after: int = 0, until: ReadAt = None) -> Iterator[Posting]:
+    def statement(self, wallet: int, after: After = 0, until: ReadAt = None) -> Iterator[Posting]:
         """The wallet's postings above `after`, in order. It ends normally only when complete."""
-        period = ledger.Period(after_timestamp=after, until=_wire.encode_at(until))
+        period = _wire.encode_period(after, until)
         request = ledger.StatementRequest(wallet=wallet, period=period)
         for part in self._parts("Statement", request, request.period.until, lambda p: len(p.lines)):
             for line in part.lines:
                 at = line.position
                 request.period.after_position.CopyFrom(at)
                 id = _wire.decode_id(at.id)
-                yield Posting(at.timestamp, at.owner, id, line.change, line.balance_after)
+                yield Posting(
+                    at.timestamp, at.owner, id, line.change, line.balance_after, line.cursor
+                )
 
-    def journal(self, after: int = 0, until: ReadAt = None) -> Iterator[Commit]:
+    def journal(self, after: After = 0, until: ReadAt = None) -> Iterator[Commit]:
         """Every commit above `after`, in order. It ends normally only when complete."""
-        period = ledger.Period(after_timestamp=after, until=_wire.encode_at(until))
+        period = _wire.encode_period(after, until)
         request = ledger.JournalRequest(period=period)
         for part in self._parts("Journal", request, request.period.until, lambda p: len(p.commits)):
             for commit in part.commits:
-                yield Commit(commit.timestamp, _wire.decode_transfer(commit.transfer))
+                yield Commit(commit.timestamp, _wire.decode_transfer(commit.transfer), commit.cursor)
             for last in part.commits[-1:]:
                 at = pb.Position(
                     timestamp=last.timestamp, owner=last.transfer.owner, id=last.transfer.id

@@ -2,7 +2,8 @@
 
 import enum
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from datetime import datetime
 from typing import Final, Literal, TypeAlias
 
 
@@ -73,6 +74,8 @@ class Snapshot:
 class Commit:
     timestamp: int
     transfer: Transfer
+    cursor: str = field(default="", compare=False)
+    """Give it as `after` to go on. Commits share timestamps, so a row's own would skip some."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -82,6 +85,8 @@ class Posting:
     id: int
     change: int
     balance_after: int
+    cursor: str = field(default="", compare=False)
+    """As in `Commit`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,7 +121,7 @@ class Audit:
 
 @dataclass(frozen=True, slots=True)
 class Stale:
-    """A snapshot at most this old by the asked node's clock. A nearby replica can serve it."""
+    """A snapshot that a nearby replica can serve: recent, or in an outage up to this old."""
 
     seconds: float
 
@@ -128,5 +133,8 @@ class Unblocked(enum.Enum):
 UNBLOCKED: Final = Unblocked.UNBLOCKED
 """The newest snapshot that no undecided transfer holds up."""
 
-ReadAt: TypeAlias = int | Stale | Unblocked | None
-"""Which snapshot to read: a timestamp, or by default one with every transfer confirmed so far."""
+ReadAt: TypeAlias = int | datetime | Stale | Unblocked | None
+"""Which snapshot to read: a time, or by default one with every transfer confirmed so far."""
+
+After: TypeAlias = str | int | datetime
+"""Where a statement or journal starts: after a row's cursor, or after a time."""

@@ -1,6 +1,9 @@
 """Between the values of this package and the generated messages."""
 
-from meridian._values import UNBLOCKED, Outcome, ReadAt, Stale, Transfer
+from datetime import UTC, datetime, timedelta
+
+from meridian._values import UNBLOCKED, After, Outcome, ReadAt, Stale, Transfer
+from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
 
@@ -41,4 +44,20 @@ def encode_at(at: ReadAt) -> pb.ReadAt:
         return pb.ReadAt(kind=pb.ReadAt.KIND_UNBLOCKED)
     if isinstance(at, Stale):
         return pb.ReadAt(kind=pb.ReadAt.KIND_STALE, nanos=max(0, int(at.seconds * 1e9)))
-    return pb.ReadAt(kind=pb.ReadAt.KIND_TIMESTAMP, nanos=at)
+    return pb.ReadAt(kind=pb.ReadAt.KIND_TIMESTAMP, nanos=encode_time(at))
+
+
+def encode_time(time: int | datetime) -> int:
+    if isinstance(time, datetime):
+        if time.utcoffset() is None:
+            raise ValueError(f"{time} has no time zone; give it one, such as datetime.UTC")
+        return (time - datetime.fromtimestamp(0, UTC)) // timedelta(microseconds=1) * 1000
+    if isinstance(time, float):
+        raise TypeError(f"a time is whole nanoseconds, as from time.time_ns(), and not {time}")
+    return time
+
+
+def encode_period(after: After, until: ReadAt) -> ledger.Period:
+    if isinstance(after, str):
+        return ledger.Period(after_cursor=after, until=encode_at(until))
+    return ledger.Period(after_timestamp=encode_time(after), until=encode_at(until))

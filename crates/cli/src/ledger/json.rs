@@ -62,6 +62,10 @@ pub fn exact<T: Copy + Into<i128>, S: Serializer>(value: &T, out: S) -> Result<S
     Exact(*value).serialize(out)
 }
 
+pub fn as_text<S: Serializer>(value: &impl fmt::Display, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_str(value)
+}
+
 pub fn all_exact<T: Copy + Into<i128>, S: Serializer>(
     values: &[T],
     out: S,

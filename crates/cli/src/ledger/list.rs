@@ -8,15 +8,15 @@ use std::io::{self, BufWriter, IsTerminal, StdoutLock, Write};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use meridian_client::{Client, Error, Period, Role};
+use meridian_client::{Client, Cursor, Error, Period, Role};
 use meridian_model::{Commit, Position, StatementLine, Transfer, WalletBalance, WalletId};
 use meridian_time::Timestamp;
 use serde::Serialize;
 
 use super::half_applied;
-use super::json::{Exact, Id, exact, ts_and_time};
+use super::json::{Exact, Id, as_text, exact, ts_and_time};
 use super::reconcile::{Reconciliation, reconcile};
-use super::times::{self, Moment, date, read_at};
+use super::times::{self, Moment, Start, date, period_after, read_at};
 use super::{Failed, Session, explain, progress};
 use crate::common::table;
 
@@ -27,21 +27,50 @@ const REPAIR: &str =
 
 #[derive(clap::Args)]
 struct PeriodArgs {
-    /// Only what happened after this. [default: the beginning]
-    #[arg(long, value_name = "TIME", alias = "from")]
-    after: Option<Moment>,
+    /// Only what follows the row with this cursor, or happened after this time. [default: the beginning]
+    ///
+    /// Commits share timestamps, so resume from a row's cursor, and never from its time.
+    #[arg(long, value_name = "CURSOR|TIME", alias = "from")]
+    after: Option<Start>,
     /// Only what happened up to and including this. [default: now]
     #[arg(long, value_name = "TIME", alias = "to")]
     until: Option<Moment>,
+    /// Begin each row with its cursor. JSON always has it.
+    #[arg(long)]
+    cursors: bool,
 }
 
 impl PeriodArgs {
     async fn resolve(&self, client: &Client) -> Result<Period, Error> {
-        let after = match self.after {
-            Some(moment) => Position::end_of(moment.resolve(client).await?),
-            None => Period::all().after,
-        };
-        Ok(Period { after, until: read_at(self.until, client).await? })
+        let period = period_after(self.after, client).await?;
+        Ok(Period { until: read_at(self.until, client).await?, ..period })
+    }
+
+    fn header(&self, rest: &str) -> String {
+        if self.cursors { format!("{:73}  {rest}", "cursor") } else { rest.to_owned() }
+    }
+
+    fn row<R>(&self, cursor: Cursor, row: R) -> WithCursor<R> {
+        WithCursor { row, cursor, is_in_text: self.cursors }
+    }
+}
+
+#[derive(Serialize)]
+struct WithCursor<R> {
+    #[serde(flatten)]
+    row: R,
+    #[serde(serialize_with = "as_text")]
+    cursor: Cursor,
+    #[serde(skip)]
+    is_in_text: bool,
+}
+
+impl<R: fmt::Display> fmt::Display for WithCursor<R> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        if self.is_in_text {
+            write!(f, "{}  ", self.cursor)?;
+        }
+        self.row.fmt(f)
     }
 }
 
@@ -62,8 +91,11 @@ impl Statement {
         let period = self.session.explain(self.period.resolve(&client).await)?;
         let header =
             format!("{:30}  {:>14}  {:>16}  {:>10}  id", "time", "change", "balance", "owner");
-        let mut listing = Listing::new(&self.session, "postings", header);
-        let each = |lines: Vec<StatementLine>| listing.add(lines.iter().map(Posting::from));
+        let mut listing = Listing::new(&self.session, "postings", self.period.header(&header));
+        let row = |line: &StatementLine| {
+            self.period.row(client.cursor(line.position), Posting::from(line))
+        };
+        let each = |lines: Vec<StatementLine>| listing.add(lines.iter().map(row));
         let until = client.statement(self.wallet, period, each).await;
         listing.finish(until.map(|ts| Complete { ts }))
     }
@@ -82,15 +114,14 @@ impl Journal {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, _) = self.session.connect(Role::Auditor)?;
         let period = self.session.explain(self.period.resolve(&client).await)?;
-        let mut listing =
-            Listing::new(&self.session, "commits", format!("{:30}  transfer", "time"));
-        let each =
-            |commits: Vec<Commit>| {
-                listing.add(commits.iter().map(|commit| Entry {
-                    ts: commit.timestamp,
-                    content: (&commit.transfer).into(),
-                }));
-            };
+        let header = self.period.header(&format!("{:30}  transfer", "time"));
+        let mut listing = Listing::new(&self.session, "commits", header);
+        let each = |commits: Vec<Commit>| {
+            listing.add(commits.iter().map(|commit| {
+                let entry = Entry { ts: commit.timestamp, content: (&commit.transfer).into() };
+                self.period.row(client.cursor(commit.position()), entry)
+            }));
+        };
         let until = client.journal(period, each).await;
         listing.finish(until.map(|ts| Complete { ts }))
     }
@@ -113,8 +144,8 @@ pub struct Audit {
     #[arg(long, conflicts_with_all = ["balances", "journal"])]
     transfers: bool,
     /// With --transfers, look only at what happened after this. [default: the beginning]
-    #[arg(long, value_name = "TIME", requires = "transfers")]
-    after: Option<Moment>,
+    #[arg(long, value_name = "CURSOR|TIME", requires = "transfers")]
+    after: Option<Start>,
     #[command(flatten)]
     session: Session,
 }
@@ -141,7 +172,7 @@ impl Audit {
             ensure!(found.journal.matches, "balances do not match the journal\n{ADVICE}");
             adds_up = found.totals.adds_up;
         } else if self.transfers {
-            let period = PeriodArgs { after: self.after, until: None }.resolve(&client).await;
+            let period = period_after(self.after, &client).await;
             let period = Period { until: at, ..self.session.explain(period)? };
             let bar = progress("{spinner} reading every statement and the journal, {elapsed}");
             let found = half_applied::find(&client, period).await;

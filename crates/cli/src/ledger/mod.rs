@@ -119,6 +119,8 @@ fn explain(error: Error) -> anyhow::Error {
             &format!("Check the number and the time, or open it with `meridian open {wallet}`.")
         }
         Error::Invalid(Invalid::Unbalanced { .. }) => "Write debits as negative: 1:-50 2:50.",
+        Error::Invalid(Invalid::AncientTimestamp { .. }) => times::HELP,
+        Error::Invalid(Invalid::Period { .. }) => "--until must not be before --after.",
         Error::Invalid(Invalid::FutureTimestamp { .. }) => {
             "`meridian now` gives the cluster's time."
         }

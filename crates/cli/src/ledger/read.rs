@@ -13,6 +13,7 @@ use super::list::Content;
 use super::times::{self, Moment, date, read_at};
 use super::write::Decided;
 use crate::common::table;
+use crate::numbers::{self, List};
 
 #[derive(clap::Args)]
 pub struct Now {
@@ -85,13 +86,13 @@ impl Lookup {
 #[command(after_help = times::HELP)]
 pub struct Balance {
     /// Up to 10,000 wallet numbers.
-    #[arg(required = true, value_delimiter = ',')]
-    wallets: Vec<WalletId>,
+    #[arg(required = true, value_parser = numbers::numbers::<WalletId>)]
+    wallets: Vec<List<WalletId>>,
     /// Read the past. By default the snapshot has every transfer confirmed so far.
     #[arg(long, value_name = "TIME", group = "snapshot")]
     at: Option<Moment>,
-    /// Accept a snapshot up to this old, such as 5s, which a nearby replica can serve.
-    #[arg(long, value_name = "AGE", group = "snapshot", value_parser = humantime::parse_duration)]
+    /// Take a snapshot that a nearby replica can serve: a recent one, or in an outage one up to this old, such as 5s.
+    #[arg(long, value_name = "AGE", group = "snapshot", value_parser = crate::common::duration)]
     stale: Option<Duration>,
     /// Take the newest snapshot that no undecided transfer holds up.
     #[arg(long, group = "snapshot")]
@@ -117,9 +118,10 @@ impl Balance {
             None if self.unblocked => ReadAt::Unblocked,
             None => self.session.explain(read_at(self.at, &client).await)?,
         };
-        let snapshot = self.session.explain(client.balances(&self.wallets, at).await)?;
+        let wallets = numbers::all(&self.wallets);
+        let snapshot = self.session.explain(client.balances(&wallets, at).await)?;
         let report =
-            Report { ts: snapshot.timestamp, wallets: &self.wallets, balances: &snapshot.balances };
+            Report { ts: snapshot.timestamp, wallets: &wallets, balances: &snapshot.balances };
         self.session.output.print(&report, |Report { ts, wallets, balances }| {
             let rows = wallets.iter().zip(*balances).map(|(w, b)| [w.to_string(), b.to_string()]);
             format!("{}as of {} ({ts})", table(["wallet", "balance"], rows), date(*ts))

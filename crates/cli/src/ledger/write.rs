@@ -11,13 +11,14 @@ use serde::Serialize;
 use super::json::{Exact, Id, exact, ts_and_time};
 use super::times::date;
 use super::{Session, progress};
+use crate::numbers::{self, List};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example: meridian open 1-1000 5000 --currency EUR --balance 10000")]
 pub struct Open {
     /// Wallet numbers, and ranges such as 1-1000 with both ends included.
-    #[arg(required = true, value_parser = parse_range, value_delimiter = ',')]
-    wallets: Vec<RangeInclusive<WalletId>>,
+    #[arg(required = true, value_parser = numbers::ranges)]
+    wallets: Vec<List<RangeInclusive<WalletId>>>,
     /// Three capital letters.
     #[arg(long, default_value = "EUR")]
     currency: Currency,
@@ -29,14 +30,6 @@ pub struct Open {
     overdraft: i64,
     #[command(flatten)]
     session: Session,
-}
-
-fn parse_range(text: &str) -> Result<RangeInclusive<WalletId>, &'static str> {
-    let (first, last) = text.split_once('-').unwrap_or((text, text));
-    match (first.parse(), last.parse()) {
-        (Ok(first), Ok(last)) if first <= last => Ok(first..=last),
-        _ => Err("write a wallet's number, or FIRST-LAST"),
-    }
 }
 
 impl Open {
@@ -54,12 +47,12 @@ impl Open {
             opening_balance: self.balance,
             overdraft_limit: self.overdraft,
         };
-        let sizes =
-            self.wallets.iter().map(|range| (range.end() - range.start()).saturating_add(1));
+        let ranges = numbers::all(&self.wallets);
+        let sizes = ranges.iter().map(|range| (range.end() - range.start()).saturating_add(1));
         let wallets = sizes.fold(0, u64::saturating_add);
         let bar = progress("{bar:30} {human_pos} of {human_len} wallets, {eta} left");
         bar.set_length(wallets);
-        let opened = client.open_wallets(terms, &self.wallets, |done| bar.set_position(done)).await;
+        let opened = client.open_wallets(terms, &ranges, |done| bar.set_position(done)).await;
         bar.finish_and_clear();
         let opened = self.session.explain(opened)?;
         let report = Report { wallets, created: opened.created, ts: opened.timestamp };

@@ -39,8 +39,8 @@ pub struct Args {
     #[command(flatten)]
     cluster: ClusterArg,
     /// Only these groups. [default: every group that has no leader]
-    #[arg(long = "group", value_name = "GROUP", value_delimiter = ',')]
-    groups: Vec<GroupId>,
+    #[arg(long = "group", value_name = "GROUP", value_parser = crate::numbers::numbers::<GroupId>)]
+    groups: Vec<crate::numbers::List<GroupId>>,
     /// Instead, let groups go on without these nodes, even if they were a majority. They must be
     /// switched off, or have lost their data: if they are merely cut off, a group may get two leaders.
     #[arg(long, value_name = "NODE", value_delimiter = ',')]
@@ -76,7 +76,8 @@ pub fn run(args: Args) -> Result<()> {
     let survey = surveyor.survey();
     // A leader vouches for its replicas safely by itself, so a group with one is never released.
     let mut stuck = survey.groups_short_of(Goal::Led);
-    stuck.retain(|group| args.groups.is_empty() || args.groups.contains(group));
+    let named = crate::numbers::all(&args.groups);
+    stuck.retain(|group| named.is_empty() || named.contains(group));
     let mut waiting: BTreeMap<NodeId, Vec<Replica>> = BTreeMap::new();
     let mut awaited = BTreeSet::new();
     for &group in &stuck {

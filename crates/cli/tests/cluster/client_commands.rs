@@ -29,8 +29,10 @@ fn a_transfer_can_be_followed_through_every_command() {
     assert_eq!(run("lookup --owner 20 --id 7"), json!({"outcome": "nothing"}));
     assert_eq!(run("balance 20 1")["balances"], json!([130, 70]));
     assert_eq!(run(&format!("balance 20 1 --at {}", ts - 1))["balances"], json!([100, 100]));
-    let posting =
-        json!({"ts": ts, "time": time, "owner": 1, "id": "7", "change": 30, "balance": 130});
+    let cursor = &run("journal")["commits"][0]["cursor"];
+    let posting = json!({
+        "ts": ts, "time": time, "owner": 1, "id": "7", "change": 30, "balance": 130, "cursor": cursor
+    });
     assert_eq!(run("statement 20")["postings"], json!([posting]));
     assert_eq!(run(&format!("journal --until {ts}"))["commits"][0]["reference"], "rent");
     assert_eq!(run(&format!("journal --after {ts}"))["commits"], json!([]));

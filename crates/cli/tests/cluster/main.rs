@@ -8,6 +8,7 @@ mod chrony;
 mod client_commands;
 mod clock;
 mod commands;
+mod cursors;
 mod damage;
 mod digests;
 mod edited_file;

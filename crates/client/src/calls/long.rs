@@ -4,7 +4,7 @@
 //! last row on another node, and the caller sees each row once. An audit's wallets come in no
 //! particular order, so once it has given some out it can only fail.
 
-use meridian_api::{Malformed, Period, pb};
+use meridian_api::{Cursor, Malformed, Period, pb};
 use meridian_model::{Commit, Position, ReadAt, StatementLine, Total, WalletBalance, WalletId};
 use meridian_time::Timestamp;
 use tonic::{Response, Status, Streaming};
@@ -65,7 +65,7 @@ impl Long for pb::JournalPart {
         Ok(Part { timestamp: self.timestamp, rows, totals: Vec::new(), end: self.end })
     }
     fn position(commit: &Commit) -> Option<Position> {
-        Some(Position { timestamp: commit.timestamp, identity: commit.transfer.identity })
+        Some(commit.position())
     }
 }
 
@@ -86,6 +86,17 @@ impl Long for pb::AuditPart {
 }
 
 impl Client {
+    /// The cursor of the row at `position`, to be saved as text. Commits share timestamps, so a
+    /// reader that resumed from a row's timestamp would skip rows.
+    pub fn cursor(&self, position: Position) -> Cursor {
+        self.0.cursors.at(position)
+    }
+
+    /// Everything confirmed so far that follows the cursor's row. Another cluster's cursor is invalid.
+    pub fn period_after(&self, cursor: Cursor) -> Result<Period, Error> {
+        Ok(Period { after: self.0.cursors.position(cursor)?, ..Period::all() })
+    }
+
     /// Gives the wallet's postings to `each`, in order. Returns the end of the period.
     pub async fn statement(
         &self,

@@ -10,7 +10,7 @@ mod tries;
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use meridian_api::pb;
+use meridian_api::{Cursors, pb};
 use meridian_cluster::ClusterFile;
 use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
 use meridian_time::Interval;
@@ -38,6 +38,7 @@ struct Inner {
     peers: Vec<Peer>,
     /// Audits all go to the node near this wallet, where they can share a scan.
     auditor: WalletId,
+    cursors: Cursors,
     pipeline: OnceLock<io::Result<Pipeline<Waiter>>>,
 }
 
@@ -52,6 +53,7 @@ impl Client {
         Ok(Self(Arc::new(Inner {
             options,
             auditor: rand::random(),
+            cursors: Cursors::of_cluster(&cluster.id),
             dialer: Arc::new(Dialer::new(cluster, options.role)?),
             routes: Routes::new(Arc::new(cluster.topology()), options.region),
             peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),

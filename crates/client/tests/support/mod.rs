@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::{FutureExt, Stream, StreamExt, stream};
-use meridian_api::{AnswersBuilder, Period, journal_parts, pb};
+use meridian_api::{AnswersBuilder, Cursors, journal_parts, pb};
 use meridian_cluster::{ClusterFile, LocalLayout};
 use meridian_model::{
     self as model, Commit, Leg, Outcome, Position, ReadAt, Reply, Transfer, Verdict,
@@ -19,6 +19,8 @@ type Answer<T> = Result<Response<T>, Status>;
 type Parts<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
 
 /// The journal has one commit at each timestamp from 1 to this.
+/// The journal's commits are in the nanoseconds after this.
+pub const TODAY: i64 = 1_800_000_000_000_000_000;
 pub const COMMITS: i64 = 10;
 
 pub const SIGN_OF_LIFE: Duration = Duration::from_millis(50);
@@ -126,22 +128,23 @@ impl pb::ledger_server::Ledger for StandIn {
         &self,
         request: Request<pb::JournalRequest>,
     ) -> Answer<Parts<pb::JournalPart>> {
-        let period = Period::try_from(request.into_inner().period.unwrap_or_default())?;
+        let period = request.into_inner().period.unwrap_or_default();
+        let period = period.checked(Cursors::of_cluster(""))?;
         // Time moves on between tries, so a client that does not pin its timestamp is found out.
         let until = match period.until {
             ReadAt::Timestamp(until) => until,
-            _ => Timestamp::from_nanos(100 - self.cuts.lock().unwrap().len() as i64),
+            _ => Timestamp::from_nanos(TODAY + 100 - self.cuts.lock().unwrap().len() as i64),
         };
         let commits = (1..=COMMITS)
             .map(|at| Commit {
-                timestamp: Timestamp::from_nanos(at),
+                timestamp: Timestamp::from_nanos(TODAY + at),
                 transfer: payment(at as u128),
             })
             .filter(|c| {
                 Position { timestamp: c.timestamp, identity: c.transfer.identity } > period.after
             });
         let mut parts: Vec<_> =
-            commits.flat_map(|commit| journal_parts(until, &[commit])).collect();
+            commits.flat_map(|commit| journal_parts(until, &[commit], None)).collect();
         let end = Some(pb::End { rows: parts.len() as u64 });
         parts.push(pb::JournalPart { timestamp: until.as_nanos(), commits: Vec::new(), end });
         self.maybe_cut(parts)

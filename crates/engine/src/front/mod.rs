@@ -10,6 +10,7 @@ mod asking;
 mod calls;
 mod candidates;
 mod sharing;
+mod stale;
 mod witness;
 
 use meridian_model::{
@@ -210,7 +211,9 @@ impl Front {
             return self.start(lane, id, stamp);
         }
         let at = match call.request {
-            Request::Balances { at: ReadAt::Stale(age), .. } => stamp - age.max(Span::ZERO),
+            Request::Balances { at: ReadAt::Stale(age), .. } => {
+                stale::first(lane, call, stamp, age)
+            }
             _ => read_at(&call.request).unwrap_or(stamp),
         };
         if at <= stamp {
@@ -340,6 +343,11 @@ impl Front {
                     balances: std::mem::take(&mut asking.balances),
                 }
             }
+            Answer::Invalid(_) if stale::may_move_up(&call.request) && !call.has_moved_back => {
+                let present = stale::move_to_present(lane, call);
+                let id = self.disown_answers(id);
+                return self.start(lane, id, present);
+            }
             // The wallet may have been opened since, and its opener told so.
             Answer::Invalid(_) if call.has_moved_back => Reply::Failed(Refusal::Unavailable.into()),
             // A wallet was opened above the transfer's stamp. A new request will get a higher one.
@@ -450,11 +458,13 @@ impl Front {
         self.admission.expect_backlog(lane.now, is_leaderless);
         self.admission
             .sweep(lane.now, |arrival, cause| refuse(lane, arrival.ticket, cause.refusal()));
-        let (mut failed, mut resent) = (vec![], 0);
+        let (mut failed, mut moved, mut resent) = (vec![], vec![], 0);
         let concerns_all = is_rerouted || self.has_more_to_resend || lane.clock.is_err();
         for call in self.calls.due_by(if concerns_all { Monotonic::MAX } else { lane.now }) {
             if let Some(failure) = overdue(lane, call) {
                 failed.push((call.id, failure));
+            } else if let Some(oldest) = stale::move_back(lane, call) {
+                moved.push((call.id, oldest));
             } else if let Stage::Asking(asking) = &call.stage
                 && resent < RESENDS_PER_SWEEP
             {
@@ -463,6 +473,10 @@ impl Front {
             }
         }
         self.has_more_to_resend = resent >= RESENDS_PER_SWEEP;
+        for (id, oldest) in moved {
+            let id = self.disown_answers(id);
+            self.start(lane, id, oldest);
+        }
         for &(id, ref failure) in &failed {
             self.fail(lane, id, failure.clone());
         }

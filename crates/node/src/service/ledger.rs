@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use meridian_api::{Period, failure_of, pb, status_of};
+use meridian_api::{check_unit, failure_of, pb, status_of};
 use meridian_cluster::Role;
 use meridian_model::limits::Limit;
 use meridian_model::{Failure, Invalid, ReadAt, Reply, Request};
@@ -126,24 +126,26 @@ impl pb::ledger_server::Ledger for Ledger {
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {
         let caller = caller(&call);
         let pb::StatementRequest { wallet, period } = call.into_inner();
-        let Period { after, until } = period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), Some(wallet), until).await?;
+        let (read, after, cursors) =
+            self.long_reads.begin_period(caller, Some(wallet), period).await?;
         let empty = |timestamp| pb::StatementPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.statement(wallet, after, out))))
+        Ok(Response::new(
+            read.stream(empty, move |read, out| read.statement(wallet, after, cursors, out)),
+        ))
     }
 
     async fn journal(&self, call: Call<pb::JournalRequest>) -> Answer<Self::JournalStream> {
         let caller = caller(&call);
-        let Period { after, until } = call.into_inner().period.unwrap_or_default().try_into()?;
-        let read = self.long_reads.begin(Some(caller), None, until).await?;
+        let period = call.into_inner().period;
+        let (read, after, cursors) = self.long_reads.begin_period(caller, None, period).await?;
         let empty = |timestamp| pb::JournalPart { timestamp, ..Default::default() };
-        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, out))))
+        Ok(Response::new(read.stream(empty, move |read, out| read.journal(after, cursors, out))))
     }
 
     async fn audit(&self, call: Call<pb::AuditRequest>) -> Answer<Self::AuditStream> {
         let caller = caller(&call);
         let pb::AuditRequest { at, every_balance } = call.into_inner();
-        let at = ReadAt::try_from(at.unwrap_or_default())?;
+        let at = check_unit(at.unwrap_or_default().try_into()?).map_err(status_of)?;
         if at == ReadAt::Strong && !every_balance {
             return self.totals.audit(caller, &self.long_reads.thread).await.map(Response::new);
         }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use meridian_api::{journal_parts, pb, status_of};
+use meridian_api::{Cursors, Period, journal_parts, pb, statement_part, status_of};
 use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::{
     JOURNAL_ROW_BYTES, JOURNAL_ROWS_BUFFERED, LONG_READ_BYTES, PAGE_ROWS, PAGES_AT_ONCE,
@@ -134,14 +134,16 @@ pub async fn ask_patiently(lanes: &Lanes, caller: Option<&Caller>, request: Requ
     }
 }
 
-/// For a read of that wallet, or else of all. A strong one must be confirmed by the groups that it reads.
+/// For a read of that wallet, or else of all. A strong one must be confirmed by the groups that it reads,
+/// and a stale one must not be from before the wallet was opened.
 pub async fn pick_timestamp(
     lanes: &Lanes,
     caller: Option<&Caller>,
     wallet: Option<WalletId>,
     at: ReadAt,
 ) -> Result<Timestamp, Status> {
-    let wallets: Few<_> = wallet.filter(|_| at == ReadAt::Strong).into_iter().collect();
+    let needs_wallet = matches!(at, ReadAt::Strong | ReadAt::Stale(_));
+    let wallets: Few<_> = wallet.filter(|_| needs_wallet).into_iter().collect();
     match ask(lanes, caller, Request::Balances { wallets, at }).await {
         Reply::Balances { timestamp, .. } => Ok(timestamp),
         other => Err(failure(other)),
@@ -162,6 +164,7 @@ pub struct LongReads {
     sharding: Sharding,
     nodes: usize,
     pub pages_at_once: usize,
+    cursors: Cursors,
     /// Indexed by role.
     readers: [Readers; Role::ALL.len()],
     /// Merging a journal takes milliseconds at a time, so it is kept off the payers' threads.
@@ -179,9 +182,29 @@ impl LongReads {
             sharding: cluster.sharding(),
             nodes: cluster.nodes.len(),
             pages_at_once,
+            cursors: Cursors::of_cluster(&cluster.id),
             readers,
             thread,
         }
+    }
+
+    /// A statement or a journal. Also gives its start, and what makes its rows' cursors if they are wanted.
+    pub async fn begin_period(
+        &self,
+        caller: Caller,
+        wallet: Option<WalletId>,
+        period: Option<pb::Period>,
+    ) -> Result<(LongRead, Position, Option<Cursors>), Status> {
+        let period = period.unwrap_or_default();
+        let cursors = (!period.without_cursors).then_some(self.cursors);
+        let Period { after, until } = period.checked(self.cursors)?;
+        let mut read = self.begin(Some(caller.clone()), wallet, until).await?;
+        // A poller starts its next period at this one's end, which therefore must not lie further back.
+        if read.at < after.timestamp {
+            drop(read);
+            read = self.begin(Some(caller), wallet, ReadAt::Timestamp(after.timestamp)).await?;
+        }
+        Ok((read, after, cursors))
     }
 
     /// The scan that audits of the totals share has no caller, and needs no place.
@@ -283,6 +306,7 @@ impl LongRead {
         self,
         wallet: WalletId,
         after: Position,
+        cursors: Option<Cursors>,
         out: Out<pb::StatementPart>,
     ) -> Result<(), Status> {
         let (timestamp, mut rows) = (self.at.as_nanos(), 0);
@@ -291,14 +315,18 @@ impl LongRead {
         while let Some(page) = pages.try_next().await? {
             let Rows::Statement(lines) = page else { panic!("a statement's page has other rows") };
             rows += lines.len() as u64;
-            let lines = lines.into_iter().map(Into::into).collect();
-            out.send(pb::StatementPart { timestamp, lines, end: None }).await?;
+            out.send(statement_part(self.at, &lines, cursors)).await?;
         }
         out.send(pb::StatementPart { timestamp, lines: Vec::new(), end: Some(pb::End { rows }) })
             .await
     }
 
-    pub async fn journal(self, after: Position, out: Out<pb::JournalPart>) -> Result<(), Status> {
+    pub async fn journal(
+        self,
+        after: Position,
+        cursors: Option<Cursors>,
+        out: Out<pb::JournalPart>,
+    ) -> Result<(), Status> {
         let limit = (JOURNAL_ROWS_BUFFERED / self.sharding.groups).clamp(16, PAGE_ROWS);
         let mut merge = Merge::new(self.sharding.groups, after, limit as usize / 2);
         let (this, mut rows) = (&self, 0);
@@ -314,7 +342,7 @@ impl LongRead {
             charge.iter_mut().for_each(|charge| charge.set(merge.rows() * JOURNAL_ROW_BYTES));
             for commits in Merge::in_pages(&merge.take_ready(), PAGE_ROWS as usize) {
                 rows += commits.len() as u64;
-                for part in journal_parts(self.at, commits) {
+                for part in journal_parts(self.at, commits, cursors) {
                     out.send(part).await?;
                 }
             }

@@ -267,9 +267,8 @@ impl Judge<'_> {
                     self.open_at(wallet, at).is_none()
                 }
                 _ if two_were_wrong => true,
-                Request::Balances { at: ReadAt::Stale(age), .. } => {
-                    let oldest = call.start - age;
-                    call.by_wrong_clock || self.open_at(wallet, oldest).is_none()
+                Request::Balances { at: ReadAt::Stale(_), .. } => {
+                    call.by_wrong_clock || self.open_at(wallet, call.start).is_none()
                 }
                 _ => self.opened.get(&wallet).is_none_or(|&opened| opened >= call.start),
             },

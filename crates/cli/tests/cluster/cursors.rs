@@ -1,0 +1,86 @@
+//! Where statements and journals start and end, and which snapshot a time names.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
+use meridian_client::{Error, Period};
+use meridian_fleet::block_on;
+use meridian_model::{Invalid, Position, ReadAt};
+use meridian_time::Span;
+
+use crate::harness::*;
+
+#[test]
+fn a_reader_that_resumes_between_two_commits_of_one_timestamp_loses_no_row() {
+    let cluster = Cluster::start();
+    cluster.open(100, 1_000_000);
+    let rows = |line: &str, key: &str| {
+        let listed = cluster.run(&format!("{line} --json --timeout 2m")).json();
+        listed[key].as_array().unwrap().clone()
+    };
+    let tie =
+        |rows: &[serde_json::Value]| rows.windows(2).position(|it| it[0]["ts"] == it[1]["ts"]);
+    let mut ids = 0u64..;
+    eventually("two commits share a timestamp", || {
+        let pay = |id: u64| {
+            let legs = [(1, -2), (2, 1), (3 + id % 98, 1)];
+            cluster.client.transfer(transfer(id.into(), &legs))
+        };
+        let paid = block_on(join_all(ids.by_ref().take(2_000).map(pay)));
+        let times = BTreeSet::from_iter(paid.into_iter().map(|it| it.unwrap().timestamp));
+        times.len() < 2_000
+    });
+    for (command, key) in [("journal", "commits"), ("statement 1", "postings")] {
+        let all = rows(command, key);
+        let at = tie(&all).unwrap();
+        let cursor = all[at]["cursor"].as_str().unwrap();
+        assert_eq!(rows(&format!("{command} --after {cursor}"), key), all[at + 1..]);
+        assert!(cluster.run(&format!("{command} --cursors")).succeeds().contains(cursor));
+        cluster.run(&format!("{command} --after {}", &cursor[..60])).fails(2, "whole cursor");
+    }
+    let foreign = meridian_api::Cursors::of_cluster("another").at(Period::all().after);
+    cluster.run(&format!("journal --after {foreign}")).fails(1, "another cluster");
+}
+
+#[test]
+fn a_period_never_ends_before_its_start() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let start = cluster.pay(1, &[(1, -1), (2, 1)]).timestamp;
+    let period = |until| Period { after: Position::end_of(start), until };
+    let stale = period(ReadAt::Stale(Span::from_secs(60)));
+    assert!(block_on(cluster.client.journal(stale, drop)).unwrap() >= start);
+    assert!(block_on(cluster.client.statement(1, stale, drop)).unwrap() >= start);
+    let backwards = period(ReadAt::Timestamp(start - Span::NANOSECOND));
+    let ended = block_on(cluster.client.journal(backwards, drop));
+    assert_eq!(ended, Err(Error::Invalid(Invalid::Period { start })));
+    let ahead = start + Span::from_secs(3_600);
+    cluster.run(&format!("journal --after {ahead}")).fails(1, "in the future");
+}
+
+#[test]
+fn a_time_in_seconds_or_milliseconds_or_microseconds_is_refused_by_every_read() {
+    let cluster = Cluster::start();
+    cluster.open(2, 10);
+    let now = block_on(cluster.client.now()).unwrap().earliest.as_nanos();
+    for read in ["audit --at", "balance 1 --at", "journal --after", "statement 1 --until"] {
+        for unit in [1_000, 1_000_000, 1_000_000_000] {
+            cluster.run(&format!("{read} {}", now / unit)).fails(1, "give nanoseconds");
+        }
+        cluster.run(&format!("{read} {now}")).succeeds();
+        cluster.run(&format!("{read} now")).succeeds();
+    }
+}
+
+#[test]
+fn a_stale_read_finds_a_wallet_that_was_just_opened() {
+    let cluster = Cluster::start();
+    let stale = ReadAt::Stale(Span::from_secs(3_600));
+    for wallet in 1..=5 {
+        cluster.open(wallet, 10);
+        let period = Period { until: stale, ..Period::all() };
+        block_on(cluster.client.statement(wallet, period, drop)).unwrap();
+        assert_eq!(block_on(cluster.client.balances(&[wallet], stale)).unwrap().balances[..], [10]);
+    }
+    cluster.run("balance 6 --stale 1h").fails(1, "does not exist");
+}
