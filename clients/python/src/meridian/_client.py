@@ -152,7 +152,9 @@ class Client:
         request = ledger.JournalRequest(period=period)
         for part in self._parts("Journal", request, request.period.until, lambda p: len(p.commits)):
             for commit in part.commits:
-                yield Commit(commit.timestamp, _wire.decode_transfer(commit.transfer), commit.cursor)
+                yield Commit(
+                    commit.timestamp, _wire.decode_transfer(commit.transfer), commit.cursor
+                )
             for last in part.commits[-1:]:
                 at = pb.Position(
                     timestamp=last.timestamp, owner=last.transfer.owner, id=last.transfer.id
