@@ -1,12 +1,14 @@
 //! How to reach each node: its address, TLS and the token. Nothing connects until it is needed.
 
 use std::net::SocketAddr;
+use std::sync::{Arc, RwLock, RwLockReadGuard};
 use std::time::Duration;
 
 use futures_util::future::select_ok;
 use meridian_api::{Bearer, pb};
 use meridian_cluster::{API_SERVER_NAME, Address, ClusterFile, Lookup, Role};
 use meridian_model::NodeId;
+use tonic::Status;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Certificate, Channel, ClientTlsConfig, Endpoint, Uri};
 
@@ -21,19 +23,44 @@ const WINDOW_BYTES: u32 = 8 << 20;
 /// A backstop that frees dead connections. Requests notice silence much sooner by themselves.
 const KEEP_ALIVE: Duration = Duration::from_secs(10);
 
+const BYTE_ORDER_MARK: char = '\u{feff}';
+
+/// What a cluster with keys wants of its clients.
+#[derive(Clone)]
+pub struct Credentials {
+    /// The contents of its `ca.pem`.
+    pub ca_pem: String,
+    pub token: String,
+}
+
 pub struct Dialer {
-    /// Indexed by [`NodeId`].
-    nodes: Vec<Target>,
+    cluster_id: String,
+    known: RwLock<Known>,
     tls: Option<ClientTlsConfig>,
     bearer: Bearer,
 }
 
+struct Known {
+    epoch: u32,
+    /// Indexed by [`NodeId`]. One never changes, so an operator's call reaches the node that was meant.
+    nodes: Vec<Arc<Target>>,
+    active: Vec<NodeId>,
+    /// What a node last said, if that was news.
+    members: Option<Arc<pb::Members>>,
+}
+
 struct Target {
     /// "name (address)".
-    label: String,
+    label: Arc<str>,
     address: Address,
     lookup: Lookup,
-    origin: Uri,
+}
+
+impl Target {
+    fn new(name: &str, address: Address) -> Arc<Self> {
+        let label = format!("{name} ({address})").into();
+        Arc::new(Self { label, address, lookup: Lookup::default() })
+    }
 }
 
 #[derive(Clone)]
@@ -42,52 +69,126 @@ pub struct Connection {
     pub admin: Admin,
 }
 
+impl Credentials {
+    /// From the folder that the file names, or `None` if the cluster has no keys.
+    pub(crate) fn of(cluster: &ClusterFile, role: Role) -> Result<Option<Self>, SetupError> {
+        let Some(secrets) = cluster.secrets() else { return Ok(None) };
+        let (ca_pem, token) = (secrets.ca_pem()?, secrets.client_token(role)?.expose().clone());
+        Ok(Some(Self { ca_pem, token }))
+    }
+}
+
 impl Dialer {
-    pub fn new(cluster: &ClusterFile, role: Role) -> Result<Self, SetupError> {
-        let (tls, bearer) = match cluster.secrets() {
+    pub fn new(
+        cluster: &ClusterFile,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, SetupError> {
+        let nodes = cluster.nodes.iter().map(|it| Target::new(&it.name, it.api.clone())).collect();
+        let active = cluster.active_nodes().map(|(id, _)| id).collect();
+        let known = Known { epoch: cluster.epoch, nodes, active, members: None };
+        Self::with(cluster.id.clone(), known, credentials)
+    }
+
+    /// For nodes of which only the addresses are known.
+    pub fn of_seeds(
+        seeds: &[Address],
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, SetupError> {
+        let nodes = seeds.iter().map(|address| Target::new("a node", address.clone())).collect();
+        let known = Known { epoch: 0, nodes, active: Vec::new(), members: None };
+        Self::with(String::new(), known, credentials)
+    }
+
+    fn with(
+        cluster_id: String,
+        known: Known,
+        credentials: Option<&Credentials>,
+    ) -> Result<Self, SetupError> {
+        let (tls, bearer) = match credentials {
             None => (None, Bearer::default()),
-            Some(secrets) => {
-                let authority = Certificate::from_pem(secrets.ca_pem()?);
+            Some(Credentials { ca_pem, token }) => {
+                let authority = Certificate::from_pem(ca_pem.trim_start_matches(BYTE_ORDER_MARK));
                 let tls =
                     ClientTlsConfig::new().ca_certificate(authority).domain_name(API_SERVER_NAME);
-                let bearer = Bearer::new(secrets.client_token(role)?.expose());
+                let bearer = Bearer::new(token.trim_start_matches(BYTE_ORDER_MARK).trim());
                 (Some(tls), bearer.map_err(|_| SetupError::Token)?)
             }
         };
-        let scheme = if tls.is_some() { "https" } else { "http" };
-        let nodes = cluster.nodes.iter().map(|node| {
-            let label = format!("{} ({})", node.name, node.api);
-            let origin = format!("{scheme}://{}", node.api).parse();
-            let origin =
-                origin.map_err(|error| SetupError::Endpoint(format!("{label}: {error}")))?;
-            Ok(Target { label, address: node.api.clone(), lookup: Lookup::default(), origin })
-        });
-        Ok(Self { nodes: nodes.collect::<Result<_, SetupError>>()?, tls, bearer })
+        Ok(Self { cluster_id, known: RwLock::new(known), tls, bearer })
+    }
+
+    fn known(&self) -> RwLockReadGuard<'_, Known> {
+        self.known.read().expect("never poisoned")
+    }
+
+    fn target(&self, node: NodeId) -> Arc<Target> {
+        self.known().nodes[usize::from(node)].clone()
     }
 
     /// For messages.
-    pub fn label(&self, node: NodeId) -> &str {
-        &self.nodes[usize::from(node)].label
+    pub fn label(&self, node: NodeId) -> Arc<str> {
+        self.target(node).label.clone()
+    }
+
+    /// The nodes that are not retired.
+    pub fn active(&self) -> Vec<NodeId> {
+        self.known().active.clone()
+    }
+
+    /// The nodes, if they have changed since `epoch`. Each can be connected to.
+    pub fn members_after(&self, epoch: u32) -> Option<Arc<pb::Members>> {
+        self.known().members.as_ref().filter(|members| members.epoch > epoch).cloned()
+    }
+
+    /// Asks a node who leads each group, and keeps what it says of changes to the nodes.
+    pub async fn routes(&self, ledger: &mut Ledger) -> Result<pb::RoutesReply, Status> {
+        let members_from_epoch = Some(self.known().epoch.saturating_add(1));
+        let mut hints = ledger.routes(pb::RoutesRequest { members_from_epoch }).await?.into_inner();
+        if let Some(members) = hints.members.take().filter(|it| it.cluster_id == self.cluster_id) {
+            self.learn(members);
+        }
+        Ok(hints)
+    }
+
+    fn learn(&self, members: pb::Members) {
+        let mut known = self.known.write().expect("never poisoned");
+        let added = members.nodes.iter().skip(known.nodes.len());
+        let added = added.map(|node| Some(Target::new(&node.name, node.address.parse().ok()?)));
+        let active = (0..NodeId::MAX).zip(&members.nodes).filter(|(_, node)| !node.retired);
+        let active = Vec::from_iter(active.map(|(id, _)| id));
+        if let Some(added) = added.collect::<Option<Vec<_>>>()
+            && members.epoch > known.epoch
+            && !active.is_empty()
+        {
+            known.nodes.extend(added);
+            (known.epoch, known.active) = (members.epoch, active);
+            known.members = Some(Arc::new(members));
+        }
     }
 
     /// It waits only for the first answer about the node's name, and that is kept if the caller gives up.
     pub async fn look_up(&self, node: NodeId) -> Result<Vec<SocketAddr>, Cause> {
-        let Target { label, address, lookup, .. } = &self.nodes[usize::from(node)];
+        let Target { label, address, lookup } = &*self.target(node);
         lookup.find(address).await.map_err(|error| Cause::broken(label, &error))
     }
 
     /// A failure here means that no request has left.
     pub async fn connect(&self, node: NodeId) -> Result<Connection, Cause> {
-        let Target { label, origin, .. } = &self.nodes[usize::from(node)];
+        let Target { label, address, .. } = &*self.target(node);
+        let origin = format!("{}://{address}", self.scheme()).parse();
+        let origin = &origin.map_err(|error| Cause::broken(label, &error))?;
         let tries = self.look_up(node).await?.into_iter().map(|at| Box::pin(self.open(at, origin)));
         let (channel, _) = select_ok(tries).await.map_err(|error| Cause::broken(label, &error))?;
         let service = InterceptedService::new(channel, self.bearer.clone());
         Ok(Connection { ledger: Ledger::new(service.clone()), admin: Admin::new(service) })
     }
 
+    fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+
     async fn open(&self, at: SocketAddr, origin: &Uri) -> Result<Channel, tonic::transport::Error> {
-        let scheme = if self.tls.is_some() { "https" } else { "http" };
-        let endpoint = Endpoint::from_shared(format!("{scheme}://{at}"))?
+        let endpoint = Endpoint::from_shared(format!("{}://{at}", self.scheme()))?
             .origin(origin.clone())
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(2 * WINDOW_BYTES)

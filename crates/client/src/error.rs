@@ -52,6 +52,8 @@ pub enum SetupError {
     Region(u16),
     #[error("cannot set up the connection to {0}")]
     Endpoint(String),
+    #[error("no node told the client about its cluster: {0}")]
+    Discovery(Error),
 }
 
 impl Cause {

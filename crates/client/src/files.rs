@@ -8,7 +8,7 @@ use meridian_cluster::{ClusterFile, Role};
 use meridian_model::NodeId;
 use tonic::{Response, Status};
 
-use crate::dial::{Admin, Dialer};
+use crate::dial::{Admin, Credentials, Dialer};
 use crate::{Cause, SetupError};
 
 pub struct Courier {
@@ -19,7 +19,10 @@ pub struct Courier {
 impl Courier {
     /// To fetch takes an auditor, and to offer an operator.
     pub fn new(cluster: &ClusterFile, role: Role, patience: Duration) -> Result<Self, SetupError> {
-        Ok(Self { dialer: Dialer::new(cluster, role)?, patience })
+        Ok(Self {
+            dialer: Dialer::new(cluster, Credentials::of(cluster, role)?.as_ref())?,
+            patience,
+        })
     }
 
     /// The node's file, if it has any history that `ours` lacks. It may turn out not to continue ours.
@@ -80,7 +83,7 @@ impl Courier {
         self.dialer.look_up(node).await?;
         let exchange = async {
             let answer = call(self.dialer.connect(node).await?.admin).await;
-            answer.map(Response::into_inner).map_err(|it| Cause::of(self.dialer.label(node), &it))
+            answer.map(Response::into_inner).map_err(|it| Cause::of(&self.dialer.label(node), &it))
         };
         tokio::time::timeout(self.patience, exchange).await.unwrap_or(Err(Cause::NoAnswer))
     }

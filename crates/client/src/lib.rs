@@ -19,11 +19,15 @@
 //! println!("{:?}", client.transfer(transfer).await?);
 //! # Ok(()) }
 //! ```
+//!
+//! A caller without the cluster file uses [`Client::connect`]. Either way the client learns of
+//! nodes that are added or retired later.
 
 mod calls;
 mod dial;
 mod error;
 mod files;
+mod follow;
 mod pipeline;
 mod retry;
 mod routes;
@@ -31,6 +35,7 @@ mod routes;
 use std::time::Duration;
 
 pub use calls::{Audit, Client, Opened};
+pub use dial::Credentials;
 pub use error::{Cause, Error, SetupError};
 pub use files::Courier;
 pub use meridian_api::{Cursor, Period};

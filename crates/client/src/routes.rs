@@ -17,6 +17,9 @@ pub struct Destination {
 pub struct Routes {
     topology: Arc<Topology>,
     region: Option<u16>,
+    /// These two go on from the topology as nodes are added and retired.
+    epoch: u32,
+    regions: Vec<u16>,
     /// Nodes that are not retired: all of them, and those of `region`.
     active: Vec<NodeId>,
     local: Vec<NodeId>,
@@ -37,12 +40,14 @@ impl Routes {
             leaders: topology.placement.iter().map(|group| (group.wanted[0], 0)).collect(),
             is_region_lost: false,
             region,
+            epoch: topology.epoch,
+            regions: topology.nodes.iter().map(|node| node.region).collect(),
             topology,
         }
     }
 
     pub fn nodes(&self) -> usize {
-        self.topology.nodes.len()
+        self.regions.len()
     }
 
     pub fn groups(&self) -> u32 {
@@ -73,6 +78,7 @@ impl Routes {
         let group = to.group as usize;
         let replicas = || {
             let wanted = self.topology.placement[group].wanted.iter().copied();
+            let wanted = wanted.filter(|&node| self.is_active(node));
             std::iter::once(self.leaders[group].0).chain(wanted)
         };
         if to.nearby && !self.local.is_empty() && !self.is_region_lost {
@@ -90,7 +96,33 @@ impl Routes {
         self.active[(to.group as usize + round as usize) % self.active.len()]
     }
 
-    /// Groups and nodes that this client's cluster file does not have are ignored.
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    /// Takes over a later list of nodes, which has some that are active.
+    pub fn follow(&mut self, members: &pb::Members) {
+        if members.epoch <= self.epoch {
+            return;
+        }
+        let nodes = || (0..NodeId::MAX).zip(&members.nodes);
+        self.regions.extend(nodes().skip(self.nodes()).map(|(_, node)| node.region as u16));
+        self.active = nodes().filter(|(_, node)| !node.retired).map(|(id, _)| id).collect();
+        self.local = self.active.iter().copied().filter(|&node| self.is_local(node)).collect();
+        self.epoch = members.epoch;
+        // If a retired node still leads, the next hint will say so.
+        for group in 0..self.leaders.len() {
+            if !self.is_active(self.leaders[group].0) {
+                self.leaders[group].0 = self.active[group % self.active.len()];
+            }
+        }
+    }
+
+    fn is_active(&self, node: NodeId) -> bool {
+        self.active.binary_search(&node).is_ok()
+    }
+
+    /// Groups and nodes that this client has not heard of are ignored.
     pub fn learn(&mut self, hints: &pb::RoutesReply) {
         let nodes = self.nodes();
         for ((&group, &leader), &term) in hints.groups.iter().zip(&hints.leaders).zip(&hints.terms)
@@ -109,7 +141,7 @@ impl Routes {
     }
 
     fn is_local(&self, node: NodeId) -> bool {
-        Some(self.topology.nodes[usize::from(node)].region) == self.region
+        Some(self.regions[usize::from(node)]) == self.region
     }
 }
 

@@ -78,8 +78,7 @@ fn copies_on_slow_disks_do_not_hide_a_rejection() {
 
 /// Two of the three nodes that the client knows are replaced, and then the third dies.
 #[test]
-#[should_panic(expected = "the old client is never served")]
-fn known_bug_a_client_whose_last_known_node_fails_is_not_served() {
+fn a_client_is_served_after_every_node_of_its_cluster_file_is_gone() {
     let served = Vec::from_iter((1..=4).map(|seed| {
         let mut story = Story::new(seed);
         let (old, payee) = (story.client(Duration::from_secs(1)), story.wallets[1]);
@@ -96,6 +95,5 @@ fn known_bug_a_client_whose_last_known_node_fails_is_not_served() {
         assert!(matches!(story.pay(new, 2, payee), Some(Reply::Transfer(_))));
         story.pay(old, 3, payee).is_some()
     }));
-    assert!(served.contains(&true), "the old client is never served");
     assert!(!served.contains(&false), "only some seeds serve it: {served:?}");
 }

@@ -3,11 +3,12 @@
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 
+use meridian_client::{Client, Credentials, Error, Options, Role, SetupError};
 use meridian_cluster::{Change, LocalLayout};
-use meridian_fleet::{Goal, Lifetime, block_on, disk, spawn};
+use meridian_fleet::{Goal, Lifetime, PATIENCE, block_on, disk, spawn};
 use meridian_model::ReadAt;
 
-use crate::harness::{BINARY, Cluster, assert_sound, eventually, small};
+use crate::harness::{BINARY, Cluster, assert_sound, eventually, small, transfer};
 
 #[test]
 fn doubling_and_then_draining_under_load_loses_nothing() {
@@ -116,4 +117,31 @@ fn the_write_off_that_a_drain_of_silent_nodes_suggests_is_taken() {
     let said = cluster.run("drain node3 node4 node5 --without-majority --timeout-s 120").succeeds();
     let suggested = said.split('`').find(|it| it.contains("--write-off")).unwrap();
     cluster.run(suggested.strip_prefix("meridian ").unwrap()).succeeds();
+}
+
+#[test]
+fn a_client_that_was_given_one_address_outlives_every_node_that_it_first_knew() {
+    let mut cluster = Cluster::start();
+    cluster.open(2, 10);
+    let (file, secrets) = (cluster.fleet.cluster(), cluster.fleet.cluster().secrets().unwrap());
+    let addresses = ["127.0.0.1:1".parse().unwrap(), file.nodes[1].api.clone()];
+    let connect = |token: &str| {
+        let credentials = Credentials { ca_pem: secrets.ca_pem().unwrap(), token: token.into() };
+        let options = Options { deadline: PATIENCE, ..Options::default() };
+        let addresses = &addresses[usize::from(token == "wrong")..];
+        block_on(Client::connect(addresses, Some(&credentials), options))
+    };
+    assert!(matches!(connect("wrong"), Err(SetupError::Discovery(Error::Denied(_)))));
+    let client = connect(secrets.token(Role::Payer).unwrap().expose()).unwrap();
+    let pay = |id| block_on(client.transfer(transfer(id, &[(1, -1), (2, 1)]))).unwrap();
+    pay(1);
+
+    cluster.run("add-node --count 3 --timeout-s 120").succeeds();
+    cluster.fleet.reload().unwrap();
+    eventually("the idle client hears of them", || client.epoch() == cluster.fleet.cluster().epoch);
+    cluster.run("drain node0 node1 node2 --timeout-s 120").succeeds();
+    cluster.fleet.reload().unwrap();
+    assert!((0..3).all(|node| cluster.fleet.process(&format!("node{node}")).is_none()));
+    let paid = pay(2);
+    assert!(block_on(client.now()).unwrap().earliest > paid.timestamp);
 }

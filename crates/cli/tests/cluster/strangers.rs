@@ -95,10 +95,10 @@ fn a_client_that_was_denied_may_still_show_a_token_with_the_longest_headers() {
     block_on(async {
         let mut ledger = LedgerClient::new(channel(&cluster).await);
         for _ in 1..STRANGER_CALLS {
-            let denied = ledger.routes(pb::RoutesRequest {}).await.unwrap_err();
+            let denied = ledger.routes(pb::RoutesRequest::default()).await.unwrap_err();
             assert_eq!(denied.code(), Code::Unauthenticated);
         }
-        let mut call = tonic::Request::new(pb::RoutesRequest {});
+        let mut call = tonic::Request::new(pb::RoutesRequest::default());
         call.metadata_mut().insert("baggage", "x".repeat(15_000).parse().unwrap());
         call.metadata_mut().insert("authorization", bearer.parse().unwrap());
         ledger.routes(call).await.unwrap();

@@ -158,7 +158,7 @@ impl Client {
     where
         F: Future<Output = Result<Response<Streaming<P>>, Status>>,
     {
-        let mut tries = Tries::new(self, self.0.routes.to_read(near), Effect::None);
+        let mut tries = Tries::new(self, self.routes().to_read(near), Effect::None);
         let mut resumable = true;
         loop {
             let (node, connection, mut parts) = tries.until_answered(|to| call(to, period)).await?;

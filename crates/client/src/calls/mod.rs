@@ -8,15 +8,16 @@ mod open;
 mod tries;
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use meridian_api::{Cursors, pb};
-use meridian_cluster::ClusterFile;
+use meridian_cluster::{Address, ClusterFile};
 use meridian_model::{Found, Identity, NodeId, Outcome, ReadAt, Transfer, WalletId};
 use meridian_time::Interval;
 use tokio::sync::oneshot;
 
-use crate::dial::Dialer;
+use crate::dial::{Credentials, Dialer};
+use crate::follow::{Following, discover};
 use crate::pipeline::{Feed, Pump};
 use crate::routes::Routes;
 use crate::{Answer, Cause, Completion, Error, Item, Options, Pipeline, SetupError, Snapshot};
@@ -33,9 +34,11 @@ pub struct Client(Arc<Inner>);
 struct Inner {
     options: Options,
     dialer: Arc<Dialer>,
-    /// As the cluster file has them. Only a pipeline sends enough to gain from fresher ones.
-    routes: Routes,
-    peers: Vec<Peer>,
+    /// With the leaders that the cluster file wants. Only a pipeline sends enough to gain from fresher ones.
+    routes: Mutex<Routes>,
+    peers: Mutex<Vec<Arc<Peer>>>,
+    /// A pipeline has its own, since it may outlive the client and needs no runtime of the caller's.
+    following: Mutex<Option<Following>>,
     /// Audits all go to the node near this wallet, where they can share a scan.
     auditor: WalletId,
     cursors: Cursors,
@@ -45,6 +48,38 @@ struct Inner {
 impl Client {
     /// Reads the keys that the file names. It connects to a node only when a request needs it.
     pub fn new(cluster: &ClusterFile, options: Options) -> Result<Self, SetupError> {
+        Self::with(cluster, Credentials::of(cluster, options.role)?.as_ref(), options)
+    }
+
+    /// Finds the cluster through any of `addresses`, which are the API ports of some of its nodes.
+    /// `credentials` is `None` only for a cluster without keys.
+    ///
+    /// ```no_run
+    /// # async fn connect() -> Result<(), Box<dyn std::error::Error>> {
+    /// use meridian_client::{Client, Credentials, Options};
+    ///
+    /// let addresses = ["a.example:7400".parse()?, "b.example:7400".parse()?];
+    /// let ca_pem = std::fs::read_to_string("ca.pem")?;
+    /// let credentials = Credentials { ca_pem, token: std::env::var("MERIDIAN_TOKEN")? };
+    /// let client = Client::connect(&addresses, Some(&credentials), Options::default()).await?;
+    /// # Ok(()) }
+    /// ```
+    pub async fn connect(
+        addresses: &[Address],
+        credentials: Option<&Credentials>,
+        options: Options,
+    ) -> Result<Self, SetupError> {
+        let cluster = discover(addresses, credentials, options.deadline).await?;
+        let client = Self::with(&cluster, credentials, options)?;
+        client.keep_following();
+        Ok(client)
+    }
+
+    fn with(
+        cluster: &ClusterFile,
+        credentials: Option<&Credentials>,
+        options: Options,
+    ) -> Result<Self, SetupError> {
         if let Some(region) = options.region
             && cluster.active_nodes().all(|(_, node)| node.region != region)
         {
@@ -54,11 +89,37 @@ impl Client {
             options,
             auditor: rand::random(),
             cursors: Cursors::of_cluster(&cluster.id),
-            dialer: Arc::new(Dialer::new(cluster, options.role)?),
-            routes: Routes::new(Arc::new(cluster.topology()), options.region),
-            peers: cluster.nodes.iter().map(|_| Peer::default()).collect(),
+            dialer: Arc::new(Dialer::new(cluster, credentials)?),
+            routes: Mutex::new(Routes::new(Arc::new(cluster.topology()), options.region)),
+            peers: Mutex::default(),
+            following: Mutex::default(),
             pipeline: OnceLock::new(),
         })))
+    }
+
+    /// The newest epoch of the cluster file whose nodes it knows.
+    pub fn epoch(&self) -> u32 {
+        self.routes().epoch()
+    }
+
+    fn routes(&self) -> MutexGuard<'_, Routes> {
+        let mut routes = self.0.routes.lock().expect("never poisoned");
+        self.0.dialer.members_after(routes.epoch()).inspect(|members| routes.follow(members));
+        routes
+    }
+
+    fn peer(&self, node: NodeId) -> Arc<Peer> {
+        let mut peers = self.0.peers.lock().expect("never poisoned");
+        let count = peers.len().max(usize::from(node) + 1);
+        peers.resize_with(count, Arc::default);
+        peers[usize::from(node)].clone()
+    }
+
+    /// On the caller's runtime, which need not be that of its last call.
+    fn keep_following(&self) {
+        let mut following = self.0.following.lock().expect("never poisoned");
+        following.take_if(|it| it.has_ended());
+        following.get_or_insert_with(|| Following::start(&self.0.dialer));
     }
 
     /// Starts a pipeline, with a thread and connections of its own. It needs no async runtime.
@@ -79,7 +140,7 @@ impl Client {
     }
 
     fn pump<T>(&self) -> Pump<T> {
-        Pump::new(self.0.dialer.clone(), self.0.routes.clone(), &self.0.options)
+        Pump::new(self.0.dialer.clone(), self.routes().clone(), &self.0.options)
     }
 
     /// A decline is an outcome, not an error. Dropping the future does not cancel the transfer.
@@ -116,14 +177,14 @@ impl Client {
 
     /// An interval that contains true time, with `earliest` above every transfer confirmed before.
     pub async fn now(&self) -> Result<Interval, Error> {
-        let anywhere = self.0.routes.to_read(rand::random());
+        let anywhere = self.routes().to_read(rand::random());
         let now =
             self.call(anywhere, |mut to| async move { to.ledger.now(pb::NowRequest {}).await });
         Ok(now.await?.into())
     }
 
     pub async fn lookup(&self, identity: Identity) -> Result<Found, Error> {
-        let owner = self.0.routes.to_write(identity.owner);
+        let owner = self.routes().to_write(identity.owner);
         let found = self.call(owner, |mut to| async move {
             to.ledger.lookup(pb::LookupRequest::from(identity)).await
         });

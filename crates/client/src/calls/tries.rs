@@ -75,6 +75,7 @@ pub struct Tries<'a> {
 
 impl<'a> Tries<'a> {
     pub fn new(client: &'a Client, destination: Destination, effect: Effect) -> Self {
+        client.keep_following();
         let deadline = Instant::now() + client.0.options.deadline;
         Self {
             client,
@@ -125,7 +126,7 @@ impl<'a> Tries<'a> {
                         Ok(response) => {
                             let is_sick =
                                 response.metadata().contains_key(meridian_api::SICK_HEADER);
-                            let peer = &self.client.0.peers[usize::from(node)];
+                            let peer = self.client.peer(node);
                             *peer.sick_at.lock().expect("never poisoned") =
                                 is_sick.then(Instant::now);
                             return Ok((node, connection, response.into_inner()));
@@ -160,16 +161,15 @@ impl<'a> Tries<'a> {
     }
 
     fn pick(&mut self) -> NodeId {
-        let inner = &self.client.0;
+        let (client, routes) = (self.client, self.client.routes());
         let nearby = self.destination.nearby && self.failures < NEARBY_TRIES;
         let to = Destination { nearby, ..self.destination };
         let best = self.tried.pick(|tried| {
-            let usable =
-                |node| !tried.contains(&node) && inner.peers[usize::from(node)].is_usable();
-            let well = |node| usable(node) && !inner.peers[usize::from(node)].is_sick();
-            inner.routes.pick(to, well).or_else(|| inner.routes.pick(to, usable))
+            let usable = |node| !tried.contains(&node) && client.peer(node).is_usable();
+            let well = |node| usable(node) && !client.peer(node).is_sick();
+            routes.pick(to, well).or_else(|| routes.pick(to, usable))
         });
-        best.unwrap_or_else(|| inner.routes.last_resort(self.destination, self.failures))
+        best.unwrap_or_else(|| routes.last_resort(self.destination, self.failures))
     }
 
     /// It grows, so that a distant or busy cluster is slow to use and not impossible.
@@ -192,13 +192,16 @@ impl<'a> Tries<'a> {
         let silence = async {
             sleep(PROBE_GAP).await;
             let mut ledger = connection.ledger.clone();
-            while timeout(self.patience(), ledger.routes(pb::RoutesRequest {})).await.is_ok() {
+            while timeout(self.patience(), ledger.routes(pb::RoutesRequest::default()))
+                .await
+                .is_ok()
+            {
                 sleep(PROBE_GAP).await;
             }
         };
         tokio::select! {
             biased;
-            result = work => result.map_err(|status| Cause::of(self.client.0.dialer.label(node), &status)),
+            result = work => result.map_err(|status| Cause::of(&self.client.0.dialer.label(node), &status)),
             () = silence, if self.may_move => Err(Cause::NoAnswer),
             () = sleep(self.short_wait()), if self.is_short => Err(Cause::NoAnswer),
             () = sleep_until(self.deadline) => Err(Cause::NoAnswer),
@@ -211,11 +214,7 @@ impl<'a> Tries<'a> {
         let node_failed = cause.blames_node() || cause == Cause::NoAnswer;
         if node_failed {
             // Finding out again that it is silent would cost the next call as much.
-            self.client.0.peers[usize::from(node)].shun(if cause.blames_node() {
-                SHUN
-            } else {
-                SHUN * 8
-            });
+            self.client.peer(node).shun(if cause.blames_node() { SHUN } else { SHUN * 8 });
             self.client.forget_if_broken(node, &cause);
         }
         let wait = match node_failed && self.failures <= FREE_MOVES {
@@ -261,7 +260,7 @@ impl Client {
     {
         let lookup = Some(Identity { owner: wallet, id: rand::random() });
         let mut tries =
-            Tries { lookup, ..Tries::new(self, self.0.routes.to_read(wallet), Effect::Writes) };
+            Tries { lookup, ..Tries::new(self, self.routes().to_read(wallet), Effect::Writes) };
         Ok(tries.until_answered(call).await?.2)
     }
 
@@ -281,7 +280,7 @@ impl Client {
         let connection = connected.unwrap_or(Err(Cause::NoAnswer)).map_err(Error::Refused)?;
         let cause = match timeout_at(deadline, call(connection)).await {
             Ok(Ok(response)) => return Ok(response.into_inner()),
-            Ok(Err(status)) => Cause::of(self.0.dialer.label(node), &status),
+            Ok(Err(status)) => Cause::of(&self.0.dialer.label(node), &status),
             Err(_) => Cause::NoAnswer,
         };
         self.forget_if_broken(node, &cause);
@@ -290,7 +289,8 @@ impl Client {
     }
 
     async fn connection(&self, node: NodeId) -> Result<Connection, Cause> {
-        let mut held = self.0.peers[usize::from(node)].connection.lock().await;
+        let peer = self.peer(node);
+        let mut held = peer.connection.lock().await;
         match &*held {
             Some(connection) => Ok(connection.clone()),
             None => Ok(held.insert(self.0.dialer.connect(node).await?).clone()),
@@ -302,7 +302,7 @@ impl Client {
     fn forget_if_broken(&self, node: NodeId, cause: &Cause) {
         // If it is locked, another call is already making a new one.
         if matches!(cause, Cause::Connection(_) | Cause::NoAnswer)
-            && let Ok(mut held) = self.0.peers[usize::from(node)].connection.try_lock()
+            && let Ok(mut held) = self.peer(node).connection.try_lock()
         {
             *held = None;
         }

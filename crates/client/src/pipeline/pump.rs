@@ -30,13 +30,15 @@ pub trait Feed {
 pub struct Pump<T> {
     dispatcher: Dispatcher<T>,
     streams: Streams,
+    dialer: Arc<Dialer>,
     backlog: usize,
 }
 
 impl<T> Pump<T> {
     pub fn new(dialer: Arc<Dialer>, routes: Routes, options: &Options) -> Self {
         Self {
-            streams: Streams::new(dialer, routes.nodes()),
+            streams: Streams::new(dialer.clone(), routes.nodes()),
+            dialer,
             dispatcher: Dispatcher::new(routes, options, rand::random()),
             backlog: options.backlog.min(table::ITEMS_MAX),
         }
@@ -48,7 +50,8 @@ impl<T> Pump<T> {
 
     /// Returns when the feed has ended and all its items have completed.
     pub async fn run(self, mut feed: impl Feed<Tag = T>) {
-        let Self { mut dispatcher, mut streams, backlog } = self;
+        let Self { mut dispatcher, mut streams, dialer, backlog } = self;
+        let _following = crate::follow::Following::start(&dialer);
         let origin = Instant::now();
         let now = || Monotonic::ZERO + Span::from(origin.elapsed());
         let (mut items, mut events) = (Vec::new(), Vec::new());
@@ -57,6 +60,7 @@ impl<T> Pump<T> {
             let room = backlog - dispatcher.len();
             let is_open = feed.take(room, &mut items);
             assert!(items.len() <= room, "a feed gave more than there is room for");
+            dialer.members_after(dispatcher.epoch()).inspect(|members| dispatcher.follow(members));
             let wake_at = dispatcher.turn(now(), events.drain(..), items.drain(..), &mut streams);
             // The connections share this thread. Let them send before anything else is done.
             tokio::task::yield_now().await;

@@ -68,13 +68,14 @@ impl Streams {
     }
 
     fn stream(&self, node: NodeId) -> Option<&Stream> {
-        self.streams[usize::from(node)].as_ref()
+        self.streams.get(usize::from(node))?.as_ref()
     }
 }
 
 impl Wires for Streams {
     fn open(&mut self, node: NodeId) {
         self.opened += 1;
+        self.streams.resize_with(self.streams.len().max(usize::from(node) + 1), || None);
         let (batches, outgoing) = mpsc::channel(BATCHES_MAX);
         let routes_wanted = Arc::new(Notify::new());
         let carrier = Carrier {
@@ -133,7 +134,7 @@ impl Carrier {
     }
 
     async fn run(&self, outgoing: mpsc::Receiver<pb::Batch>) -> Result<Never, Cause> {
-        let label = self.dialer.label(self.node);
+        let label = &self.dialer.label(self.node);
         let failed = |status| Cause::of(label, &status);
         let mut ledger = self.dialer.connect(self.node).await?.ledger;
         let stream = ledger.exchange(ReceiverStream::new(outgoing)).await;
@@ -155,9 +156,9 @@ impl Carrier {
     async fn fetch_routes(&self, mut ledger: Ledger) -> Never {
         loop {
             self.routes_wanted.notified().await;
-            let call = ledger.routes(pb::RoutesRequest {});
+            let call = self.dialer.routes(&mut ledger);
             if let Ok(Ok(hints)) = tokio::time::timeout(ROUTES_TIMEOUT, call).await {
-                self.report(Event::Routes(hints.into_inner())).await;
+                self.report(Event::Routes(hints)).await;
             }
         }
     }

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use meridian_api::{check_unit, failure_of, pb, status_of};
-use meridian_cluster::Role;
+use meridian_cluster::{ClusterFile, Role};
 use meridian_model::limits::Limit;
 use meridian_model::{Failure, Invalid, ReadAt, Reply, Request};
 use tonic::{Response, Status, Streaming};
@@ -54,6 +54,18 @@ pub fn balances_reply(reply: Reply) -> Result<pb::BalancesReply, Status> {
         Reply::Balances { timestamp, balances } => Ok(pb::BalancesReply::new(timestamp, balances)),
         other => Err(failure(other)),
     }
+}
+
+fn members_of(cluster: &ClusterFile) -> pb::Members {
+    let nodes = cluster.nodes.iter().map(|node| pb::Member {
+        name: node.name.clone(),
+        address: node.api.to_string(),
+        region: node.region.into(),
+        retired: node.retired.is_some(),
+    });
+    let ClusterFile { epoch, regions, shards, groups, .. } = *cluster;
+    let (cluster_id, nodes) = (cluster.id.clone(), nodes.collect());
+    pb::Members { cluster_id, epoch, regions, shards, groups, nodes }
 }
 
 #[tonic::async_trait]
@@ -118,9 +130,12 @@ impl pb::ledger_server::Ledger for Ledger {
         Ok(Response::new(Exchange::new(caller(&call), call.into_inner(), may_transfer)))
     }
 
-    async fn routes(&self, _: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
+    async fn routes(&self, call: Call<pb::RoutesRequest>) -> Answer<pb::RoutesReply> {
         let routes = self.node.recent_survey().await.routes();
-        Ok(Response::new(pb::RoutesReply { sick: self.node.lanes.are_best_avoided(), ..routes }))
+        let (cluster, sick) = (self.node.cluster.load(), self.node.lanes.are_best_avoided());
+        let is_news = call.get_ref().members_from_epoch.is_some_and(|from| cluster.epoch >= from);
+        let members = is_news.then(|| members_of(&cluster));
+        Ok(Response::new(pb::RoutesReply { sick, members, ..routes }))
     }
 
     async fn statement(&self, call: Call<pb::StatementRequest>) -> Answer<Self::StatementStream> {

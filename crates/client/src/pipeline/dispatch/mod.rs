@@ -85,6 +85,7 @@ pub struct Dispatcher<T> {
     eager: bool,
     routes: Routes,
     routes_asked_at: Monotonic,
+    has_had_routes: bool,
     links: Vec<Link>,
     /// Nodes to connect to at the end of the turn.
     to_dial: Vec<NodeId>,
@@ -117,6 +118,7 @@ impl<T> Dispatcher<T> {
             outage: Outage::new(routes.groups(), options.deadline.into()),
             routes,
             routes_asked_at: Monotonic::ZERO,
+            has_had_routes: false,
             to_dial,
             table: Table::new(),
             alarms: Alarms::default(),
@@ -136,6 +138,17 @@ impl<T> Dispatcher<T> {
 
     pub fn is_empty(&self) -> bool {
         self.table.is_empty()
+    }
+
+    /// The epoch of its list of nodes.
+    pub fn epoch(&self) -> u32 {
+        self.routes.epoch()
+    }
+
+    /// The wires must be able to reach every node of `members`.
+    pub fn follow(&mut self, members: &pb::Members) {
+        self.routes.follow(members);
+        self.links.resize_with(self.routes.nodes(), Link::default);
     }
 
     /// For the caller to drain.
@@ -327,13 +340,16 @@ impl<T> Dispatcher<T> {
             _ if self.link(node).state == State::Closed => {}
             Event::Opened => {
                 self.link(node).opened(now);
-                if self.eager {
+                // The cluster file may be old, and this the last of its nodes that is left.
+                if self.eager || !self.has_had_routes {
                     wires.ask_routes(node);
                 }
             }
             Event::Routes(hints) => {
                 self.link(node).is_sick = hints.sick;
+                hints.members.iter().for_each(|members| self.follow(members));
                 self.routes.learn(&hints);
+                self.has_had_routes = true;
             }
             Event::Broke(cause) => self.disconnect(node, cause, wires),
             Event::Answers(answers) => {

@@ -237,11 +237,19 @@ fn a_transfer_goes_to_its_leader_and_follows_it_when_it_moves() {
     assert_eq!(world.received(), [0, 0, 100]);
 
     let group = world.topology.sharding.group_of(world.wallet_led_by(2));
-    world.wires.hints =
-        pb::RoutesReply { groups: vec![group], leaders: vec![1], terms: vec![5], sick: false };
+    world.wires.hints = pb::RoutesReply {
+        groups: vec![group],
+        leaders: vec![1],
+        terms: vec![5],
+        ..Default::default()
+    };
     world.run(700, || vec![item.clone()]);
-    world.wires.hints =
-        pb::RoutesReply { groups: vec![group], leaders: vec![0], terms: vec![4], sick: false };
+    world.wires.hints = pb::RoutesReply {
+        groups: vec![group],
+        leaders: vec![0],
+        terms: vec![4],
+        ..Default::default()
+    };
     let before = world.received();
     world.run(2_000, || vec![item.clone()]);
     assert_eq!(world.received(), [0, before[1] + 2_000, before[2]], "an older hint is ignored");
@@ -272,8 +280,12 @@ fn reads_leave_a_region_that_answers_its_caller_but_is_cut_off_and_come_back_wit
     let lead = |world: &mut World, place: usize, term| {
         let groups: Vec<_> = (0..topology.sharding.groups).collect();
         let leaders = topology.placement.iter().map(|it| it.wanted[place].into()).collect();
-        world.wires.hints =
-            pb::RoutesReply { terms: vec![term; groups.len()], groups, leaders, sick: false };
+        world.wires.hints = pb::RoutesReply {
+            terms: vec![term; groups.len()],
+            groups,
+            leaders,
+            ..Default::default()
+        };
         world.run(2_000, || vec![read.clone()]);
         let before = world.received();
         world.run(100, || vec![read.clone()]);

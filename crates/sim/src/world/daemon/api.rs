@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use meridian_api::{AnswersBuilder, Transit, pb};
 use meridian_client::{Cause, Event};
 use meridian_engine::RequestTime;
-use meridian_model::{NodeId, Reply, Request};
+use meridian_model::{NodeId, NodeInfo, Reply, Request};
 use meridian_node::policy;
 use meridian_time::Span;
 
@@ -183,6 +183,14 @@ impl World {
             routes.leaders.push(leader.into());
             routes.terms.push(term);
         }
+        let topology = &self.topology;
+        let member = |it: &NodeInfo| pb::Member {
+            region: it.region.into(),
+            retired: it.retired,
+            ..Default::default()
+        };
+        let (epoch, nodes) = (topology.epoch, topology.nodes.iter().map(member).collect());
+        routes.members = Some(pb::Members { epoch, nodes, ..Default::default() });
         routes
     }
 

@@ -56,6 +56,7 @@ impl Connections {
 impl Wires for Connections {
     fn open(&mut self, node: NodeId) {
         self.opened += 1;
+        self.streams.resize(self.streams.len().max(usize::from(node) + 1), None);
         let stream = Stream { client: self.client, node, serial: self.opened };
         self.streams[usize::from(node)] = Some(stream);
         self.push(node, ToNode::Open);
@@ -67,7 +68,7 @@ impl Wires for Connections {
     }
 
     fn has_room(&self, node: NodeId) -> bool {
-        self.streams[usize::from(node)].is_some()
+        self.streams.get(usize::from(node)).is_some_and(Option::is_some)
     }
 
     fn send(&mut self, node: NodeId, batch: pb::Batch) {
@@ -91,7 +92,7 @@ impl Client {
 }
 
 impl World {
-    /// It knows the nodes of the present cluster file, and never of a later one. With no region it
+    /// It knows the nodes of the present cluster file, and learns of later ones from those. With no region it
     /// is near them all.
     pub fn add_client(&mut self, options: Options) -> usize {
         let (client, routes) =
