@@ -1,12 +1,16 @@
 """The client and the examples against a real cluster, with TLS and tokens."""
 
+import asyncio
 import json
+import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
 import threading
 import time
+import tomllib
 import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -97,6 +101,63 @@ def test_each_failure_has_its_own_exception(client, cluster):
         with meridian.Client(cluster, timeout=PATIENT, **credentials) as weak:
             with pytest.raises(meridian.Denied):
                 weak.transfer(Transfer(3, {10: -1, 11: 1}))
+
+
+def test_many_transfers_each_get_their_own_result(client):
+    transfers = [Transfer(id, {50: -1, 51: 1}) for id in range(10_000)]
+    bad = [{50: -1.0, 51: 1.0}, {-1: -1, 51: 1}, {50: -1, 999: 1}, {50: 0}]
+    results = client.transfer_many([*(Transfer(10**6, legs) for legs in bad), *transfers])
+    kinds = [result.error.kind for result in results[:4]]
+    assert kinds == ["MALFORMED", "MALFORMED", "UNKNOWN_WALLET", "LEG_COUNT"]
+    assert sum(map(bool, results)) == 1_000
+    assert client.transfer_many(transfers) == results[4:]
+    assert client.balances([50, 51]).balances == {50: 0, 51: 2_000}
+
+
+def test_an_async_client_needs_only_an_address_a_ca_and_a_token(client, cluster):
+    secrets, nodes = cluster.parent / "secrets", tomllib.loads(cluster.read_text())["nodes"]
+    options = {"ca": secrets / "ca.pem", "token": (secrets / "payer.token").read_text()}
+
+    async def pay():
+        addresses = ["127.0.0.1:1", nodes[1]["api"]]
+        async with meridian.AsyncClient(addresses=addresses, timeout=PATIENT, **options) as client:
+            transfers = [Transfer(id, {60: -1, 61: 1}) for id in range(100)]
+            assert all(await asyncio.gather(*map(client.transfer, transfers)))
+            return [posting.balance_after async for posting in client.statement(61)]
+
+    assert asyncio.run(pay()) == list(range(1_001, 1_101))
+
+
+def test_it_reads_files_as_people_save_them(client, cluster, tmp_path):
+    shutil.copytree(cluster.parent / "secrets", tmp_path / "secrets")
+    head, rest = cluster.read_text().split("[settings]\n")
+    settings, rest = rest.split("\n\n", 1)
+    # An inline table of several lines is new in TOML 1.1.
+    table = "settings = {\n" + "".join(f"{line},\n" for line in settings.splitlines()) + "}\n"
+    (tmp_path / "cluster.toml").write_text(f"# Zürich\n{head}{table}{rest}", encoding="utf-8")
+    command("now", "--cluster", tmp_path / "cluster.toml")
+    for name in ["cluster.toml", "secrets/ca.pem", "secrets/payer.token"]:
+        file = tmp_path / name
+        file.write_text(file.read_text(encoding="utf-8"), encoding="utf-8-sig", newline="\r\n")
+    with meridian.Client(tmp_path / "cluster.toml", timeout=PATIENT) as copy:
+        assert copy.balances([199]).balances == {199: 1_000}
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_worker_can_use_the_client_that_its_parent_goes_on_using(client):
+    def pay(id):
+        assert client.transfer(Transfer(id, {70: -1, 71: 1}))
+
+    pay(0)
+    fork = multiprocessing.get_context("fork")
+    workers = [fork.Process(target=pay, args=[id], daemon=True) for id in range(1, 5)]
+    for worker in workers:
+        worker.start()
+        pay(worker.pid + 10)
+    for worker in workers:
+        worker.join(PATIENT)
+    assert [worker.exitcode for worker in workers] == [0] * 4
+    assert client.balances([71]).balances == {71: 1_009}
 
 
 def test_the_payment_service_takes_an_order_once(client, cluster):

@@ -1,5 +1,6 @@
 """The rules of retrying, against stand-in nodes that fail on demand."""
 
+import asyncio
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -11,28 +12,35 @@ from meridian.v1 import ledger_pb2_grpc
 from meridian.v1 import types_pb2 as pb
 
 import meridian
-from meridian._retry import Tries
 
 PAYMENT = meridian.Transfer(1, {1: -5, 2: 5})
-LOST = None
+LOST, CONFIRMED = object(), object()
 OVERLOADED = pb.Failure(refused={"reason": "REASON_OVERLOADED", "retry_after_nanos": 200_000_000})
 NO_WALLET = pb.Failure(invalid={"kind": "KIND_UNKNOWN_WALLET", "wallet": 2})
 
 
 class StandIn(ledger_pb2_grpc.LedgerServicer):
     def __init__(self):
-        self.failures, self.arrivals, self.untils = [], [], []
+        self.failures, self.arrivals, self.untils, self.batches = [], [], [], []
 
     def Routes(self, request, context):
         return ledger.RoutesReply()
 
-    def Transfer(self, request, context):
+    def Exchange(self, batches, context):
+        columns = next(batches).transfers
+        self.batches.append(columns)
+        failure = self.judge(context)
+        if failure is LOST:
+            context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+        elif failure is CONFIRMED:
+            timestamps = [9] * len(columns.tags)
+            yield ledger.Answers(confirmed={"tags": columns.tags, "timestamps": timestamps})
+        else:
+            yield ledger.Answers(failed=[{"tags": columns.tags, "failure": failure}])
+
+    def judge(self, context):
         self.arrivals.append(time.monotonic())
-        if not self.failures:
-            return ledger.TransferReply(outcome={"timestamp": 9})
-        if (failure := self.failures.pop(0)) is not LOST:
-            context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
-        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+        return self.failures.pop(0) if self.failures else CONFIRMED
 
     def Lookup(self, request, context):
         return ledger.LookupReply()
@@ -103,103 +111,100 @@ class Slow(StandIn):
 
     def __init__(self, first, second=NO_WALLET):
         super().__init__()
-        self.second, self.first_came = second, threading.Event()
-        self.first, self.second_came, self.first_ended = first, threading.Event(), threading.Event()
+        self.first, self.second = first, second
+        self.second_came, self.first_ended = threading.Event(), threading.Event()
 
-    def Transfer(self, request, context):
-        self.arrivals.append(request)
+    def judge(self, context):
+        self.arrivals.append(time.monotonic())
         if len(self.arrivals) == 1:
             context.add_callback(self.first_ended.set)
-            self.first_came.set()
             self.second_came.wait(60)
             if self.first == "held":
                 self.first_ended.wait(60)
-            if self.first == "confirmed":
-                return ledger.TransferReply(outcome={"timestamp": 9})
-            failure = NO_WALLET if self.first == "rejected" else pb.Failure()
-        else:
-            self.second_came.set()
-            if self.first != "held":
-                self.first_ended.wait(60)
-            failure = self.second if len(self.arrivals) == 2 else NO_WALLET
-        context.set_trailing_metadata([("meridian-failure-bin", failure.SerializeToString())])
-        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+            return self.first
+        self.second_came.set()
+        if self.first != "held":
+            self.first_ended.wait(60)
+        return self.second if len(self.arrivals) == 2 else NO_WALLET
 
 
-def error_from(slow, folder, monkeypatch):
-    """What a transfer ends with. However busy the host, both sides see the copies in order."""
-    wait = Tries.wait
-
-    def wait_in_order(tries, *arguments):
-        slow.first_came.wait(60)
-        if len(tries._open) > 1 and slow.first != "held":
-            tries._open[0][1].exception(60)
-        return wait(tries, *arguments)
-
-    monkeypatch.setattr(Tries, "wait", wait_in_order)
+def result_from(stand_in, folder):
+    """The class of what a transfer ends with."""
     server = grpc.server(ThreadPoolExecutor(8))
-    ledger_pb2_grpc.add_LedgerServicer_to_server(slow, server)
+    ledger_pb2_grpc.add_LedgerServicer_to_server(stand_in, server)
     port = server.add_insecure_port("127.0.0.1:0")
     server.start()
     try:
-        with (
-            client_of(folder, port, timeout=60) as client,
-            pytest.raises(meridian.MeridianError) as raised,
-        ):
-            client.transfer(PAYMENT)
+        with client_of(folder, port, timeout=60) as client:
+            return type(client.transfer(PAYMENT))
+    except meridian.MeridianError as error:
+        return type(error)
     finally:
         server.stop(None)
-    return raised.type
 
 
-@pytest.mark.parametrize("first", ["rejected", "held", "lost", "confirmed"])
-def test_a_slow_try_leaves_doubt_unless_it_is_ruled_out_too(tmp_path, monkeypatch, first):
-    if first != "held":
-        # How soon a busy host shows the client the first answer is not what is judged.
-        monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)
-    error = meridian.Invalid if first == "rejected" else meridian.Unknown
-    assert error_from(Slow(first), tmp_path, monkeypatch) is error
+@pytest.mark.parametrize(
+    ("first", "result"),
+    [
+        (NO_WALLET, meridian.Invalid),
+        ("held", meridian.Unknown),
+        (LOST, meridian.Unknown),
+        (CONFIRMED, meridian.Outcome),
+    ],
+)
+def test_a_slow_try_leaves_doubt_unless_it_is_answered_too(tmp_path, first, result):
+    assert result_from(Slow(first), tmp_path) is result
 
 
 @pytest.mark.parametrize(
     ("second", "error"), [(pb.Failure(), meridian.Unknown), (OVERLOADED, meridian.Invalid)]
 )
-def test_a_rejection_of_an_older_try_ends_the_sending(tmp_path, monkeypatch, second, error):
-    monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)
-    slow = Slow("rejected", second)
-    assert error_from(slow, tmp_path, monkeypatch) is error
+def test_a_rejection_of_an_older_try_ends_the_sending(tmp_path, second, error):
+    slow = Slow(NO_WALLET, second)
+    assert result_from(slow, tmp_path) is error
     assert len(slow.arrivals) == 2
 
 
 class Behind(StandIn):
-    """It rejects a copy when the next has come, or after longer than any patience."""
+    """It rejects a copy when the next has come, or after longer than the first patience."""
 
     def __init__(self):
         super().__init__()
         self.came = threading.Condition()
 
-    def Transfer(self, request, context):
+    def judge(self, context):
         with self.came:
-            self.arrivals.append(request)
+            self.arrivals.append(time.monotonic())
             count = len(self.arrivals)
             self.came.notify_all()
             self.came.wait_for(lambda: len(self.arrivals) > count, 2)
-        context.set_trailing_metadata([("meridian-failure-bin", NO_WALLET.SerializeToString())])
-        context.abort(grpc.StatusCode.UNAVAILABLE, "failed")
+        return NO_WALLET
 
 
-def test_newer_copies_do_not_hide_a_rejection_for_ever(tmp_path, monkeypatch):
-    monkeypatch.setattr("meridian._retry.PATIENCE", 0.05)
-    monkeypatch.setattr("meridian._retry.PROBE_GAP", 30)  # A busy host may reorder the copies.
-    server = grpc.server(ThreadPoolExecutor(8))
-    ledger_pb2_grpc.add_LedgerServicer_to_server(Behind(), server)
-    port = server.add_insecure_port("127.0.0.1:0")
-    server.start()
-    try:
-        with client_of(tmp_path, port, timeout=60) as client, pytest.raises(meridian.Invalid):
-            client.transfer(PAYMENT)
-    finally:
-        server.stop(None)
+def test_newer_copies_do_not_hide_a_rejection_for_ever(tmp_path):
+    assert result_from(Behind(), tmp_path) is meridian.Invalid
+
+
+def test_transfers_that_are_awaited_together_share_a_batch(node, tmp_path):
+    async def pay():
+        async with meridian.AsyncClient(addresses=[f"127.0.0.1:{node.port}"], timeout=60) as client:
+            transfers = [meridian.Transfer(id, {1: -5, 2: 5}) for id in range(100)]
+            return await asyncio.gather(*map(client.transfer, transfers))
+
+    assert all(asyncio.run(pay()))
+    assert list(node.batches[0].id_low) == list(range(100))
+
+
+def test_a_retry_is_the_same_transfer_although_its_legs_were_changed_meanwhile(node, client):
+    legs = {1: -5, 2: 5}
+
+    def lose_the_first(context):
+        legs.update({1: -6, 2: 6})
+        return LOST if len(node.batches) == 1 else CONFIRMED
+
+    node.judge = lose_the_first
+    assert client.transfer(meridian.Transfer(7, legs))
+    assert [(it.id_low[0], list(it.changes)) for it in node.batches] == [(7, [-5, 5])] * 2
 
 
 @pytest.mark.parametrize("regions", [1, 3])

@@ -1,5 +1,6 @@
-"""The Python client of Meridian. Start with `Client`."""
+"""The Python client of Meridian. Start with `Client`, or with `AsyncClient` for asyncio."""
 
+from meridian._async import AsyncClient
 from meridian._client import Client
 from meridian._errors import Conflict, Denied, Invalid, MeridianError, Refused, Unknown
 from meridian._values import (
@@ -7,6 +8,7 @@ from meridian._values import (
     After,
     Audit,
     Commit,
+    Failed,
     Interval,
     Lookup,
     Opened,
@@ -23,11 +25,13 @@ from meridian._values import (
 __all__ = [
     "UNBLOCKED",
     "After",
+    "AsyncClient",
     "Audit",
     "Client",
     "Commit",
     "Conflict",
     "Denied",
+    "Failed",
     "Interval",
     "Invalid",
     "Lookup",

@@ -1,87 +1,66 @@
-"""The nodes, their credentials, and which to ask. Any node is right, so routing is only thrift."""
+"""What is known of the cluster, and which node to ask. Any is right, so routing is only thrift."""
 
 import itertools
-import os
-import threading
 import time
-import tomllib
 from collections import Counter
-from collections.abc import Iterator
-from pathlib import Path
-from typing import Any
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
 
-import grpc
+from meridian.v1 import ledger_pb2 as ledger
 
-from meridian._errors import Denied
-from meridian.v1 import ledger_pb2, ledger_pb2_grpc
-
-_SERVER_NAME = "api.meridian"
-_ROLES = ("auditor", "payer", "operator")
 _WORD = (1 << 64) - 1
 _TRIES_IN_REGION = 2
 
 
+@dataclass(eq=False)
 class Node:
-    """It connects when it is first used."""
+    name: str
+    address: str
+    region: int | None = None
+    shunned_until: float = 0.0
 
-    def __init__(self, entry: dict[str, Any], tls: grpc.ChannelCredentials | None) -> None:
-        self.name: str = entry["name"]
-        self.region: int = entry["region"]
-        self.retired = "retired" in entry
-        self.answering = False
-        """Whether it answered the last thing that it was asked."""
-        self.shunned_until = 0.0
-        self.routes_asked_at = 0.0
-        self._address: str = entry["api"]
-        self._tls = tls
-        self._lock = threading.Lock()
-        self._open: tuple[grpc.Channel, Any] | None = None
-
-    @property
-    def ledger(self) -> Any:
-        with self._lock:
-            if self._open is None:
-                options: list[tuple[str, Any]] = [
-                    # gRPC's own backoff would keep a restarted node out for up to two minutes.
-                    ("grpc.initial_reconnect_backoff_ms", 100),
-                    ("grpc.max_reconnect_backoff_ms", 1000),
-                    ("grpc.enable_retries", 0),
-                ]
-                if self._tls is None:
-                    channel = grpc.insecure_channel(self._address, options)
-                else:
-                    options.append(("grpc.ssl_target_name_override", _SERVER_NAME))
-                    channel = grpc.secure_channel(self._address, self._tls, options)
-                stub: Any = ledger_pb2_grpc.LedgerStub
-                self._open = channel, stub(channel)
-            return self._open[1]
-
-    def close(self) -> None:
-        with self._lock:
-            if self._open is not None:
-                self._open[0].close()
-            self._open, self.answering = None, False
+    def shun(self, seconds: float) -> None:
+        self.shunned_until = time.monotonic() + seconds
 
 
 class Cluster:
-    def __init__(self, path: Path, role: str, token: str | None, region: int | None) -> None:
-        file = tomllib.loads(path.read_text())
-        tls = None
-        self.metadata: list[tuple[str, str]] = []
-        if "secrets" in file:
-            secrets = path.parent / file["secrets"]
-            tls = grpc.ssl_channel_credentials((secrets / "ca.pem").read_bytes())
-            token = token or os.environ.get("MERIDIAN_TOKEN") or _token_in(secrets, role)
-            self.metadata = [("authorization", f"Bearer {token.strip()}")]
-        self.nodes = [Node(entry, tls) for entry in file["nodes"]]
-        self._active = [node for node in self.nodes if not node.retired]
-        if region is not None and all(node.region != region for node in self._active):
-            raise ValueError(f"the cluster has no nodes in region {region}")
+    """Until it has heard of the members, it takes the seeds for a cluster of one group."""
+
+    def __init__(self, seeds: Sequence[str], region: int | None) -> None:
+        self.seen = 0
+        """The highest timestamp in any answer."""
+        self.next_epoch = 0
+        self._id: str | None = None
+        self._seeds = [Node(address, address) for address in seeds]
+        self._nodes: list[Node] = []
+        self.active = self._seeds
         self._region = region
-        self._regions: int = file["regions"]
-        self._shards: int = file["shards"]
-        self._groups: int = file["groups"]
+        self._regions = self._shards = self._groups = 1
         self._leaders: dict[int, tuple[int, Node]] = {}
+
+    def follow(self, members: ledger.Members) -> None:
+        """Nodes are only ever added, so those that are known keep their addresses."""
+        is_news = members.epoch >= self.next_epoch and self._id in (None, members.cluster_id)
+        is_sound = members.regions and members.groups and any(not n.retired for n in members.nodes)
+        if not (is_news and is_sound):
+            return
+        for member in members.nodes[len(self._nodes) :]:
+            seed = next((it for it in self._seeds if it.address == member.address), None)
+            node = seed or Node(member.name, member.address)
+            node.name, node.region = member.name, member.region
+            self._nodes.append(node)
+            self._seeds = [it for it in self._seeds if it is not seed]
+        known = zip(self._nodes, members.nodes, strict=False)
+        self.active = [node for node, member in known if not member.retired]
+        self._leaders = {it: hint for it, hint in self._leaders.items() if hint[1] in self.active}
+        self._id, self.next_epoch = members.cluster_id, members.epoch + 1
+        self._regions, self._shards, self._groups = members.regions, members.shards, members.groups
+
+    def learn(self, hints: ledger.RoutesReply) -> None:
+        self.follow(hints.members)
+        for group, leader, term in zip(hints.groups, hints.leaders, hints.terms, strict=False):
+            if leader < len(self._nodes) and term >= self._leaders.get(group, (0,))[0]:
+                self._leaders[group] = term, self._nodes[leader]
 
     def group_of(self, wallet: int) -> int:
         """The same function as `Sharding::group_of` in the nodes."""
@@ -92,40 +71,29 @@ class Cluster:
         in_region = -((region - self._shards) // self._regions)
         return (region + self._regions * ((mixed >> 32) * in_region >> 32)) % self._groups
 
-    def learn(self, hints: ledger_pb2.RoutesReply) -> None:
-        for group, leader, term in zip(hints.groups, hints.leaders, hints.terms, strict=False):
-            if leader < len(self.nodes) and term >= self._leaders.get(group, (0,))[0]:
-                self._leaders[group] = term, self.nodes[leader]
-
-    def pick(self, group: int, nearby: bool, tried: list[Node], round: int) -> Node:
+    def pick(self, group: int, nearby: bool, tried: Sequence[Node], round: int) -> Node:
         """The leader, a node of its home region, or anyone. With `nearby`, the caller's region.
 
         Nodes that were `tried` go last, and before them their region, once it has failed twice.
         Otherwise a request would never leave nodes that are cut off together.
         """
         now, best = time.monotonic(), None
-        in_region = Counter(node.region for node in tried)
+        in_region = Counter(node.region for node in tried) if tried else None
         for node in self._candidates(group, self._region if nearby else None):
             if node.shunned_until <= now and node not in tried[-1:]:
-                failures = tried.count(node), in_region[node.region] // _TRIES_IN_REGION
-                if not any(failures):
+                if in_region is None:
                     return node
+                failures = tried.count(node), in_region[node.region] // _TRIES_IN_REGION
                 if best is None or failures < best[0]:
                     best = failures, node
-        return best[1] if best else self._active[(group + round) % len(self._active)]
+        nodes = self.active + self._seeds
+        return best[1] if best else nodes[(group + round) % len(nodes)]
 
     def _candidates(self, group: int, region: int | None) -> Iterator[Node]:
         leader = [self._leaders[group][1]] if group in self._leaders else []
-        start = group // self._regions % len(self._active)
-        rotated = self._active[start:] + self._active[:start]
+        start = group // self._regions % len(self.active)
+        rotated = self.active[start:] + self.active[:start]
         home = (node for node in rotated if node.region == group % self._regions)
         local = (node for node in itertools.chain(leader, rotated) if node.region == region)
-        return itertools.chain(() if region is None else local, leader, home, rotated)
-
-
-def _token_in(secrets: Path, role: str) -> str:
-    """The weakest token there that is enough for `role`."""
-    for held in _ROLES[_ROLES.index(role) :]:
-        if (file := secrets / f"{held}.token").exists():
-            return file.read_text()
-    raise Denied(f"{secrets / role}.token is missing; put it there, or set MERIDIAN_TOKEN")
+        # A seed that is no member's address may be a load balancer, and the only way in.
+        return itertools.chain(() if region is None else local, leader, home, rotated, self._seeds)

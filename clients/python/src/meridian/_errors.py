@@ -15,6 +15,10 @@ class Invalid(MeridianError):
         self.wallet = wallet
         """The wallet at fault, for the kinds that name one."""
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """So that a worker process can hand it to its parent."""
+        return type(self), (str(self), self.kind, self.wallet)
+
 
 class Conflict(MeridianError):
     """Nothing changed. This owner and id already have an outcome, for other content."""

@@ -6,6 +6,8 @@ from dataclasses import dataclass, field
 from datetime import datetime
 from typing import Final, Literal, TypeAlias
 
+from meridian._errors import MeridianError
+
 
 @dataclass(frozen=True, slots=True)
 class Interval:
@@ -43,6 +45,16 @@ class Outcome:
 
     def __bool__(self) -> bool:
         return self.confirmed
+
+
+@dataclass(frozen=True, slots=True)
+class Failed:
+    """One of many transfers that has no outcome. It is false, although `Unknown` may have paid."""
+
+    error: MeridianError
+
+    def __bool__(self) -> bool:
+        return False
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,35 +1,44 @@
 """Between the values of this package and the generated messages."""
 
+import operator
 from datetime import UTC, datetime, timedelta
 
-from meridian._values import UNBLOCKED, After, Outcome, ReadAt, Stale, Transfer
+from meridian._values import UNBLOCKED, After, Commit, Outcome, Posting, ReadAt, Stale, Transfer
 from meridian.v1 import ledger_pb2 as ledger
 from meridian.v1 import types_pb2 as pb
 
 
-def encode_id(id: int) -> pb.TransferId:
+def checked_id(id: int) -> int:
+    id = operator.index(id)
     if not 0 <= id < 1 << 128:
         raise ValueError(f"a transfer's id is from 0 to 2**128 - 1, not {id}")
-    return pb.TransferId(high=id >> 64, low=id & (1 << 64) - 1)
+    return id
+
+
+def encode_id(id: int) -> pb.TransferId:
+    return pb.TransferId(high=checked_id(id) >> 64, low=id & (1 << 64) - 1)
 
 
 def decode_id(id: pb.TransferId) -> int:
     return id.high << 64 | id.low
 
 
-def encode_transfer(transfer: Transfer) -> pb.Transfer:
-    return pb.Transfer(
-        id=encode_id(transfer.id),
-        owner=transfer.owner,
-        legs=[pb.Leg(wallet=wallet, change=change) for wallet, change in transfer.legs.items()],
-        currency=transfer.currency,
-        reference=transfer.reference,
-    )
-
-
 def decode_transfer(wire: pb.Transfer) -> Transfer:
     legs = {leg.wallet: leg.change for leg in wire.legs}
     return Transfer(decode_id(wire.id), legs, wire.owner, wire.currency or None, wire.reference)
+
+
+def decode_commit(wire: ledger.Commit) -> Commit:
+    return Commit(wire.timestamp, decode_transfer(wire.transfer), wire.cursor)
+
+
+def position_of(wire: ledger.Commit) -> pb.Position:
+    return pb.Position(timestamp=wire.timestamp, owner=wire.transfer.owner, id=wire.transfer.id)
+
+
+def decode_posting(wire: ledger.StatementLine) -> Posting:
+    at, change, balance = wire.position, wire.change, wire.balance_after
+    return Posting(at.timestamp, at.owner, decode_id(at.id), change, balance, wire.cursor)
 
 
 def decode_outcome(wire: pb.Outcome) -> Outcome:

@@ -1,0 +1,307 @@
+"""One method for each call of the API. `Client` runs these same ones on a thread."""
+
+import asyncio
+import contextlib
+import itertools
+import operator
+import os
+import random
+import time
+from collections import deque
+from collections.abc import AsyncGenerator, Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, Self, TypeVar
+
+from meridian import _calls, _files, _wire
+from meridian._batches import Batcher
+from meridian._cluster import Cluster
+from meridian._errors import Invalid, MeridianError, Refused, Unknown
+from meridian._items import Item, Payment, Read, Results
+from meridian._links import Links
+from meridian._retry import Tries
+from meridian._values import (
+    After,
+    Audit,
+    Commit,
+    Failed,
+    Interval,
+    Lookup,
+    Opened,
+    Outcome,
+    Posting,
+    ReadAt,
+    Snapshot,
+    Total,
+    Transfer,
+    WalletBalance,
+)
+from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import types_pb2 as pb
+
+_WALLETS_PER_CALL = 1 << 17
+_TRANSFERS_PER_STEP = 1_024
+_STEPS_UNDER_WAY = 4
+
+_Row = TypeVar("_Row")
+
+
+@dataclass
+class _Session:
+    """What belongs to one event loop of one process."""
+
+    pid: int
+    loop: asyncio.AbstractEventLoop
+    links: Links
+    batcher: Batcher
+
+
+_inherited: list[_Session] = []
+"""A forked process shares these sockets with its parent, so it must never close or use them."""
+
+
+class AsyncClient:
+    """A handle to a cluster, for asyncio. One event loop may use it at a time.
+
+    Give either the `cluster_file`, or the `addresses` (HOST:PORT) of a few nodes with the path of
+    the cluster's `ca`. Only a cluster without keys needs no `ca`. The client connects to nodes as
+    it needs them, and learns of those that are added or retired.
+
+    Its token is `token`, or else the variable MERIDIAN_TOKEN, or else the file for `role` in the
+    secrets folder that the cluster file names. Reads go to nodes of `region`, if it is given.
+
+    Every request is retried, on other nodes if need be, until it is answered or `timeout` seconds
+    have passed. A long answer gets that time anew with each part. Transfers and reads that are
+    awaited at the same time share batches. Cancelling a transfer does not undo it.
+    """
+
+    def __init__(
+        self,
+        cluster_file: str | os.PathLike[str] | None = None,
+        *,
+        addresses: Sequence[str] = (),
+        ca: str | os.PathLike[str] | None = None,
+        role: Literal["auditor", "payer", "operator"] = "payer",
+        token: str | None = None,
+        region: int | None = None,
+        timeout: float = 10.0,
+    ) -> None:
+        if (cluster_file is None) == (not addresses):
+            raise ValueError("give either a cluster file or some addresses")
+        if isinstance(addresses, str):
+            raise ValueError("give the addresses as a list")
+        for address in addresses:
+            host, _, port = address.rpartition(":")
+            if not (host and "/" not in host and port.isdecimal() and 0 < int(port) < 65536):
+                raise ValueError(f"{address!r} is not an address: write HOST:PORT")
+        if addresses and token and ca is None:
+            raise ValueError("a token is only sent over TLS, so give the cluster's `ca` too")
+        if not timeout > 0:
+            raise ValueError("the timeout is a positive number of seconds")
+        self._cluster, self._timeout = Cluster(addresses, region), timeout
+        if cluster_file is not None:
+            members, secrets = _files.read_cluster_file(Path(cluster_file))
+            self._cluster.follow(members)
+            if all(region not in (None, node.region) for node in self._cluster.active):
+                where = "" if region is None else f" in region {region}"
+                raise ValueError(f"the cluster has no nodes{where}")
+            if secrets is not None:
+                ca, token = ca or secrets / "ca.pem", token or _files.token_in(secrets, role)
+        self._credentials = None if ca is None else _files.credentials(Path(ca), token)
+        self._current: _Session | None = None
+
+    def _session(self) -> _Session:
+        session, loop, pid = self._current, asyncio.get_running_loop(), os.getpid()
+        if session is None or session.loop is not loop or session.pid != pid:
+            if session is not None and session.pid != pid:
+                _inherited.append(session)
+            links = Links(self._cluster, self._credentials)
+            session = self._current = _Session(pid, loop, links, Batcher(links))
+        return session
+
+    async def close(self) -> None:
+        """Requests that are under way may finish."""
+        if self._current is not None:
+            self._session().links.close()
+            self._current = None
+            await asyncio.sleep(0)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    def _deadline(self) -> float:
+        return time.monotonic() + self._timeout
+
+    def _note(self, timestamp: int) -> None:
+        self._cluster.seen = max(self._cluster.seen, timestamp)
+
+    async def _exchange(self, item: Item) -> Any:
+        results = Results(1)
+        self._session().batcher.submit(item, results, 0)
+        await results.complete.wait()
+        if isinstance(results.values[0], MeridianError):
+            raise results.values[0]
+        return results.values[0]
+
+    async def now(self) -> Interval:
+        """Contains true time, with `earliest` above every transfer confirmed before the call."""
+        tries, request = Tries(random.getrandbits(64), self._deadline()), ledger.NowRequest()
+        reply = await _calls.read(self._session().links, tries, "Now", request, pb.Interval)
+        self._note(reply.earliest)
+        return Interval(reply.earliest, reply.latest)
+
+    async def open_wallets(
+        self, wallets: Iterable[int], currency: str, balance: int = 0, overdraft_limit: int = 0
+    ) -> Opened:
+        """Idempotent, but not atomic: whatever the error, some may have been opened."""
+        try:
+            job_wallets = operator.length_hint(wallets)
+        except OverflowError:  # A range that is longer than any list can be.
+            job_wallets = 2**64 - 1
+        opened = Opened(0, 0)
+        for first, request in _openings(wallets):
+            request.currency, request.job_wallets = currency, job_wallets
+            request.opening_balance, request.overdraft_limit = balance, overdraft_limit
+            tries = Tries(first, self._deadline(), writes=True)
+            try:
+                reply = await _calls.open_wallets(self._session().links, tries, request)
+            except Refused as refused:
+                if opened.timestamp:
+                    raise Unknown(f"only some of the wallets are open: {refused}") from None
+                raise
+            self._note(reply.timestamp)
+            opened = Opened(max(opened.timestamp, reply.timestamp), opened.created + reply.created)
+        return opened
+
+    async def transfer(self, transfer: Transfer) -> Outcome:
+        """A decline is an outcome, not an error. After `Unknown`, send the same transfer again."""
+        outcome: Outcome = await self._exchange(Payment(transfer, self._deadline()))
+        return outcome
+
+    async def transfer_many(self, transfers: Iterable[Transfer]) -> list[Outcome | Failed]:
+        """The outcome or the error of each, at its place. Only a confirmed outcome is true.
+
+        They are separate transfers, and take effect in any order: one that spends what another
+        brings may be declined. Each has the whole timeout from when its turn comes.
+        """
+        batcher, rest = self._session().batcher, iter(transfers)
+        under_way: deque[Results] = deque()
+        ended: list[Outcome | Failed] = []
+        while (step := list(itertools.islice(rest, _TRANSFERS_PER_STEP))) or under_way:
+            results, deadline = Results(len(step)), self._deadline()
+            for index, transfer in enumerate(step):
+                try:
+                    batcher.submit(Payment(transfer, deadline), results, index)
+                except Invalid as invalid:
+                    results.set(index, invalid)
+                except (TypeError, ValueError) as error:
+                    results.set(index, Invalid(str(error), "MALFORMED"))
+            if step:
+                under_way.append(results)
+                await asyncio.sleep(0)
+            if not step or len(under_way) == _STEPS_UNDER_WAY:
+                await under_way[0].complete.wait()
+                values = under_way.popleft().values
+                ended += [Failed(it) if isinstance(it, MeridianError) else it for it in values]
+        return ended
+
+    async def lookup(self, owner: int, id: int) -> Lookup:
+        """What became of a transfer. "nothing" does not rule out a copy still on its way."""
+        request = ledger.LookupRequest(owner=owner, id=_wire.encode_id(id))
+        links, tries = self._session().links, Tries(owner, self._deadline())
+        reply = await _calls.read(links, tries, "Lookup", request, ledger.LookupReply)
+        if reply.state == ledger.LookupReply.STATE_FINAL:
+            self._note(reply.outcome.timestamp)
+            transfer = _wire.decode_transfer(reply.transfer)
+            return Lookup("final", transfer, _wire.decode_outcome(reply.outcome))
+        return Lookup("nothing" if reply.state == ledger.LookupReply.STATE_NOTHING else "pending")
+
+    async def balances(self, wallets: Iterable[int], at: ReadAt = None) -> Snapshot:
+        """Up to 10,000 wallets in one snapshot. With none, it only picks a timestamp."""
+        snapshot: Snapshot = await self._exchange(Read(wallets, at, self._deadline()))
+        return snapshot
+
+    def statement(
+        self, wallet: int, after: After = 0, until: ReadAt = None
+    ) -> AsyncGenerator[Posting, None]:
+        """The wallet's postings above `after`, in order. It ends normally only when complete."""
+        return _rows(self._statement_pages(wallet, after, until))
+
+    def journal(self, after: After = 0, until: ReadAt = None) -> AsyncGenerator[Commit, None]:
+        """Every commit above `after`, in order. It ends normally only when complete."""
+        return _rows(self._journal_pages(after, until))
+
+    def every_balance(self, at: ReadAt = None) -> AsyncGenerator[WalletBalance, None]:
+        """Every wallet in one snapshot, in no order. After an error, discard what it gave."""
+        return _rows(self._balance_pages(at))
+
+    async def audit(self, at: ReadAt = None) -> Audit:
+        """The totals of all wallets in one snapshot."""
+        request = ledger.AuditRequest(at=_wire.encode_at(at))
+        async with self._parts("Audit", request, ledger.AuditPart, lambda _: 0) as parts:
+            *_, last = [part async for part in parts]
+        totals = {
+            total.currency: Total(total.wallets, int(total.balance), int(total.opening_balance))
+            for total in last.totals
+        }
+        return Audit(last.timestamp, totals)
+
+    def _parts(self, *call: Any) -> contextlib.aclosing[AsyncGenerator[Any, None]]:
+        return contextlib.aclosing(_calls.parts(self._session().links, self._timeout, *call))
+
+    async def _statement_pages(
+        self, wallet: int, after: After, until: ReadAt
+    ) -> AsyncGenerator[list[Posting], None]:
+        request = ledger.StatementRequest(wallet=wallet, period=_wire.encode_period(after, until))
+        async with self._parts(
+            "Statement", request, ledger.StatementPart, lambda part: len(part.lines)
+        ) as parts:
+            async for part in parts:
+                if part.lines:
+                    request.period.after_position.CopyFrom(part.lines[-1].position)
+                    yield [_wire.decode_posting(line) for line in part.lines]
+
+    async def _journal_pages(
+        self, after: After, until: ReadAt
+    ) -> AsyncGenerator[list[Commit], None]:
+        request = ledger.JournalRequest(period=_wire.encode_period(after, until))
+        async with self._parts(
+            "Journal", request, ledger.JournalPart, lambda part: len(part.commits)
+        ) as parts:
+            async for part in parts:
+                if part.commits:
+                    request.period.after_position.CopyFrom(_wire.position_of(part.commits[-1]))
+                    yield [_wire.decode_commit(commit) for commit in part.commits]
+
+    async def _balance_pages(self, at: ReadAt) -> AsyncGenerator[list[WalletBalance], None]:
+        def count(part: ledger.AuditPart) -> int:
+            return sum(len(run.wallets) for run in part.balances)
+
+        request = ledger.AuditRequest(at=_wire.encode_at(at), every_balance=True)
+        async with self._parts("Audit", request, ledger.AuditPart, count) as parts:
+            async for part in parts:
+                for run in part.balances:
+                    currencies = itertools.repeat(run.currency)
+                    yield list(map(WalletBalance, run.wallets, currencies, run.balances))
+
+
+def _openings(wallets: Iterable[int]) -> Iterator[tuple[int, ledger.OpenWalletsRequest]]:
+    """The calls of one job, each with its first wallet."""
+    if isinstance(wallets, range) and wallets.step == 1:
+        for first in wallets[::_WALLETS_PER_CALL]:
+            last = min(first + _WALLETS_PER_CALL, wallets.stop) - 1
+            yield first, ledger.OpenWalletsRequest(ranges=[{"first": first, "last": last}])
+    else:
+        rest = iter(wallets)
+        while chunk := list(itertools.islice(rest, _WALLETS_PER_CALL)):
+            yield chunk[0], ledger.OpenWalletsRequest(wallets=chunk)
+
+
+async def _rows(pages: AsyncGenerator[list[_Row], None]) -> AsyncGenerator[_Row, None]:
+    async with contextlib.aclosing(pages):
+        async for page in pages:
+            for row in page:
+                yield row

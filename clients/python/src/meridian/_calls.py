@@ -1,0 +1,129 @@
+"""The calls that go one by one. Each caller has one try under way, so they need no retry budget."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import AsyncGenerator, Callable, Iterator
+from typing import Any, TypeVar
+
+from google.protobuf.message import Message
+
+from meridian import _wire
+from meridian._cluster import Node
+from meridian._errors import Refused
+from meridian._links import Links
+from meridian._retry import FREE_MOVES, PATIENCE, SHUN, Tries, TryFailed
+from meridian._transport import CallFailed
+from meridian.v1 import ledger_pb2 as ledger
+from meridian.v1 import types_pb2 as pb
+
+_Reply = TypeVar("_Reply", bound=Message)
+_Part = TypeVar("_Part", ledger.StatementPart, ledger.JournalPart, ledger.AuditPart)
+
+
+@contextlib.contextmanager
+def _failing_as_a_try(node: Node) -> Iterator[None]:
+    try:
+        yield
+    except CallFailed as error:
+        raise TryFailed.of_call(node, error) from None
+    except TimeoutError:
+        raise TryFailed.late(node) from None
+
+
+async def _pause(tries: Tries, node: Node, failed: TryFailed) -> None:
+    """Waits until the next try is due, or raises the request's error."""
+    wait = tries.failed(node, failed)
+    if wait is None:
+        raise tries.error() from None
+    await asyncio.sleep(wait)
+
+
+async def _ask(links: Links, node: Node, method: str, request: Message, limit: float) -> bytes:
+    with _failing_as_a_try(node), links.call(node, method, request.SerializeToString()) as call:
+        async with asyncio.timeout(limit):
+            return await call.only_message()
+
+
+async def read(
+    links: Links, tries: Tries, method: str, request: Message, reply: type[_Reply]
+) -> _Reply:
+    while True:
+        node = tries.pick(links.cluster)
+        try:
+            await links.reach(node, tries)
+            return reply.FromString(await _ask(links, node, method, request, tries.limit(PATIENCE)))
+        except TryFailed as failed:
+            await _pause(tries, node, failed)
+
+
+async def open_wallets(
+    links: Links, tries: Tries, request: ledger.OpenWalletsRequest
+) -> ledger.OpenWalletsReply:
+    """An opening may rightly take seconds, as it also would at a node that is cut off. So it is
+    sent only to a node that has just answered a lookup, which needs the wallet's group to commit.
+    """
+    lookup = ledger.LookupRequest(owner=tries.wallet, id=_wire.encode_id(random.getrandbits(128)))
+    while True:
+        node, was_sent = tries.pick(links.cluster), False
+        try:
+            await links.reach(node, tries)
+            await _ask(links, node, "Lookup", lookup, tries.limit(PATIENCE))
+            was_sent, left = True, tries.deadline - time.monotonic()
+            reply = await _ask(links, node, "OpenWallets", request, left)
+            return ledger.OpenWalletsReply.FromString(reply)
+        except TryFailed as failed:
+            tries.in_doubt |= was_sent and not failed.no_effect
+            await _pause(tries, node, failed)
+
+
+async def parts(
+    links: Links,
+    timeout: float,
+    method: str,
+    request: Any,
+    kind: type[_Part],
+    count: Callable[[_Part], int],
+) -> AsyncGenerator[_Part, None]:
+    """Follows a long answer to its end marker, over as many tries as it takes.
+
+    It pins the request's end to the first part's timestamp. The caller moves the start of a period
+    past each part, so that a new try goes on where the last one stopped. An audit has no order, so
+    once it has given out rows it can only fail.
+    """
+    resumable = method != "Audit"
+    until: pb.ReadAt = request.period.until if resumable else request.at
+    tries, may_move = Tries(random.getrandbits(64), time.monotonic() + timeout), True
+    while True:
+        node, rows = tries.pick(links.cluster), 0
+        try:
+            await links.reach(node, tries)
+            with (
+                _failing_as_a_try(node),
+                links.call(node, method, request.SerializeToString()) as call,
+            ):
+                while True:
+                    async with asyncio.timeout(tries.deadline - time.monotonic()):
+                        message = await call.receive()
+                    if message is None:
+                        raise TryFailed(f"{node.name}: the answer has no end", shun=SHUN)
+                    part = kind.FromString(message)
+                    until.CopyFrom(_wire.encode_at(part.timestamp))
+                    links.cluster.seen = max(links.cluster.seen, part.timestamp)
+                    rows += (more := count(part))
+                    if part.HasField("end") and part.end.rows != rows:
+                        raise Refused(f"{node.name} sent {rows} of {part.end.rows} rows")
+                    call.may_be_abandoned = may_move = resumable or rows == 0
+                    yield part
+                    if part.HasField("end"):
+                        return
+                    # A part without rows earns time only on the first few tries.
+                    if more:
+                        tries = Tries(tries.wallet, time.monotonic() + timeout)
+                    elif tries.failures <= FREE_MOVES:
+                        tries.deadline = time.monotonic() + timeout
+        except TryFailed as failed:
+            if not may_move:
+                raise Refused(f"cut short after {rows} rows: {failed.message}") from None
+            await _pause(tries, node, failed)

@@ -1,0 +1,140 @@
+"""Transfers and reads of balances as items of a batch, and their answers."""
+
+import asyncio
+from array import array
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import chain, islice
+from typing import Any
+
+from meridian import _wire
+from meridian._errors import Conflict, Invalid, MeridianError
+from meridian._retry import Tries
+from meridian._values import Outcome, ReadAt, Snapshot, Transfer
+from meridian.v1 import ledger_pb2 as ledger
+
+_LEGS_MAX = 1_000
+_REFERENCE_BYTES_MAX = 140
+_READ_WALLETS_MAX = 10_000
+_WORD = (1 << 64) - 1
+_MILLIS_MAX = (1 << 32) - 1
+
+
+class Results:
+    """The answers or errors of some items, in their order."""
+
+    def __init__(self, count: int) -> None:
+        self.values: list[Any] = [None] * count
+        self.complete = asyncio.Event()
+        self._missing = count
+
+    def set(self, index: int, value: object) -> None:
+        self.values[index] = value
+        self._missing -= 1
+        if not self._missing:
+            self.complete.set()
+
+
+class Item(Tries):
+    """Its values are checked and copied as it is made, so none can spoil a batch or a retry."""
+
+    wallets: "array[int]"
+    results: Results
+    index: int
+    has_ended = False
+    open_tries = 0
+    """Those that may still be answered."""
+    current: object = None
+    """The try whose failure leads to the next."""
+    is_paid = False
+
+
+def _numbers(code: str, values: Iterable[int]) -> "array[int]":
+    try:
+        return array(code, values)
+    except OverflowError:
+        raise ValueError("a wallet is from 0 to 2**64 - 1, and an amount fits 64 bits") from None
+
+
+def _millis_left(items: Sequence[Item], now: float) -> list[int]:
+    return [int(min(max((item.deadline - now) * 1000, 1), _MILLIS_MAX)) for item in items]
+
+
+class Payment(Item):
+    def __init__(self, transfer: Transfer, deadline: float) -> None:
+        legs = transfer.legs
+        self.id = _wire.checked_id(transfer.id)
+        self.wallets, self.changes = _numbers("Q", legs), _numbers("q", legs.values())
+        self.currency, self.reference = transfer.currency or "", transfer.reference or ""
+        # A node would refuse these too, but they may not even fit in a message.
+        if not 2 <= len(legs) <= _LEGS_MAX:
+            raise Invalid(f"a transfer has 2 to {_LEGS_MAX} legs, not {len(legs)}", "LEG_COUNT")
+        if len(str.encode(self.reference)) > _REFERENCE_BYTES_MAX:
+            message = f"the reference is longer than {_REFERENCE_BYTES_MAX} bytes"
+            raise Invalid(message, "REFERENCE_TOO_LONG")
+        if len(str.encode(self.currency)) > _REFERENCE_BYTES_MAX:
+            raise Invalid("a currency is a short code, such as EUR", "CURRENCY_CODE")
+        if transfer.owner is None:
+            debited = [wallet for wallet, change in legs.items() if change < 0]
+            owner = int(min(debited or legs))
+        else:
+            owner = _numbers("Q", [transfer.owner])[0]
+        super().__init__(owner, deadline, writes=True)
+
+    @staticmethod
+    def batch(items: Sequence["Payment"], now: float, seen: int) -> ledger.Batch:
+        batch = ledger.Batch()
+        columns = batch.transfers
+        columns.tags.extend(range(len(items)))
+        columns.id_high.extend([item.id >> 64 for item in items])
+        columns.id_low.extend([item.id & _WORD for item in items])
+        columns.owners.extend([item.wallet for item in items])
+        columns.leg_counts.extend([len(item.wallets) for item in items])
+        columns.wallets.extend(chain.from_iterable([item.wallets for item in items]))
+        columns.changes.extend(chain.from_iterable([item.changes for item in items]))
+        columns.currencies.extend([item.currency for item in items])
+        columns.references.extend([item.reference for item in items])
+        columns.millis_left.extend(_millis_left(items, now))
+        return batch
+
+
+class Read(Item):
+    def __init__(self, wallets: Iterable[int], at: ReadAt, deadline: float) -> None:
+        self.wallets, self.at = _numbers("Q", list(wallets)), _wire.encode_at(at)
+        if len(self.wallets) > _READ_WALLETS_MAX:
+            raise Invalid(f"a read has at most {_READ_WALLETS_MAX} wallets", "OVERSIZED")
+        super().__init__(self.wallets[0] if self.wallets else 0, deadline)
+
+    @staticmethod
+    def batch(items: Sequence["Read"], now: float, seen: int) -> ledger.Batch:
+        batch = ledger.Batch()
+        columns = batch.reads
+        columns.tags.extend(range(len(items)))
+        columns.wallet_counts.extend([len(item.wallets) for item in items])
+        columns.wallets.extend(chain.from_iterable([item.wallets for item in items]))
+        columns.at_kinds.extend([item.at.kind for item in items])
+        columns.at_nanos.extend([item.at.nanos for item in items])
+        columns.millis_left.extend(_millis_left(items, now))
+        return batch
+
+
+def final_answers(
+    answers: ledger.Answers, waiting: dict[int, Item]
+) -> Iterator[tuple[Item, Outcome | Snapshot | MeridianError]]:
+    """Takes the items that are answered out of `waiting`, which has them by tag."""
+    confirmed, declined, read = answers.confirmed, answers.declined, answers.balances
+    for tag, at in zip(confirmed.tags, confirmed.timestamps, strict=True):
+        yield waiting.pop(tag), Outcome(at, None)
+    for tag, at, wallet in zip(declined.tags, declined.timestamps, declined.wallets, strict=True):
+        yield waiting.pop(tag), Outcome(at, wallet)
+    for tag in answers.conflicts:
+        item = waiting.pop(tag)
+        yield item, Conflict(f"wallet {item.wallet} has used this id for another transfer")
+    balances = iter(read.balances)
+    for tag, at, count in zip(read.tags, read.timestamps, read.counts, strict=True):
+        by_wallet = dict(zip(waiting[tag].wallets, islice(balances, count), strict=True))
+        yield waiting.pop(tag), Snapshot(at, by_wallet)
+
+
+def highest_timestamp(answers: ledger.Answers) -> int:
+    columns = answers.confirmed, answers.declined, answers.balances
+    return max(max(column.timestamps, default=0) for column in columns)
