@@ -10,6 +10,7 @@ Entries tell how things stood when they were written. [`docs/`](../docs) tells h
 **The ledger**
 - [baseline](baseline.md): the first version, with locks, an LSM tree and a Raft group for each shard.
 - [escrow](escrow.md): claims on a balance in place of locks.
+- [operations](operations.md): holds, refunds, terms and deadlines as one kind of step.
 - [contention](contention.md): busy wallets near zero, and why they are drained in one go.
 - [riding](riding.md): spending a credit before it is decided, and declining in the recent past.
 - [collapse](collapse.md): why thin wallets confirmed less as the load rose, and the five causes.
@@ -138,6 +139,7 @@ One entry each: how it showed, the cause, the fix, its cost and the test. Read t
 - [copy-with-a-spoilt-prefix](copy-with-a-spoilt-prefix.md): a copy with a spoilt prefix never ended.
 - [repair-cut-link](repair-cut-link.md): no repair crossed a cut link.
 - [copy-from-a-wrong-follower](copy-from-a-wrong-follower.md) †: a copy of a wrong follower outvoted a right leader.
+- [copies-are-no-votes](copies-are-no-votes.md): a copy and its source count as one vote, and the loser's book is kept.
 - [slow-disk-no-repair](slow-disk-no-repair.md): no repair finished on a slow disk under load.
 - [first-checkpoint-hangs](first-checkpoint-hangs.md): a leader whose first checkpoint hung blocked a move.
 
@@ -157,7 +159,8 @@ For the rules as they stand, see [clock.md](../docs/clock.md#the-references).
 - [standby-beside-a-far-host](standby-beside-a-far-host.md): a far host with a wrong counter left the sound standby too wide.
 - [stale-rise](stale-rise.md): an old step forward stayed recent.
 - [jump-hidden-by-a-wide-agreement](jump-hidden-by-a-wide-agreement.md): a wide agreement hid a jump of the counter.
-- [cloned-reference](cloned-reference.md) †: a clone of a running reference makes a second line.
+- [cloned-reference](cloned-reference.md): a clone of a running reference made a second line.
+- [host-signal](host-signal.md): asking the hypervisor whether the machine was restored, and refusing to start where it cannot say.
 
 ### Order across a step of the sources, or a freeze
 For the rules as they stand, see [Joining](../docs/design.md#joining).
@@ -366,7 +369,7 @@ For the rules as they stand, see [The operator's word](../docs/design.md#the-ope
 - [deaf-voter](deaf-voter.md): a node that heard nothing got no stand-in.
 - [slow-names](slow-names.md): slow name servers stopped every new connection.
 - [two-nodes-cut-off](two-nodes-cut-off.md): clients went to and fro between two nodes that were cut off.
-- [last-known-node](last-known-node.md) †: a client with an old cluster file depends on the last node that it knows.
+- [last-known-node](last-known-node.md): a client with an old cluster file depended on the last node that it knew, and now learns of others.
 - [slow-answer-slows-a-failover](slow-answer-slows-a-failover.md) †: one slow answer made a later failover slow.
 
 ### Sick and overloaded nodes
@@ -404,6 +407,7 @@ For the rules as they stand, see [api.md](../docs/api.md#limits).
 - [totals-for-every-audit](totals-for-every-audit.md): an auditor could run a node out of memory with audits of many currencies.
 - [file-for-every-caller](file-for-every-caller.md): an auditor could run a node out of memory by asking for a long cluster file.
 - [one-line-for-all-audits](one-line-for-all-audits.md): an auditor's flood could hold up an operator's audit.
+- [disks-that-fill](disks-that-fill.md): all nodes exited together when their disks were full.
 
 ### Faults in the checks themselves
 - [model-of-the-log](model-of-the-log.md): the simulator's model followed the wrong log after a crash.

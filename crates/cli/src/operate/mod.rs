@@ -1,10 +1,12 @@
 //! The operator's commands: making a cluster, running it on one host, watching it and changing it.
 
+mod disks;
 pub mod drill;
 pub mod init;
 pub mod local;
 pub mod migrate;
 pub mod placement;
+mod protection;
 pub mod rebalance;
 pub mod release;
 pub mod resize;
