@@ -470,8 +470,7 @@ fn time_to_reject_across_regions(gap: Span) -> Result<Span, Violation> {
 
 /// A try that has time enough is rejected in under 2 s if it comes alone.
 #[test]
-#[should_panic(expected = "the rejection takes")]
-fn known_bug_slow_disks_across_regions_keep_a_rejection_from_its_caller() {
+fn slow_disks_across_regions_do_not_keep_a_rejection_from_its_caller() {
     for gap in (1_040..1_140).step_by(20).map(Span::from_millis) {
         let time = time_to_reject_across_regions(gap).unwrap();
         assert!(time < SECOND * 20, "the rejection takes {time}, with tries {gap} apart");
