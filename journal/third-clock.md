@@ -26,15 +26,9 @@ A region that is down to two machines pays as in the last row. Two machines that
 
 ## What is left
 
-**A region of under three machines.** The rule was built for those too, and was taken out again. Besides the last row above, it broke two fault tests, in both of two versions:
+**A region of under three machines** was left out at first, since a far third clock doubled its latency and broke two fault tests. It [now asks its masters](third-clock-from-a-master.md).
 
-- `across_regions_or_as_a_relay_it_costs_the_longer_pause_that_is_promised`: the longest wait for a paused node of six was 601.4 ms, against a limit of 600.
-- `a_leader_whose_word_of_sickness_is_late_too_loses_its_group_within_five_seconds`: with five nodes in three regions, a transfer failed in second 8, against a limit of 5.
-
-So such a region asks for a third clock only once it has heard no third machine for 200 ms, as before (`known_bug_two_frozen_machines_that_are_a_whole_region_misorder_a_transfer`).
-A question to the near masters for each batch would cost less than the far trip. It was not built, since stock servers limit their clients' rate.
-
-**Three frozen machines** have the same two runs again (`known_bug_three_frozen_machines_misorder_a_transfer`), and so has any fixed number.
+**Three frozen machines** have the same two runs again (`limit_three_frozen_machines_misorder_the_transfers_of_two_clients`), and so has any fixed number.
 Only machines that any two transfers share keep the order however many are frozen, such as a majority of the cluster. Every transfer would ask those at its start and tell them at its end, and a shard with a majority of its own would stop without them.
 
 `Now` and the timestamp of a strong read still take two clocks.

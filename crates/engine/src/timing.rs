@@ -248,8 +248,6 @@ pub const ATTEMPT: Span = ms(2_000);
 pub const HASTE_PAUSE: Span = ms(1_000);
 /// The same after a slow hop.
 pub const HASTE_WARY: Span = ms(200);
-/// A lane is alone with its witness once no third machine has told it the time for this long.
-pub const ALONE: Span = ms(200);
 pub const STAMP_DEADLINE: Span = ms(500);
 pub const REQUEST_DEADLINE: Span = ms(5_000);
 /// How often a leader looks for transfers that have waited for a wallet past that deadline.

@@ -102,7 +102,9 @@ pub fn clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions>
 /// A node's clock also pauses after a step, since others answer for the same ledger.
 pub fn node_clock_options(cluster: &ClusterFile, region: u16) -> Result<ClockOptions> {
     let offset = Span::from_secs(cluster.settings.time_offset_s.into());
-    Ok(ClockOptions { role: meridian_clock::Role::Node, offset, ..clock_options(cluster, region)? })
+    let may_hurry = cluster.masters_to_ask(region).all(|master| !master.external);
+    let role = meridian_clock::Role::Node;
+    Ok(ClockOptions { role, offset, may_hurry, ..clock_options(cluster, region)? })
 }
 
 pub fn reference_sources(cluster: &ClusterFile) -> Result<Vec<TimeSource>> {

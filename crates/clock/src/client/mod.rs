@@ -48,6 +48,9 @@ use source::Source;
 /// fleet that cannot synchronise asks little more of its masters than a healthy one.
 const RETRY_MIN: Span = Span::from_millis(10);
 
+/// However often a clock is hurried, it asks no source again sooner than this.
+const HURRY_GAP: Span = Span::from_millis(2);
+
 /// By then another clock has had three rounds, however they were jittered, and may have lost two.
 const STEP_PAUSE_POLLS: i64 = 4;
 /// Asking more often does not bring the steps of two regions' sources closer together.
@@ -107,6 +110,8 @@ pub struct ClientOptions {
     pub jitter_percent: u8,
     pub drift: Drift,
     pub role: Role,
+    /// Whether the sources may be [asked between rounds](Client::hurry). Stock servers limit their clients' rate.
+    pub may_hurry: bool,
     /// It is added to all that the sources say, so a change of it is a step of theirs.
     pub offset: Span,
     /// Must differ at every start, or an answer from an earlier life could be replayed.
@@ -123,6 +128,7 @@ impl ClientOptions {
             jitter_percent: 25,
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
+            may_hurry: false,
             offset: Span::ZERO,
             seed,
         }
@@ -301,21 +307,25 @@ impl Client {
         }
         let misses = self.sources.iter().filter_map(|source| self.missed_at(source));
         let ends = self.pause_ends.into_iter().chain(self.witnesses_from);
-        ends.chain(misses).fold(self.next_round, Ord::min)
+        let hurried = self.sources.iter().filter_map(|source| source.hurried_at(HURRY_GAP));
+        ends.chain(misses).chain(hurried).fold(self.next_round, Ord::min)
     }
 
     /// The next request that is due, and the place of the source to send it to.
     pub fn poll_transmit(&mut self, now: Monotonic) -> Option<(usize, Datagram)> {
         self.observe(now);
         self.drop_missed_sources(now);
-        if self.next_source == self.sources.len() {
-            if now < self.next_round {
-                return None;
-            }
+        if self.next_source == self.sources.len() && now >= self.next_round {
             self.begin_round(now);
         }
-        let place = self.next_source;
-        self.next_source += 1;
+        let place = if self.next_source < self.sources.len() {
+            self.next_source += 1;
+            self.next_source - 1
+        } else {
+            self.sources
+                .iter()
+                .position(|it| it.hurried_at(HURRY_GAP).is_some_and(|at| at <= now))?
+        };
         // A machine that is restored from a snapshot draws the same numbers again.
         let nonce = self.rng.random::<u64>() ^ now.as_nanos() as u64;
         Some((place, self.sources[place].request(nonce, now)))
@@ -342,6 +352,13 @@ impl Client {
             }
             Err(reject) => self.dropped.count(reject),
         }
+    }
+
+    /// Asks each source once more, as soon as it has answered its last request, so that
+    /// [`Run::checked_at`] soon passes the present. The rounds go on as they would have.
+    pub fn hurry(&mut self, now: Monotonic) {
+        let from = self.options.may_hurry.then_some(now + Span::NANOSECOND);
+        self.sources.iter_mut().for_each(|it| it.wanted_from = from);
     }
 
     /// For a clock whose own counter is known to be at fault, as when two machines that serve

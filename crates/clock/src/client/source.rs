@@ -41,6 +41,8 @@ pub(super) struct Source {
     named: ([u8; 4], usize),
     /// Whether what it says missed the clock's line when that was last looked at.
     pub has_left_line: bool,
+    /// If a request is wanted before the next round.
+    pub wanted_from: Option<Monotonic>,
     pub last_answer: Option<(Monotonic, Claim)>,
     pub contradicted_itself_at: Option<Monotonic>,
     pub wrong_key_at: Option<Monotonic>,
@@ -60,6 +62,7 @@ impl Source {
             samples: VecDeque::new(),
             named: Default::default(),
             has_left_line: false,
+            wanted_from: None,
             last_answer: None,
             contradicted_itself_at: None,
             wrong_key_at: None,
@@ -75,7 +78,14 @@ impl Source {
         }
         self.open.push_back(Some((nonce, now)));
         self.requests += 1;
+        self.wanted_from.take_if(|from| *from <= now);
         Packet::request(nonce).encode(self.options.key.as_ref())
+    }
+
+    /// When that request may leave. A source that owes an answer gets none, so a slow one is not crowded out.
+    pub fn hurried_at(&self, gap: Span) -> Option<Monotonic> {
+        let (wanted, (answered, _)) = self.wanted_from.zip(self.last_answer)?;
+        matches!(self.open.back(), Some(None)).then_some(wanted.max(answered + gap))
     }
 
     /// Takes an answer into a window of at most `keep` samples.

@@ -5,6 +5,7 @@
 //! is hedged by asking the next. The same question gets the gate its second `earliest`.
 //!
 //! A transfer may [need a third clock](Lane::needs_third_clock). The same round then goes to a *deputy* too.
+//! If that is far or slow, the masters are asked to check our clock, and whichever comes first will do.
 
 use std::collections::VecDeque;
 
@@ -22,6 +23,8 @@ const HEDGE_MIN: Span = Span::from_millis(3);
 const HEDGE_MAX: Span = Span::from_millis(25);
 /// Keeps the gate from spinning on a witness whose interval is wider than ours.
 const PING_GAP: Span = Span::from_micros(200);
+/// Nothing wakes a lane when its masters have answered. It looks after this, and then ever less often.
+const CHECK_GAP: Span = Span::from_micros(200);
 /// How long one machine's contradiction waits for a second's.
 const CONTRADICTION_MEMORY: Span = Span::from_millis(500);
 /// How many questions are remembered from before one that has been answered, and in all.
@@ -68,6 +71,8 @@ pub struct Witnesses {
     /// The last round that one waits for since the masters' check.
     again_in: u64,
     seek_third_at: Monotonic,
+    /// Whether a transfer has come halfway since the masters were last hurried.
+    lacks_check: bool,
     last_question: Option<Interval>,
     /// The last round that any witness has answered.
     answered: u64,
@@ -99,6 +104,7 @@ impl Witnesses {
             third_wanted_in: 0,
             again_in: 0,
             seek_third_at: Monotonic::ZERO,
+            lacks_check: false,
             last_question: None,
             answered: 0,
             asked_at: Monotonic::ZERO,
@@ -189,6 +195,7 @@ impl Witnesses {
         stamp: Timestamp,
     ) {
         let machine = lane.other_machine(from.node);
+        self.lacks_check = true;
         self.halfway.push_back(Halfway {
             round,
             call,
@@ -227,7 +234,7 @@ impl Witnesses {
     pub fn seek_third(&mut self, lane: &mut Lane) -> Span {
         // The masters may take the place of a third clock. Ours may have been corrected, so it is read again.
         let checked =
-            self.halfway.iter_mut().take_while(|it| lane.links.is_checked_after(it.counter));
+            self.halfway.iter_mut().take_while(|it| lane.company.is_checked_after(it.counter));
         for it in checked.filter(|it| it.checked_in.is_none()) {
             (it.checked_in, self.again_in) = (Some(self.round + 1), self.round + 1);
         }
@@ -244,7 +251,20 @@ impl Witnesses {
                 }
             }
         }
-        self.seek_third_at.max(due) - lane.now
+        let wait = self.seek_third_at.max(due) - lane.now;
+        let has_near_deputy = lane.now < due && lane.company.has_two_near();
+        if has_near_deputy { wait } else { wait.min(self.hurry_masters(lane)) }
+    }
+
+    /// Returns when to look for their answers.
+    fn hurry_masters(&mut self, lane: &mut Lane) -> Span {
+        let Some(newest) = self.halfway.back().filter(|it| it.checked_in.is_none()) else {
+            return Span::MAX;
+        };
+        if std::mem::take(&mut self.lacks_check) {
+            lane.effects.push(Effect::CheckClock);
+        }
+        CHECK_GAP.max(Span::from_nanos((lane.now - newest.since).as_nanos() / 2))
     }
 
     fn ask_again(&self, lane: &mut Lane, witness: Endpoint) {

@@ -1,11 +1,11 @@
-//! Whether a transfer's stamp needs a third clock.
+//! Whether a transfer's stamp needs a third clock, and whether the masters have stood in for one.
 //!
 //! Two machines that are frozen together bear each other out when they wake, while the rest may have
 //! confirmed transfers. Nothing shows them that they were. So in a cluster that can go on without them,
 //! a transfer is stamped by a third machine too, or after the masters have checked the front's clock.
 //!
-//! Known gap: in a region of under three machines that would cost each transfer a trip to another. There a lane
-//! does so only once it has heard no third machine for a while, which it may not know yet when it is frozen.
+//! Among three machines two will do, since one of any two has let each earlier answer out.
+//! `models/third.pml` has the argument.
 
 use std::collections::BTreeSet;
 
@@ -13,16 +13,19 @@ use meridian_model::{NodeId, Topology};
 use meridian_time::Monotonic;
 
 use super::Lane;
-use crate::ports::Safeguard;
-use crate::timing;
+use crate::ports::{Reading, Safeguard};
 
 #[derive(Default)]
 pub struct Company {
     /// With fewer, no two machines are left to confirm a transfer without us and our witness.
     has_three_others: bool,
     has_two_near: bool,
-    /// The last two other machines whose frames had a reading, the later first, and when.
-    heard: [Option<(u32, Monotonic)>; 2],
+    /// The machines of retired nodes that have told us the time. They may let answers out like any other.
+    retired: BTreeSet<u32>,
+    /// The [`Run`](meridian_time::Run)'s, while the clock serves.
+    checked_at: Option<Monotonic>,
+    /// One that was ahead of the counter, which has therefore jumped back. It would pass for later than it is.
+    stale_check: Option<Monotonic>,
 }
 
 impl Company {
@@ -30,25 +33,45 @@ impl Company {
         let mine = &topology.nodes[usize::from(me)];
         let others = topology.nodes.iter().filter(|it| !it.retired && it.machine != mine.machine);
         let near = others.clone().filter(|it| it.region == mine.region);
-        self.has_three_others = BTreeSet::from_iter(others.map(|it| it.machine)).len() >= 3;
+        let all = others.map(|it| it.machine).chain(self.retired.iter().copied());
+        self.has_three_others = BTreeSet::from_iter(all).len() >= 3;
         self.has_two_near = BTreeSet::from_iter(near.map(|it| it.machine)).len() >= 2;
     }
 
+    /// A frame from `node`, which is on another machine, had a reading.
     #[inline]
-    pub(super) fn hear(&mut self, machine: u32, now: Monotonic) {
-        if let Some(last) = self.heard[0].replace((machine, now)).filter(|it| it.0 != machine) {
-            self.heard[1] = Some(last);
+    pub(super) fn hear(&mut self, node: NodeId, topology: &Topology, me: NodeId) {
+        let node = &topology.nodes[usize::from(node)];
+        if node.retired && self.retired.insert(node.machine) {
+            self.count_machines(topology, me);
         }
+    }
+
+    #[inline]
+    pub(super) fn watch(&mut self, reading: Reading) {
+        let checked_at = Some(reading.run.checked_at);
+        if checked_at > Some(reading.counter) {
+            self.stale_check = checked_at;
+        }
+        self.checked_at =
+            checked_at.filter(|_| reading.interval.is_ok() && checked_at != self.stale_check);
+    }
+
+    /// Whether masters that were asked after that reading of the counter have borne out our clock.
+    pub fn is_checked_after(&self, counter: Monotonic) -> bool {
+        self.checked_at > Some(counter)
+    }
+
+    /// If not, the masters are the only third clock in our region.
+    pub fn has_two_near(&self) -> bool {
+        self.has_two_near
     }
 }
 
 impl Lane {
     #[inline]
     pub fn needs_third_clock(&self) -> bool {
-        let Company { has_three_others, has_two_near, heard } = &self.company;
-        let is_alone = || heard[1].is_none_or(|(_, at)| self.now - at > timing::ALONE);
-        *has_three_others
-            && (*has_two_near || is_alone())
+        self.company.has_three_others
             && self.needs_second_clock()
             && self.keeps(Safeguard::ThirdClock)
     }

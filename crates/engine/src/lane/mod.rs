@@ -210,6 +210,7 @@ impl Lane {
             self.links.note_check(reading.run.checked_at);
         }
         self.health.begin_turn(passed);
+        self.company.watch(reading);
         self.past.watch(reading, self.links.next_sequence());
         (self.clock, self.may_witness) = (reading.interval, reading.may_witness);
         if self.keeps_floor() {
@@ -337,7 +338,7 @@ impl Lane {
         let has_reading = earliest != Timestamp::ZERO;
         let Some(machine) = self.other_machine(from.node).filter(|_| has_reading) else { return };
         self.last_told_time = Some(from);
-        self.company.hear(machine, self.now);
+        self.company.hear(from.node, &self.config.topology, self.config.me.node);
         if let Ok(own) = self.clock {
             self.time_hop(from.node, earliest, own);
         }

@@ -312,6 +312,8 @@ pub enum Effect {
     },
     /// Two other machines contradict this one's clock: drop its samples and synchronise again.
     Resync,
+    /// A transfer waits for the masters to check this machine's clock: ask them now, if they allow it.
+    CheckClock,
     /// A replica has been taken out of service, which an operator must be told.
     Quarantined {
         group: GroupId,

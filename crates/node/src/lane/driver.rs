@@ -213,6 +213,7 @@ impl Driver {
             Effect::Persist(batch) => self.batches.push(batch),
             Effect::Fetch { group, from } => self.fetch(group, from),
             Effect::Resync => self.node.clock.resync(),
+            Effect::CheckClock => self.node.clock.hurry(),
             Effect::Quarantined { group, damage } => tracing::error!(
                 group,
                 damage = damage.name(),

@@ -160,6 +160,7 @@ impl World {
         assert!(options.window() < WINDOW);
         let pauses = self.options.without != Some(Safeguard::StepPause);
         let role = if pauses { Role::Node } else { Role::Observer };
+        let options = ClientOptions { may_hurry: !self.shape.stock_masters, ..options };
         ClientOptions { role, offset: self.nodes[usize::from(node)].time_offset, ..options }
     }
 

@@ -356,6 +356,11 @@ impl World {
                 self.narrate(format_args!("node {} resynchronises its clock", me.node));
                 self.resync(me.node);
             }
+            Effect::CheckClock => {
+                let counter = self.counter(me.node);
+                self.process(me.node).clock.client.hurry(counter);
+                self.poll_masters(me.node);
+            }
             Effect::Quarantined { group, damage } => {
                 self.narrate(format_args!("node {} group {group} is damaged: {damage:?}", me.node));
             }

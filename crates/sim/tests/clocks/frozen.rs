@@ -2,7 +2,7 @@
 //! Nor must the order of transfers.
 //! Most stories are also told without their safeguard, to show that they would end badly.
 
-use meridian_engine::Safeguard::{self, FutureFrames, Meeting, ReadRound, ThirdClock};
+use meridian_engine::Safeguard::{self, Meeting, ReadRound, ThirdClock};
 use meridian_model::*;
 use meridian_sim::{Check, Cut, Fault, Loss, Shape, Violation, play_the_operator};
 use meridian_time::{Span, Timestamp};
@@ -174,7 +174,7 @@ fn a_strong_read_moves_up_to_a_commit_that_its_group_had_only_prepared() {
 }
 
 /// A wallet is opened while the pair are frozen. They stamp a payment to it below that, and send it
-/// to the right leader. After a freeze of over 100 ms that would not take it at all, and a third clock would refuse the stamp.
+/// to the right leader. A third clock refuses that stamp, so the leader's own check shows only without one.
 #[test]
 fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not_exist() {
     let tell = |without, third_clock: bool, frozen_for, failure| {
@@ -198,19 +198,17 @@ fn a_transfer_that_two_frozen_machines_stamp_is_not_told_that_its_payee_does_not
         end(bank, pair[0], &payment, Timestamp::ZERO)
     };
     needs_the_round(|without| tell(without, false, ms(90), Some(Refusal::Unavailable.into())));
-    assert_eq!(tell(None, false, ms(200), Some(Failure::Unknown)), Ok(()));
     assert_eq!([90, 200].map(|it| tell(None, true, ms(it), None)), [Ok(()), Ok(())]);
 }
 
 /// The last of eight nodes holds no replica. It is frozen with its witness, and they may wake `deaf` to the
 /// rest. Meanwhile a transfer is confirmed. How far above that is one that the node is then sent?
 fn rise_at_a_frozen_front(
-    without: &[Safeguard],
+    without: Option<Safeguard>,
     front: NodeId,
     (length, deaf): (Span, Span),
 ) -> Result<Span, Violation> {
-    let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, None)?;
-    without.iter().for_each(|&it| bank.world.remove_safeguard(it));
+    let mut bank = Bank::open(Shape { nodes: 8, groups: 2, ..Shape::default() }, without)?;
     let pair = [front, (front + 1) % 8];
     let placement = &bank.world.topology().placement;
     assert!(placement.iter().all(|it| !it.wanted.contains(&front)));
@@ -232,17 +230,12 @@ fn rise_at_a_frozen_front(
     Ok(rise)
 }
 
-fn either_safeguard_keeps_the_order(rise: impl Fn(&'static [Safeguard]) -> Span) {
-    assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) > Span::ZERO);
-    assert!(rise(&[ThirdClock, FutureFrames]) < Span::ZERO);
-}
-
 /// No link is cut, and the group's leader has the right time.
 #[test]
 fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
     for length in [150, 3_000] {
         let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
-        either_safeguard_keeps_the_order(rise);
+        assert!(rise(None) > Span::ZERO);
     }
 }
 
@@ -250,7 +243,7 @@ fn a_leader_takes_no_transfer_that_two_frozen_machines_have_stamped() {
 #[test]
 fn a_stamp_of_two_frozen_machines_is_not_sent_again_once_they_know_the_time() {
     let rise = |without| rise_at_a_frozen_front(without, 6, (ms(1_000), ms(450))).unwrap();
-    either_safeguard_keeps_the_order(rise);
+    assert!(rise(None) > Span::ZERO);
 }
 
 /// Node 7's witness is node 0, which leads the group and logs the transfer at once.
@@ -258,7 +251,7 @@ fn a_stamp_of_two_frozen_machines_is_not_sent_again_once_they_know_the_time() {
 fn a_frozen_leader_commits_no_transfer_that_it_has_witnessed_for_a_frozen_front() {
     for (length, deaf) in [(150, 0), (150, 450), (3_000, 0), (3_000, 450)] {
         let rise = |without| rise_at_a_frozen_front(without, 7, (ms(length), ms(deaf))).unwrap();
-        assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) > Span::ZERO);
+        assert!(rise(None) > Span::ZERO);
     }
 }
 
@@ -267,7 +260,7 @@ fn a_frozen_leader_commits_no_transfer_that_it_has_witnessed_for_a_frozen_front(
 fn two_machines_that_are_frozen_for_under_100_ms_keep_the_order() {
     for length in [30, 60, 90] {
         let rise = |without| rise_at_a_frozen_front(without, 6, (ms(length), Span::ZERO)).unwrap();
-        assert!(rise(&[]) > Span::ZERO && rise(&[ThirdClock]) < Span::ZERO, "{length} ms");
+        assert!(rise(None) > Span::ZERO && rise(Some(ThirdClock)) < Span::ZERO, "{length} ms");
     }
 }
 
@@ -346,10 +339,16 @@ fn two_frozen_machines_that_are_a_majority_keep_the_order() {
 
 /// Their region has no third machine, and they had heard the other regions until the freeze.
 #[test]
-#[should_panic(expected = "a later transfer has a lower timestamp")]
-fn known_bug_two_frozen_machines_that_are_a_whole_region_misorder_a_transfer() {
+fn two_frozen_machines_that_are_a_whole_region_keep_the_order() {
+    for (stock_masters, length) in [(false, 90), (true, 90), (false, 3_000), (true, 3_000)] {
+        assert!(rise_in_a_region_of_two(None, stock_masters, ms(length)) > Span::ZERO);
+    }
+    assert!(rise_in_a_region_of_two(Some(ThirdClock), false, ms(90)) < Span::ZERO);
+}
+
+fn rise_in_a_region_of_two(without: Option<Safeguard>, stock_masters: bool, length: Span) -> Span {
     let shape = Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(2), ..Shape::default() };
-    let mut bank = Bank::open(shape, None).unwrap();
+    let mut bank = Bank::open(Shape { stock_masters, ..shape }, without).unwrap();
     let pair = [0, 3];
     let led_elsewhere = |&group: &GroupId| {
         let wanted = &bank.world.topology().placement[group as usize].wanted;
@@ -357,12 +356,54 @@ fn known_bug_two_frozen_machines_that_are_a_whole_region_misorder_a_transfer() {
     };
     let groups = Vec::from_iter((0..6).filter(led_elsewhere));
     bank.insist(pair[0], &bank.payment_in(groups[0])).unwrap();
-    freeze(&mut bank, pair, ms(90), ms(5));
-    bank.world.run_for(ms(60)).unwrap();
+    freeze(&mut bank, pair, length, ms(5));
+    bank.world.run_for(length - ms(30)).unwrap();
     let leader = bank.world.leader_of(groups[1]).unwrap();
     let first = bank.insist(leader, &bank.payment_in(groups[1])).unwrap();
-    let second = bank.insist(pair[0], &bank.payment_in(groups[0])).unwrap();
-    assert!(second > first, "a later transfer has a lower timestamp");
+    bank.insist(pair[0], &bank.payment_in(groups[0])).unwrap() - first
+}
+
+/// The other regions are 60 ms away and back, and so is the commit.
+#[test]
+fn a_region_of_two_takes_its_third_clock_from_its_masters_unless_they_are_stock_servers() {
+    let slowest = |stock_masters| {
+        let shape =
+            Shape { nodes: 6, regions: 3, groups: 6, wan_delay: ms(30), ..Shape::default() };
+        let mut bank = Bank::open(Shape { stock_masters, ..shape }, None).unwrap();
+        // The doubt that a start leaves on long links costs a round trip too.
+        bank.world.run_for(ms(8_000)).unwrap();
+        let front = bank.world.leader_of(0).unwrap();
+        let pay = |_| {
+            let began = bank.world.now();
+            bank.insist(front, &bank.payment_in(0)).unwrap();
+            bank.world.now() - began
+        };
+        (0..20).map(pay).max().unwrap()
+    };
+    let [own, stock] = [false, true].map(slowest);
+    assert!(own < ms(90) && stock > ms(110), "{own} and {stock}");
+}
+
+/// Three machines need no third clock, and their transfers are hasty. Whichever two are frozen, and
+/// however long, one of them has let the earlier answer out.
+#[test]
+fn three_machines_keep_the_order_whichever_two_are_frozen() {
+    for (spared, length) in (0..3).flat_map(|it| [(it, 30), (it, 150), (it, 3_000)]) {
+        let shape = Shape { nodes: 3, groups: 3, ..Shape::default() };
+        let mut bank = Bank::open(shape, None).unwrap();
+        let pair = [1, 2].map(|step| (spared + step) % 3);
+        let led_by = |node| (0..3).find(|&it| bank.world.leader_of(it) == Some(node)).unwrap();
+        let [own, payer, payee] = [spared, pair[0], pair[1]].map(led_by);
+        // The second is frozen later, so that the two who are awake can confirm a transfer.
+        let cut = |node| Fault::SlowTime { node, lag: ms(-5_000), length: ms(2 * length + 100) };
+        pair.into_iter().for_each(|node| bank.world.inject(cut(node)));
+        bank.world.inject(Fault::Freeze { node: pair[0], length: ms(length) });
+        bank.world.run_for(ms(length - 25)).unwrap();
+        let first = bank.insist(spared, &bank.payment_in(own)).unwrap();
+        bank.world.inject(Fault::Freeze { node: pair[1], length: ms(length) });
+        let payment = bank.payment(bank.wallets_in(payer)[0], bank.wallets_in(payee)[0]);
+        assert!(bank.insist(pair[0], &payment).unwrap() > first, "{spared}, {length} ms");
+    }
 }
 
 /// Its usual witnesses but one are dead, and its masters are silent.
@@ -381,7 +422,7 @@ fn a_front_finds_a_third_clock_beyond_its_usual_witnesses() {
 /// Three machines of six are frozen, and bear each other out as two once did.
 #[test]
 #[should_panic(expected = "a later transfer has a lower timestamp")]
-fn known_bug_three_frozen_machines_misorder_a_transfer() {
+fn limit_three_frozen_machines_misorder_the_transfers_of_two_clients() {
     let mut bank = Bank::open(Shape { nodes: 6, groups: 2, ..Shape::default() }, None).unwrap();
     let frozen = bank.world.topology().placement[0].wanted.clone();
     let rest: Vec<_> = bank.world.node_ids().filter(|it| !frozen.contains(it)).collect();

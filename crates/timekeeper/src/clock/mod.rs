@@ -47,6 +47,8 @@ pub struct ClockOptions {
     pub role: Role,
     /// See [`ClientOptions::offset`].
     pub offset: Span,
+    /// See [`ClientOptions::may_hurry`].
+    pub may_hurry: bool,
 }
 
 /// One look at the clock.
@@ -109,6 +111,7 @@ impl ClockOptions {
             drift: Drift::UNDER_SERVERS,
             role: Role::Observer,
             offset: Span::ZERO,
+            may_hurry: false,
         }
     }
 
@@ -127,7 +130,8 @@ impl ClockOptions {
         let sources = sources.map(|TimeSource { name, key, .. }| SourceOptions { name, key });
         let options = ClientOptions::new(sources.collect(), self.liars, self.poll, os::random());
         options.validate().map_err(io::Error::other)?;
-        Ok(ClientOptions { drift: self.drift, role: self.role, offset: self.offset, ..options })
+        let &Self { drift, role, offset, may_hurry, .. } = self;
+        Ok(ClientOptions { drift, role, offset, may_hurry, ..options })
     }
 
     pub(crate) fn resolve(&self) -> Vec<Option<SocketAddr>> {
@@ -205,6 +209,15 @@ impl Clock {
     /// See [`Client::last_told`]. It takes a lock.
     pub fn last_told(&self) -> Option<Timestamp> {
         self.shared.lock().client.last_told()
+    }
+
+    /// See [`Client::hurry`].
+    pub fn hurry(&self) {
+        let mut state = self.shared.lock();
+        let now = state.counter();
+        state.client.hurry(now);
+        drop(state);
+        self.syncer.wake();
     }
 
     /// Drops all that the clock knows. Readings are refused from now until the masters answer.

@@ -288,11 +288,6 @@ impl Links {
         self.own.has_stock_masters = are_stock;
     }
 
-    /// Whether masters that were asked after that reading of the counter have shown that no time was lost.
-    pub fn is_checked_after(&self, counter: Monotonic) -> bool {
-        self.own.checked_at > Some(counter)
-    }
-
     /// `age` is how long ago the frame seems to have left.
     #[inline]
     pub fn note_lead(&mut self, from: Endpoint, is_ahead: bool, age: Option<Span>, now: Monotonic) {

@@ -1,0 +1,35 @@
+# Two frozen machines that were a whole region misordered a transfer
+
+**The problem.** A region of under three machines took [a third clock](third-clock.md) only after 200 ms without word from a third machine. A frozen machine counts no time, so it never got there.
+Longer freezes were caught by another guess from timing: no leader took a transfer from a frame that was over 100 ms late. Held frames are being deleted, so that was about to go too.
+
+**The rule now.** Among four machines or more, every transfer takes a third clock. The 200 ms are gone. `models/third.pml` finds the fault with them (`ONLY_WHEN_ALONE`) and none without.
+
+**Where it comes from.** `sim --load peak --nodes 6 --regions 3 --rate 2000 --warmup 8`, with 60 ms between regions:
+
+| third clock | median, ms | p99, ms | cores |
+|---|---|---|---|
+| None (b8292828) | 61.3 | 62.4 | 4.03 |
+| A far witness, or the masters' next poll (the earlier attempt, with a shorter warm-up) | 121 | 158 | 3.68 |
+| The masters, asked at once | 62.7 | 64.6 | 4.28 |
+
+The simulator charges nothing for the clock's thread or the masters, so the last column leaves out up to 500 questions a second to each master from each such node.
+
+The masters' check existed already, as the way out for two machines that are left alone. All that is new is `Client::hurry`, which asks each master once more. It is an ordinary NTP request, so the agreement outvotes liars as ever.
+The far witnesses are still asked, and the first answer wins. Stock servers limit their clients' rate and are never hurried, so under them a region of two pays as in the middle row.
+
+**Options that lost.**
+
+- *A master as a witness, with its reading in the stamp.* One master may lie, so the front would need its own agreement of several, beside the clock's.
+- *Bringing the whole round forward.* A client takes answers to its last four requests only. At one round in 2 ms, a master that is 10 ms away would never be heard. So a source is hurried only once it has answered.
+
+**Two mistakes.** The check must be asked for strictly after the transfer's first witness answered. In the simulator no time passes within a turn, so the hurried request left in the same nanosecond and did not count.
+Under load the next turn's request hid that, and only the test with one transfer at a time showed it. A regular round in that same nanosecond then did the same to one transfer in ten.
+
+**What else leaned on late frames.**
+
+- *Three machines* did not. An answer leaves on the word of two, a stamp takes two, and any two pairs of three share a machine. A hasty transfer is stamped by two machines as well. The model holds with all three frozen.
+- *Three machines and a retired one* did. The retired one was not counted, but can let answers out with the third. It now counts from when a lane has had its reading, until that process ends. Counting every retired machine would cost a cluster of three its hasty transfers for ever after one replacement.
+  That leaves a lane that has never heard a retired node which still serves.
+
+**What is assumed.** The masters' check needs `liars + 1` of them. A master on a frozen machine is a liar, so two such are within the default of 2, and beyond a smaller setting.
